@@ -1,0 +1,48 @@
+package io.ringstream.api;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cut, a tagging, a mute or the lifting of a mute, and how far it has got.
+ *
+ * @param predicate the CEL expression; {@code now} in it is {@code orderedAt}
+ * @param tag what a tagging adds
+ * @param watermark where it took effect, once done
+ * @param dropped the links that a cut removed, once done
+ * @param kept the links that were left at that moment
+ * @param progress the share of the stored links gone through, while running
+ * @param reason why it failed
+ */
+public record Order(
+    Kind kind,
+    String id,
+    State state,
+    String predicate,
+    @Nullable String tag,
+    String orderedBy,
+    Instant orderedAt,
+    long scope,
+    @Nullable Long watermark,
+    @Nullable Long dropped,
+    @Nullable Long kept,
+    boolean purged,
+    @Nullable Double progress,
+    @Nullable Long secondsLeft,
+    @Nullable String reason) {
+
+  public enum Kind {
+    CUT,
+    TAGGING,
+    MUTE,
+    UNMUTE
+  }
+
+  public enum State {
+    QUEUED,
+    RUNNING,
+    DONE,
+    CANCELLED,
+    FAILED
+  }
+}

@@ -1,0 +1,61 @@
+package io.ringstream.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one node sees it.
+ *
+ * @param whole the node has caught up, every member is up, and everything has all its copies
+ * @param node the node that answered
+ * @param controlLeader {@code null} if this node is out of touch with control
+ * @param linksSaved all links ever saved, dropped ones too; its growth is the ingest rate
+ * @param lagLinks links saved that the ring has yet to take in
+ * @param warnings what needs doing, in plain sentences
+ */
+public record Status(
+    boolean whole,
+    int node,
+    @Nullable Integer controlLeader,
+    long watermark,
+    long linksSaved,
+    long lagLinks,
+    boolean throttled,
+    List<String> warnings,
+    List<Node> nodes,
+    List<Shard> shards,
+    List<Generation> generations) {
+
+  /** A member. {@code caughtUp} means that all its copies are complete and may vote. */
+  public record Node(
+      int id, String url, boolean up, boolean caughtUp, boolean control, double diskFill) {}
+
+  /** {@code copies} counts the members that are up and complete. */
+  public record Shard(int id, List<Integer> members, @Nullable Integer leader, int copies) {}
+
+  /**
+   * One forest: the one that answers, or the next one, which an order is building.
+   *
+   * @param layout grows each time the ring is repaired
+   * @param watermark the last that has been all the way round
+   * @param fill the share of its room that is used
+   */
+  public record Generation(
+      long id,
+      boolean serving,
+      long layout,
+      RingState state,
+      long watermark,
+      double fill,
+      List<Stage> stages) {}
+
+  public enum RingState {
+    RUNNING,
+    RECOVERING,
+    FULL
+  }
+
+  /** The first stage is the head, and the one that is not sealed is the builder. */
+  public record Stage(
+      int index, int host, List<Integer> keepers, boolean sealed, long blocks, long capacity) {}
+}

@@ -1,0 +1,4 @@
+package io.ringstream.config;
+
+/** A node of the cluster, and where clients and other nodes reach it. */
+public record Member(int id, String host, int httpPort, int peerPort) {}

@@ -1,0 +1,70 @@
+package io.ringstream.config;
+
+import java.util.List;
+
+/**
+ * How a node's memory is shared out. Every limit on a queue or table follows from here.
+ *
+ * <pre>
+ *             1g     2g
+ * JVM        240    240   code, classes, stacks, native libraries, and slack
+ * direct      64     64   socket and log buffers
+ * heap       320    448   requests, queues, producers, parcels
+ * forest     400   1296   two stages, so that there is always room for a second generation
+ * </pre>
+ */
+public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
+  public static final long MIB = 1 << 20;
+  public static final long MIN_TOTAL_BYTES = 1024 * MIB;
+  public static final long MIN_FOREST_BYTES = 4 * MIB;
+  public static final int STAGES_PER_NODE = 2;
+  private static final long JVM_BYTES = 240 * MIB;
+  private static final long DIRECT_BYTES = 64 * MIB;
+
+  /** {@code forestLimitBytes} can only lower the forest's share. */
+  public static MemoryBudget of(long totalBytes, long forestLimitBytes) {
+    if (totalBytes < MIN_TOTAL_BYTES) {
+      throw new StartFailure("A node needs at least 1g of memory: raise the memory setting.");
+    }
+    if (forestLimitBytes < MIN_FOREST_BYTES) {
+      throw new StartFailure("The forest needs at least 4m: raise the forest-memory setting.");
+    }
+    long heapBytes = Math.min(192 * MIB + totalBytes / 8, 1024 * MIB);
+    long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes;
+    return new MemoryBudget(totalBytes, heapBytes, Math.min(rest, forestLimitBytes));
+  }
+
+  public long stageBytes() {
+    return forestBytes / STAGES_PER_NODE;
+  }
+
+  /** For request bodies and the batches made of them, from their first byte to their reply. */
+  public long gatewayBytes() {
+    return heapBytes / 4;
+  }
+
+  /** For batches that wait at the shards that this node leads. */
+  public long intakeBytes() {
+    return heapBytes / 5;
+  }
+
+  /** What a node's JVM must be started with, to stay inside this budget. */
+  public List<String> jvmOptions() {
+    return List.of(
+        "-Xms" + heapBytes,
+        "-Xmx" + heapBytes,
+        "-Xmn" + heapBytes / 4,
+        "-Xss512k",
+        "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
+        "-XX:ReservedCodeCacheSize=64m",
+        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=2",
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:-UsePerfData",
+        "-XX:TrimNativeHeapInterval=5000",
+        "-Djdk.nio.maxCachedBufferSize=262144",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+}

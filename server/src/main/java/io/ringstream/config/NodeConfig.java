@@ -1,0 +1,30 @@
+package io.ringstream.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a node is told at start-up.
+ *
+ * @param cluster a name that all members share, and no other cluster
+ * @param members this node, and the others that it knows of; at the first start, the founders
+ * @param listen the address to bind
+ * @param replaceAfter how long a member may stay away before its copies are made again elsewhere
+ * @param trustDisk the operator vouches that this disk is not an old copy, so the node may vote
+ *     although some of its peers are gone
+ */
+public record NodeConfig(
+    String cluster,
+    int id,
+    List<Member> members,
+    String listen,
+    Path data,
+    MemoryBudget budget,
+    Duration replaceAfter,
+    boolean trustDisk) {
+
+  public Member self() {
+    return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();
+  }
+}

@@ -1,0 +1,79 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.link.Batch;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the gateway asks of the rest of the cluster. Any thread may call it and nothing blocks.
+ * Every future completes within about four seconds; a failed one holds a {@link Refusal}.
+ */
+public interface Cluster {
+  Links links();
+
+  Questions questions();
+
+  Orders orders();
+
+  /** Never fails: a node that is out of touch says so. */
+  CompletableFuture<Status> status();
+
+  /** Saves links. */
+  interface Links {
+    /** Completes with the batch's watermark once it is acknowledged. */
+    CompletableFuture<Long> save(Batch batch);
+  }
+
+  /** Asks about the graph. */
+  interface Questions {
+    int MAX_PAGE = 10_000;
+    int MAX_CHAIN = 1_000;
+    int MAX_LOOKUP = 10_000;
+
+    CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness);
+
+    CompletableFuture<Answer.Group> group(String entity, Freshness freshness);
+
+    CompletableFuture<Answer.Summary> summary(Freshness freshness);
+
+    CompletableFuture<Answer.Lookup> lookup(List<String> entities, Freshness freshness);
+
+    CompletableFuture<Answer.Members> members(
+        String entity, int limit, @Nullable String cursor, Freshness freshness);
+
+    CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness);
+  }
+
+  /** Changes the graph in bulk. Predicates are checked here, before anything starts. */
+  interface Orders {
+    /**
+     * Orders a cut, a tagging (with {@code tag}) or a mute. The same order again changes nothing.
+     */
+    CompletableFuture<Order> place(
+        Order.Kind kind, String id, String predicate, @Nullable String tag, String by);
+
+    /** For a mute that is being lifted or has been, the order that lifts it. */
+    CompletableFuture<Order> find(Order.Kind kind, String id);
+
+    /** Every order of that kind, oldest first. Mutes are listed with their liftings. */
+    CompletableFuture<List<Order>> list(Order.Kind kind);
+
+    /** Cancels an order that has not taken effect, or lifts a mute that has. */
+    CompletableFuture<Order> withdraw(Order.Kind kind, String id, String by);
+
+    CompletableFuture<DryRun> dryRun(String predicate);
+
+    CompletableFuture<Map<String, Policy>> policies();
+
+    /** Sets a policy, or removes it if {@code policy} is null. Returns all that are now set. */
+    CompletableFuture<Map<String, Policy>> setPolicy(String id, @Nullable Policy policy, String by);
+  }
+}

@@ -1,0 +1,61 @@
+package io.ringstream.link;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.security.SecureRandom;
+import java.util.Arrays;
+
+/** Numbers strings in the order of their first appearance. */
+final class DictionaryBuilder {
+  // Seeded, because senders choose the strings and could otherwise make them all collide.
+  private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+
+  private final int[] slots;
+  private final int[] slotOfWord;
+  private final int[] ends;
+  private byte[] bytes = new byte[1024];
+  private int size;
+  private int used;
+
+  DictionaryBuilder(int maxWords) {
+    slots = new int[Integer.highestOneBit(maxWords) * 4];
+    slotOfWord = new int[maxWords];
+    ends = new int[maxWords];
+  }
+
+  int number(byte[] source, int offset, int length) {
+    int mask = slots.length - 1;
+    int slot = (int) HASHER.hashBytesToLong(source, offset, length) & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int word = slots[slot] - 1;
+      int start = word == 0 ? 0 : ends[word - 1];
+      if (Arrays.equals(bytes, start, ends[word], source, offset, offset + length)) {
+        return word;
+      }
+    }
+    if (used + length > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (used + length));
+    }
+    System.arraycopy(source, offset, bytes, used, length);
+    used += length;
+    ends[size] = used;
+    slotOfWord[size] = slot;
+    slots[slot] = ++size;
+    return size - 1;
+  }
+
+  int usedBytes() {
+    return used;
+  }
+
+  /** Hands over the words so far, and starts again. */
+  Dictionary take() {
+    var dictionary = new Dictionary(Arrays.copyOf(bytes, used), Arrays.copyOf(ends, size));
+    for (int word = 0; word < size; word++) {
+      slots[slotOfWord[word]] = 0;
+    }
+    size = 0;
+    used = 0;
+    return dictionary;
+  }
+}

@@ -1,0 +1,231 @@
+package io.ringstream.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A chunk as it is sent and stored. The gateway packs it once, and the three copies keep its bytes.
+ *
+ * <pre>
+ * links u16 | earliest i64 | latest i64 | plain length i32 | the columns, compressed if that is shorter
+ *
+ * columns    = dictionary of names | dictionary of sensors | tag sets | src | dst | sensor | tag set | time
+ * dictionary = count u16 | numbers: lengths | text
+ * tag sets   = count u16 | for each: count u8, then each tag as length u16 and text
+ * numbers    = width u8 | the lowest byte of every number | the next byte of every number | ...
+ * </pre>
+ *
+ * Times are counted from the earliest. Numbers are split into planes because their high bytes
+ * barely vary, and so compress to almost nothing.
+ */
+public record PackedChunk(byte[] bytes) {
+  private static final int HEADER_BYTES = 22;
+  private static final int MAX_PLAIN_BYTES = 512 * 1024;
+  private static final int WORTH_COMPRESSING_BYTES = 512;
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ThreadLocal<ByteBuffer> SCRATCH =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_PLAIN_BYTES));
+
+  public int links() {
+    return ByteBuffer.wrap(bytes).getChar(0);
+  }
+
+  public long earliestMillis() {
+    return ByteBuffer.wrap(bytes).getLong(2);
+  }
+
+  public long latestMillis() {
+    return ByteBuffer.wrap(bytes).getLong(10);
+  }
+
+  /** Packs a chunk of at least one link. */
+  public static PackedChunk of(Chunk chunk) {
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    for (long time : chunk.timeMillis()) {
+      earliest = Math.min(earliest, time);
+      latest = Math.max(latest, time);
+    }
+    ByteBuffer plain = SCRATCH.get().clear();
+    putDictionary(plain, chunk.names());
+    putDictionary(plain, chunk.sensors());
+    putTagSets(plain, chunk.tagSets());
+    putNumbers(plain, chunk.src());
+    putNumbers(plain, chunk.dst());
+    putNumbers(plain, chunk.sensor());
+    putNumbers(plain, chunk.tagSet());
+    putTimes(plain, chunk.timeMillis(), earliest, latest);
+
+    int plainLength = plain.position();
+    byte[] body = plain.array();
+    int bodyLength = plainLength;
+    if (plainLength >= WORTH_COMPRESSING_BYTES) {
+      byte[] compressed = new byte[plainLength + plainLength / 128 + 512];
+      int length =
+          COMPRESSOR
+              .get()
+              .compressByteArray(compressed, 0, compressed.length, body, 0, plainLength);
+      if (length < plainLength) {
+        body = compressed;
+        bodyLength = length;
+      }
+    }
+    return new PackedChunk(
+        ByteBuffer.allocate(HEADER_BYTES + bodyLength)
+            .putChar((char) chunk.size())
+            .putLong(earliest)
+            .putLong(latest)
+            .putInt(plainLength)
+            .put(body, 0, bodyLength)
+            .array());
+  }
+
+  public Chunk unpack() {
+    int plainLength = ByteBuffer.wrap(bytes).getInt(18);
+    int bodyLength = bytes.length - HEADER_BYTES;
+    ByteBuffer plain = ByteBuffer.wrap(bytes, HEADER_BYTES, bodyLength);
+    if (bodyLength != plainLength) {
+      plain = SCRATCH.get().clear().limit(plainLength);
+      DECOMPRESSOR
+          .get()
+          .decompressByteArray(plain.array(), 0, plainLength, bytes, HEADER_BYTES, bodyLength);
+    }
+    int links = links();
+    Dictionary names = getDictionary(plain);
+    Dictionary sensors = getDictionary(plain);
+    List<List<String>> tagSets = getTagSets(plain);
+    int[] src = getNumbers(plain, links);
+    int[] dst = getNumbers(plain, links);
+    int[] sensor = getNumbers(plain, links);
+    int[] tagSet = getNumbers(plain, links);
+    return new Chunk(
+        names,
+        src,
+        dst,
+        getTimes(plain, links, earliestMillis()),
+        sensors,
+        sensor,
+        tagSets,
+        tagSet);
+  }
+
+  private static void putDictionary(ByteBuffer out, Dictionary dictionary) {
+    int[] lengths = new int[dictionary.size()];
+    Arrays.setAll(lengths, dictionary::length);
+    out.putChar((char) lengths.length);
+    putNumbers(out, lengths);
+    out.put(dictionary.bytes());
+  }
+
+  private static Dictionary getDictionary(ByteBuffer in) {
+    int[] ends = getNumbers(in, in.getChar());
+    int total = 0;
+    for (int word = 0; word < ends.length; word++) {
+      total += ends[word];
+      ends[word] = total;
+    }
+    byte[] text = new byte[total];
+    in.get(text);
+    return new Dictionary(text, ends);
+  }
+
+  private static void putTagSets(ByteBuffer out, List<List<String>> tagSets) {
+    out.putChar((char) tagSets.size());
+    for (List<String> tags : tagSets) {
+      out.put((byte) tags.size());
+      for (String tag : tags) {
+        byte[] utf8 = tag.getBytes(UTF_8);
+        out.putChar((char) utf8.length).put(utf8);
+      }
+    }
+  }
+
+  private static List<List<String>> getTagSets(ByteBuffer in) {
+    var tagSets = new ArrayList<List<String>>();
+    for (int left = in.getChar(); left > 0; left--) {
+      var tags = new String[in.get()];
+      for (int i = 0; i < tags.length; i++) {
+        byte[] utf8 = new byte[in.getChar()];
+        in.get(utf8);
+        tags[i] = new String(utf8, UTF_8);
+      }
+      tagSets.add(List.of(tags));
+    }
+    return tagSets;
+  }
+
+  private static void putNumbers(ByteBuffer out, int[] numbers) {
+    int allBits = 0;
+    for (int number : numbers) {
+      allBits |= number;
+    }
+    int width = widthOf(allBits);
+    out.put((byte) width);
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(out, numbers.length);
+      byte[] array = out.array();
+      for (int i = 0; i < numbers.length; i++) {
+        array[at + i] = (byte) (numbers[i] >>> (Byte.SIZE * plane));
+      }
+    }
+  }
+
+  private static int[] getNumbers(ByteBuffer in, int count) {
+    int[] numbers = new int[count];
+    int width = in.get();
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(in, count);
+      byte[] array = in.array();
+      for (int i = 0; i < count; i++) {
+        numbers[i] |= (array[at + i] & 0xff) << (Byte.SIZE * plane);
+      }
+    }
+    return numbers;
+  }
+
+  private static void putTimes(ByteBuffer out, long[] times, long earliest, long latest) {
+    int width = widthOf(latest - earliest);
+    out.put((byte) width);
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(out, times.length);
+      byte[] array = out.array();
+      for (int i = 0; i < times.length; i++) {
+        array[at + i] = (byte) ((times[i] - earliest) >>> (Byte.SIZE * plane));
+      }
+    }
+  }
+
+  private static long[] getTimes(ByteBuffer in, int count, long earliest) {
+    long[] times = new long[count];
+    Arrays.fill(times, earliest);
+    int width = in.get();
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(in, count);
+      byte[] array = in.array();
+      for (int i = 0; i < count; i++) {
+        times[i] += (array[at + i] & 0xffL) << (Byte.SIZE * plane);
+      }
+    }
+    return times;
+  }
+
+  private static int widthOf(long number) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number), Byte.SIZE);
+  }
+
+  /** Steps over {@code length} bytes, and returns where they start. */
+  private static int claim(ByteBuffer buffer, int length) {
+    int at = buffer.position();
+    buffer.position(at + length);
+    return at;
+  }
+}
