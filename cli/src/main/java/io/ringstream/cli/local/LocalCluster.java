@@ -1,0 +1,245 @@
+package io.ringstream.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.ringstream.api.Json;
+import io.ringstream.api.Status;
+import io.ringstream.config.ConfigFile;
+import io.ringstream.config.Member;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.Setting;
+import io.ringstream.config.StartFailure;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster of processes on this machine, which lives in one folder. */
+public final class LocalCluster {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final Duration START_LIMIT = Duration.ofMinutes(5);
+  private static final Duration STOP_GRACE = Duration.ofSeconds(3);
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
+  private static final Duration PORT_GRACE = Duration.ofSeconds(2);
+
+  private final Path dir;
+
+  /**
+   * What to start. A used folder keeps its nodes and ports, and whatever else is not named here.
+   *
+   * @param pin the core for node 0
+   */
+  public record Plan(
+      int nodes, int basePort, @Nullable Integer pin, Map<Setting, String> settings) {}
+
+  private LocalCluster(Path dir) throws IOException {
+    this.dir = dir.toRealPath();
+  }
+
+  /** Makes the folder if there is none. */
+  public static LocalCluster in(Path dir) throws IOException {
+    return new LocalCluster(Files.createDirectories(dir));
+  }
+
+  public static LocalCluster existing(Path dir) throws IOException {
+    Manifest.requireIn(dir);
+    return new LocalCluster(dir);
+  }
+
+  /** Starts the nodes that are not running, and waits until all are whole, or else undoes that. */
+  public Manifest start(Plan plan) throws IOException, InterruptedException {
+    var launched = new LinkedHashMap<LocalNode, Process>();
+    try {
+      Manifest manifest = launchIdle(plan, launched);
+      awaitWhole(manifest, launched);
+      return manifest;
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      launched.values().forEach(Process::destroyForcibly);
+      Deadline.after(EXIT_LIMIT)
+          .await(() -> launched.values().stream().noneMatch(Process::isAlive));
+      throw failure;
+    }
+  }
+
+  /** Ends the node if it still runs, and starts it again. Returns the id of the new process. */
+  public long restart(int id) throws IOException, InterruptedException {
+    try (var _ = lock()) {
+      Manifest manifest = Manifest.read(dir);
+      int last = manifest.nodes().size() - 1;
+      if (id < 0 || id > last) {
+        throw new StartFailure("There is no node %d: name one from 0 to %d.".formatted(id, last));
+      }
+      end(List.of(manifest.nodes().get(id)));
+      LocalNode node = node(id);
+      node.requireFreePorts(Deadline.after(EXIT_LIMIT));
+      Process process = node.launch(manifest.pin());
+      manifest.withPid(id, process.pid()).write(dir);
+      node.awaitJvm(process);
+      return process.pid();
+    }
+  }
+
+  /** Returns how many nodes were running. */
+  public int stop() throws IOException, InterruptedException {
+    try (var _ = lock()) {
+      return end(Manifest.read(dir).nodes());
+    }
+  }
+
+  private Manifest launchIdle(Plan plan, Map<LocalNode, Process> launched)
+      throws IOException, InterruptedException {
+    try (var _ = lock()) {
+      Manifest manifest = configure(plan);
+      List<LocalNode> idle =
+          manifest.nodes().stream()
+              .filter(node -> running(List.of(node)).isEmpty())
+              .map(node -> node(node.id()))
+              .toList();
+      Deadline portsFree = Deadline.after(PORT_GRACE);
+      for (LocalNode node : idle) {
+        node.requireFreePorts(portsFree);
+      }
+      manifest.write(dir);
+      for (LocalNode node : idle) {
+        Process process = node.launch(manifest.pin());
+        launched.put(node, process);
+        manifest = manifest.withPid(node.id(), process.pid());
+        manifest.write(dir);
+        node.awaitJvm(process);
+      }
+      return manifest;
+    }
+  }
+
+  /** Writes every node's settings, once all have been checked. */
+  private Manifest configure(Plan plan) throws IOException {
+    Manifest before = Manifest.isIn(dir) ? Manifest.read(dir) : null;
+    var files = new ArrayList<ConfigFile>();
+    var nodes = new ArrayList<Manifest.Node>();
+    for (ConfigFile file : before == null ? founders(plan) : settingsOf(before)) {
+      for (var setting : plan.settings().entrySet()) {
+        file = file.with(setting.getKey(), setting.getValue());
+      }
+      NodeConfig config = file.config();
+      long pid = before == null ? 0 : before.nodes().get(nodes.size()).pid();
+      URI url = URI.create("http://" + config.self().host() + ":" + config.self().httpPort());
+      nodes.add(new Manifest.Node(nodes.size(), url, pid, config.data().toString()));
+      files.add(file);
+    }
+    for (int id = 0; id < files.size(); id++) {
+      Files.createDirectories(Path.of(nodes.get(id).data()));
+      files.get(id).write();
+    }
+    return before == null
+        ? new Manifest(null, plan.pin(), nodes)
+        : new Manifest(before.token(), plan.pin() == null ? before.pin() : plan.pin(), nodes);
+  }
+
+  private List<ConfigFile> founders(Plan plan) {
+    String name = "local-" + UUID.randomUUID();
+    int base = plan.basePort();
+    List<Member> members =
+        IntStream.range(0, plan.nodes())
+            .mapToObj(id -> new Member(id, LOOPBACK, base + id, base + plan.nodes() + id))
+            .toList();
+    return members.stream()
+        .map(
+            member ->
+                ConfigFile.blank(node(member.id()).configFile())
+                    .with(Setting.CLUSTER, name)
+                    .with(Setting.ID, Integer.toString(member.id()))
+                    .with(Setting.MEMORY, "1g")
+                    .withMembers(members))
+        .toList();
+  }
+
+  private List<ConfigFile> settingsOf(Manifest manifest) {
+    return manifest.nodes().stream()
+        .map(node -> ConfigFile.load(node(node.id()).configFile()))
+        .toList();
+  }
+
+  private void awaitWhole(Manifest manifest, Map<LocalNode, Process> launched)
+      throws InterruptedException {
+    Deadline deadline = Deadline.after(START_LIMIT);
+    for (Manifest.Node node : manifest.nodes()) {
+      boolean whole =
+          deadline.await(
+              () -> {
+                launched.forEach(LocalNode::requireAlive);
+                return isWhole(node.url(), manifest.token());
+              });
+      if (!whole) {
+        throw new StartFailure(
+            "Node %d was not whole after %d minutes: see %s."
+                .formatted(node.id(), START_LIMIT.toMinutes(), node(node.id()).log()));
+      }
+    }
+  }
+
+  private static boolean isWhole(URI url, @Nullable String token) {
+    try {
+      var connection = url.resolve("/v1/status").toURL().openConnection();
+      connection.setConnectTimeout(1000);
+      connection.setReadTimeout(6000);
+      if (token != null) {
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+      }
+      try (var body = connection.getInputStream()) {
+        return Json.MAPPER.readValue(body, Status.class).whole();
+      }
+    } catch (IOException starting) {
+      return false;
+    }
+  }
+
+  /** Asks first, then kills: a paused process cannot hear the asking. */
+  private int end(List<Manifest.Node> nodes) throws InterruptedException {
+    List<ProcessHandle> processes = running(nodes);
+    processes.forEach(ProcessHandle::destroy);
+    if (!Deadline.after(STOP_GRACE).await(() -> running(nodes).isEmpty())) {
+      running(nodes).forEach(ProcessHandle::destroyForcibly);
+    }
+    if (!Deadline.after(EXIT_LIMIT)
+        .await(() -> processes.stream().allMatch(LocalCluster::isOver))) {
+      throw new StartFailure("A node outlived being killed: see whether its disk hangs.");
+    }
+    return processes.size();
+  }
+
+  /** A zombie counts as alive until it is reaped, but holds nothing once it has one thread left. */
+  private static boolean isOver(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
+      return !process.isAlive()
+          || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException goneOrNotLinux) {
+      return !process.isAlive();
+    }
+  }
+
+  private List<ProcessHandle> running(List<Manifest.Node> nodes) {
+    return nodes.stream().flatMap(node -> node(node.id()).process(node.pid()).stream()).toList();
+  }
+
+  private LocalNode node(int id) {
+    return new LocalNode(dir, id);
+  }
+
+  /** Closing the channel ends the turn, and so does the death of this process. */
+  private FileChannel lock() throws IOException {
+    FileChannel channel = FileChannel.open(dir.resolve("cluster.lock"), CREATE, WRITE);
+    channel.lock();
+    return channel;
+  }
+}

@@ -1,0 +1,60 @@
+package io.ringstream.cli.local;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.ringstream.api.Json;
+import io.ringstream.config.StartFailure;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file {@code cluster.json}: where a local cluster's nodes are.
+ *
+ * @param pin the core of node 0, if each node is kept to a core
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Manifest(@Nullable String token, @Nullable Integer pin, List<Node> nodes) {
+  private static final String NAME = "cluster.json";
+
+  /** {@code pid} is of the node's latest process, which may have ended; 0 if it never had one. */
+  public record Node(int id, URI url, long pid, String data) {}
+
+  public static boolean isIn(Path dir) {
+    return Files.exists(dir.resolve(NAME));
+  }
+
+  public static Manifest read(Path dir) throws IOException {
+    requireIn(dir);
+    return Json.MAPPER.readValue(dir.resolve(NAME).toFile(), Manifest.class);
+  }
+
+  static void requireIn(Path dir) {
+    if (!isIn(dir)) {
+      throw new StartFailure(
+          "There is no cluster in " + dir + ": name the --dir that \"local start\" was given.");
+    }
+  }
+
+  public List<URI> urls() {
+    return nodes.stream().map(Node::url).toList();
+  }
+
+  Manifest withPid(int id, long pid) {
+    var changed = new ArrayList<>(nodes);
+    changed.set(id, new Node(id, nodes.get(id).url(), pid, nodes.get(id).data()));
+    return new Manifest(token, pin, List.copyOf(changed));
+  }
+
+  void write(Path dir) throws IOException {
+    // A temporary file is readable by its owner alone, as one that holds a token should be.
+    Path draft = Files.createTempFile(dir, NAME, ".new");
+    Files.writeString(
+        draft, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

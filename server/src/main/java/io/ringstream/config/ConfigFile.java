@@ -1,0 +1,181 @@
+package io.ringstream.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A node's settings, as lines of {@code key = value}. A line that starts with # is a comment. */
+public final class ConfigFile {
+  private static final Pattern MEMBER = Pattern.compile("(\\d{1,9})@(\\S+):(\\d{1,5}):(\\d{1,5})");
+  private static final int MAX_PORT = 65_535;
+
+  private final Path file;
+  private final Map<Setting, String> values;
+
+  private ConfigFile(Path file, Map<Setting, String> values) {
+    this.file = file.toAbsolutePath();
+    this.values = values;
+  }
+
+  /** What the file says, checked. */
+  public static NodeConfig read(Path file) {
+    return load(file).config();
+  }
+
+  /** Settings that are yet to be written, all at their defaults. */
+  public static ConfigFile blank(Path file) {
+    return new ConfigFile(file, Map.of());
+  }
+
+  public static ConfigFile load(Path file) {
+    var values = new EnumMap<Setting, String>(Setting.class);
+    List<String> lines = lines(file);
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      String[] sides = line.split("\\s*=\\s*", 2);
+      if (sides.length < 2) {
+        throw new StartFailure(
+            "Line %d of %s is no setting: write it as key = value.".formatted(index + 1, file));
+      }
+      if (values.put(Setting.named(sides[0]), sides[1]) != null) {
+        throw new StartFailure("%s is set twice in %s: remove one.".formatted(sides[0], file));
+      }
+    }
+    return new ConfigFile(file, values);
+  }
+
+  /** An empty value puts the setting back to its default. */
+  public ConfigFile with(Setting setting, String value) {
+    var changed = new EnumMap<Setting, String>(Setting.class);
+    changed.putAll(values);
+    changed.put(setting, value.strip());
+    return new ConfigFile(file, changed);
+  }
+
+  public ConfigFile withMembers(List<Member> members) {
+    return with(
+        Setting.MEMBERS, members.stream().map(ConfigFile::spell).collect(Collectors.joining(", ")));
+  }
+
+  public NodeConfig config() {
+    List<Member> members = required(Setting.MEMBERS, ConfigFile::members);
+    Member self = required(Setting.ID, id -> find(id, members));
+    return new NodeConfig(
+        required(Setting.CLUSTER, name -> name),
+        self.id(),
+        members,
+        optional(Setting.LISTEN, address -> address, self.host()),
+        required(Setting.DATA, file::resolveSibling),
+        MemoryBudget.of(
+            required(Setting.MEMORY, Units::bytes),
+            optional(Setting.FOREST_MEMORY, Units::bytes, Long.MAX_VALUE)),
+        required(Setting.REPLACE_AFTER, Units::duration),
+        required(Setting.TRUST_DISK, ConfigFile::flag));
+  }
+
+  /** Replaces the file in one step. Every setting is explained, and unset ones are comments. */
+  public void write() throws IOException {
+    var text = new StringBuilder("# A Ringstream node. Changes count from its next start.\n");
+    for (Setting setting : Setting.values()) {
+      String line = (setting.key() + " = " + text(setting)).strip();
+      text.append("\n# %s\n%s%s\n".formatted(setting.meaning, isSet(setting) ? "" : "# ", line));
+    }
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Files.writeString(draft, text);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private boolean isSet(Setting setting) {
+    return !values.getOrDefault(setting, "").isEmpty();
+  }
+
+  private String text(Setting setting) {
+    return isSet(setting) ? values.getOrDefault(setting, "") : setting.fallback;
+  }
+
+  private <T> T optional(Setting setting, Function<String, T> parser, T otherwise) {
+    return text(setting).isEmpty() ? otherwise : required(setting, parser);
+  }
+
+  private <T> T required(Setting setting, Function<String, T> parser) {
+    String text = text(setting);
+    if (text.isEmpty()) {
+      throw new StartFailure(
+          "The setting %s is missing: add it to %s.".formatted(setting.key(), file));
+    }
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException bad) {
+      throw new StartFailure(
+          "The setting %s cannot be \"%s\": %s.".formatted(setting.key(), text, bad.getMessage()));
+    }
+  }
+
+  private static List<String> lines(Path file) {
+    try {
+      return Files.readAllLines(file);
+    } catch (IOException unreadable) {
+      throw new StartFailure("Cannot read " + file + ": name a readable text file of settings.");
+    }
+  }
+
+  private static List<Member> members(String text) {
+    List<Member> members =
+        Arrays.stream(text.split("\\s*,\\s*", -1)).map(ConfigFile::member).toList();
+    if (members.stream().map(Member::id).distinct().count() < members.size()) {
+      throw new IllegalArgumentException("give each member an id of its own");
+    }
+    return members;
+  }
+
+  private static Member member(String text) {
+    Matcher parts = MEMBER.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("write each member as id@host:http-port:peer-port");
+    }
+    return new Member(
+        Integer.parseInt(parts.group(1)),
+        parts.group(2),
+        port(parts.group(3)),
+        port(parts.group(4)));
+  }
+
+  private static String spell(Member member) {
+    return member.id() + "@" + member.host() + ":" + member.httpPort() + ":" + member.peerPort();
+  }
+
+  private static int port(String digits) {
+    int port = Integer.parseInt(digits);
+    if (port < 1 || port > MAX_PORT) {
+      throw new IllegalArgumentException("use ports from 1 to " + MAX_PORT);
+    }
+    return port;
+  }
+
+  private static Member find(String id, List<Member> members) {
+    return members.stream()
+        .filter(member -> id.equals(Integer.toString(member.id())))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("use the id of one of the members"));
+  }
+
+  private static boolean flag(String text) {
+    return switch (text) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new IllegalArgumentException("write true or false");
+    };
+  }
+}

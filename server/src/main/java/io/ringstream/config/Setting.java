@@ -1,0 +1,42 @@
+package io.ringstream.config;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Everything that a node's file may say. To add a setting, add a row and read it in ConfigFile. */
+public enum Setting {
+  CLUSTER("", "A name that all members share, and no other cluster."),
+  ID("", "Which of the members this node is."),
+  MEMBERS("", "This node and the others, each as id@host:http-port:peer-port, between commas."),
+  LISTEN("", "The address to bind. By default, this node's host among the members."),
+  DATA("data", "The folder for all of this node's state, counted from this file's folder."),
+  MEMORY("2g", "All that the process may hold resident: 1g or more."),
+  FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),
+  REPLACE_AFTER("2m", "How long a member may stay away before its copies are made elsewhere."),
+  TRUST_DISK("false", "Vouches that this disk is no old copy, so it may vote with peers gone.");
+
+  final String fallback;
+  final String meaning;
+
+  Setting(String fallback, String meaning) {
+    this.fallback = fallback;
+    this.meaning = meaning;
+  }
+
+  /** The setting that is spelled {@code key} in a file. */
+  public static Setting named(String key) {
+    for (Setting setting : values()) {
+      if (setting.key().equals(key)) {
+        return setting;
+      }
+    }
+    String known = Arrays.stream(values()).map(Setting::key).collect(Collectors.joining(", "));
+    throw new StartFailure(
+        "There is no setting \"%s\": remove it, or use one of %s.".formatted(key, known));
+  }
+
+  public String key() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
