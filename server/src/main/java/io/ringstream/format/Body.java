@@ -1,0 +1,20 @@
+package io.ringstream.format;
+
+import io.ringstream.link.PackedChunk;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a body came to.
+ *
+ * @param hash of the decompressed bytes and of the options, but not of the clock, so that a retry
+ *     has the same hash on any node
+ * @param skipped how many records gave no link, by reason; the reasons are a small, fixed set
+ * @param firstProblems the first few unreadable records
+ */
+public record Body(
+    List<PackedChunk> chunks,
+    int links,
+    long hash,
+    Map<String, Long> skipped,
+    List<Problem> firstProblems) {}

@@ -1,0 +1,89 @@
+package io.ringstream.format;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.ChunkBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads bodies. It is costly to make and cheap to use again, by one thread at a time. */
+public final class BodyReader {
+  /** Hashes are stored and compared between nodes, so neither this nor the function may change. */
+  private static final long HASH_SEED = 0x52696e6773L;
+
+  private final ChunkBuilder builder = new ChunkBuilder();
+  private final byte[] buffer = new byte[Window.USUAL_BYTES];
+  private final HashStream64 hash = Hashing.komihash5_0(HASH_SEED).hashStream();
+
+  /**
+   * Reads a body to its end, without ever holding it whole.
+   *
+   * @param contentEncoding the header, if any; gzip and zstd are also known by their first bytes
+   * @param onPacked is told the size in bytes of each chunk before it is kept, and may refuse
+   * @throws Refusal if the body is bad or too large; the reader is then as good as new
+   */
+  public Body read(
+      InputStream raw, @Nullable String contentEncoding, Reading reading, LongConsumer onPacked) {
+    beginHash(reading);
+    var packer = new Packer(builder, reading, onPacked);
+    try (var plain = new PlainBody(raw, contentEncoding, hash)) {
+      readAll(new Window(plain, buffer), reading, packer);
+      return packer.finish(hash.getAsLong());
+    } catch (IOException e) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "The body is cut short or wrongly compressed: "
+              + Objects.requireNonNullElse(e.getMessage(), "it ends too early"));
+    } finally {
+      if (builder.size() > 0) {
+        builder.take();
+      }
+    }
+  }
+
+  private static void readAll(Window window, Reading reading, Packer packer) throws IOException {
+    try {
+      window.skipByteOrderMark();
+      readRecords(window, reading, packer);
+    } catch (Refusal refusal) {
+      if (refusal.code() == Code.INVALID_LINK) {
+        // A bomb or a failed checksum explains a bad line, and is the better thing to report.
+        window.skipAll();
+      }
+      throw refusal;
+    }
+  }
+
+  private static void readRecords(Window window, Reading reading, Packer packer)
+      throws IOException {
+    if (reading.format() != Format.LINKS) {
+      throw new Refusal(Code.INVALID_REQUEST, "Only the links format can be read.");
+    }
+    try (var objects = new JsonObjects()) {
+      new JsonRecords(window, packer, objects)
+          .readAll(new LinksFormat(packer, reading.nowMillis()));
+    }
+  }
+
+  private void beginHash(Reading reading) {
+    hash.reset()
+        .putString(reading.format().name())
+        .putBoolean(reading.skipErrors())
+        .putBoolean(reading.sensor() != null)
+        .putString(Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()));
+    hashAll(reading.tags());
+    hashAll(new TreeSet<>(reading.extras()));
+  }
+
+  private void hashAll(Collection<String> options) {
+    hash.putInt(options.size());
+    options.forEach(hash::putString);
+  }
+}

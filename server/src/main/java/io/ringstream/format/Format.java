@@ -1,0 +1,28 @@
+package io.ringstream.format;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The ways in which a body can spell its links. */
+public enum Format {
+  LINKS,
+  ZEEK,
+  SURICATA,
+  OCSF,
+  ECS,
+  CSV,
+  EDGES;
+
+  /** The format of that name in any case, or else a refusal that lists the names. */
+  public static Format named(String name) {
+    for (Format format : values()) {
+      if (format.name().equalsIgnoreCase(name)) {
+        return format;
+      }
+    }
+    String known = Arrays.toString(values()).toLowerCase(Locale.ROOT);
+    throw new Refusal(Code.INVALID_REQUEST, "The format must be one of " + known + ".");
+  }
+}

@@ -1,0 +1,126 @@
+package io.ringstream.format;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Finds the objects in a body, whether they come as lines, back to back or in arrays. It only
+ * matches braces, and leaves the grammar to Jackson. Knowing where a record ends before parsing it
+ * is what bounds its size, and lets the next be read when this one is broken.
+ */
+final class JsonRecords {
+  private enum Place {
+    OUTSIDE_ARRAY,
+    ARRAY_START,
+    AFTER_ITEM,
+    AFTER_COMMA
+  }
+
+  private final Window window;
+  private final Packer packer;
+  private final JsonObjects objects;
+  private Place place = Place.OUTSIDE_ARRAY;
+
+  JsonRecords(Window window, Packer packer, JsonObjects objects) {
+    this.window = window;
+    this.packer = packer;
+    this.objects = objects;
+  }
+
+  void readAll(JsonObjects.Reader reader) throws IOException {
+    int line = window.line();
+    for (int next = window.skipSpace(); next != Window.END; next = window.skipSpace()) {
+      line = window.line();
+      try {
+        if (next == '{') {
+          objects.read(item(), reader);
+        } else {
+          punctuation(next);
+        }
+      } catch (Unreadable e) {
+        packer.unreadable(line, e.detail());
+      }
+    }
+    if (place != Place.OUTSIDE_ARRAY) {
+      packer.unreadable(line, "the array has no closing bracket");
+    }
+  }
+
+  private ByteBuffer item() throws IOException, Unreadable {
+    if (place == Place.AFTER_ITEM) {
+      place = Place.AFTER_COMMA;
+      throw new Unreadable("a comma is missing between the objects of an array");
+    }
+    if (place != Place.OUTSIDE_ARRAY) {
+      place = Place.AFTER_ITEM;
+    }
+    window.beginRecord();
+    boolean closed = skipObject();
+    ByteBuffer record = window.endRecord();
+    if (!closed) {
+      throw new Unreadable("broken JSON: the object is cut short");
+    }
+    return record;
+  }
+
+  private void punctuation(int next) throws IOException, Unreadable {
+    window.take();
+    if (next == '[' && place == Place.OUTSIDE_ARRAY) {
+      place = Place.ARRAY_START;
+    } else if (next == ',' && place == Place.AFTER_ITEM) {
+      place = Place.AFTER_COMMA;
+    } else if (next == ']' && (place == Place.ARRAY_START || place == Place.AFTER_ITEM)) {
+      place = Place.OUTSIDE_ARRAY;
+    } else {
+      skipStray(next);
+      throw new Unreadable("expected a JSON object");
+    }
+  }
+
+  private void skipStray(int first) throws IOException {
+    if (place == Place.OUTSIDE_ARRAY) {
+      window.skipToLineEnd();
+    } else {
+      // A line that ends here was no array, but perhaps a message such as "[warn] disk is full".
+      boolean goesOn = first != ']' && window.skipTo('{', '{') == '{';
+      place = goesOn ? Place.AFTER_COMMA : Place.OUTSIDE_ARRAY;
+    }
+  }
+
+  /** False if the object is cut short: by the end, or by a brace that begins a line. */
+  private boolean skipObject() throws IOException {
+    int depth = 0;
+    do {
+      switch (window.take()) {
+        case '{' -> depth++;
+        case '}' -> depth--;
+        case '"' -> {
+          if (!skipString()) {
+            return false;
+          }
+        }
+        case '\n' -> {
+          if (window.peek() == '{') {
+            return false;
+          }
+        }
+        case Window.END -> {
+          return false;
+        }
+        default -> {}
+      }
+    } while (depth > 0);
+    return true;
+  }
+
+  /** False if the line ends first. */
+  private boolean skipString() throws IOException {
+    while (window.skipTo('"', '\\') == '\\') {
+      window.take();
+      if (window.peek() != '\n') {
+        window.take();
+      }
+    }
+    return window.take() == '"';
+  }
+}

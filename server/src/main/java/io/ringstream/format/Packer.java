@@ -1,0 +1,128 @@
+package io.ringstream.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.PackedChunk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what the records of one body come to: labelled links, skips and problems. */
+final class Packer {
+  static final int PROBLEMS_SHOWN = 5;
+
+  /** A broken record costs far more time than a good one, and a body has room for millions. */
+  static final int MAX_UNREADABLE = 50_000;
+
+  private final ChunkBuilder builder;
+  private final Reading reading;
+  private final LongConsumer onPacked;
+  private final byte[] requestSensor;
+  private final List<PackedChunk> chunks = new ArrayList<>();
+  private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
+  private final List<Problem> problems = new ArrayList<>();
+  private int links;
+
+  Packer(ChunkBuilder builder, Reading reading, LongConsumer onPacked) {
+    this.builder = builder;
+    this.reading = reading;
+    this.onPacked = onPacked;
+    this.requestSensor =
+        Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
+  }
+
+  void link(Text src, Text dst, long timeMillis, @Nullable Text sensor, List<String> ownTags)
+      throws Unreadable {
+    List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
+    builder.add(
+        builder.name(src.bytes(), 0, src.length()),
+        builder.name(dst.bytes(), 0, dst.length()),
+        timeMillis,
+        sensor == null || reading.sensor() != null
+            ? builder.sensor(requestSensor, 0, requestSensor.length)
+            : builder.sensor(sensor.bytes(), 0, sensor.length()),
+        builder.tagSet(tags));
+    links++;
+    if (builder.isFull()) {
+      pack();
+    }
+  }
+
+  void skip(Skip reason) {
+    skipped.merge(reason, 1L, Long::sum);
+  }
+
+  /** Counts a bad record, or refuses the whole body for it. */
+  void unreadable(int line, String detail) {
+    var problem = new Problem(line, detail);
+    if (reading.format() == Format.LINKS && !reading.skipErrors()) {
+      throw refusal("", problem);
+    }
+    if (problems.size() < PROBLEMS_SHOWN) {
+      problems.add(problem);
+    }
+    if (skipped.merge(Skip.UNREADABLE, 1L, Long::sum) > MAX_UNREADABLE) {
+      throw refusal("Over " + MAX_UNREADABLE + " records are unreadable. ", problems.getFirst());
+    }
+  }
+
+  Body finish(long hash) {
+    if (links == 0 && skipped.size() == 1 && !problems.isEmpty()) {
+      throw refusal("No record is readable. ", problems.getFirst());
+    }
+    if (builder.size() > 0) {
+      pack();
+    }
+    var counts = new LinkedHashMap<String, Long>();
+    skipped.forEach((reason, count) -> counts.put(reason.name().toLowerCase(Locale.ROOT), count));
+    return new Body(
+        List.copyOf(chunks),
+        links,
+        hash,
+        Collections.unmodifiableMap(counts),
+        List.copyOf(problems));
+  }
+
+  static Unreadable tooManyTags() {
+    return new Unreadable("a link may have " + Link.MAX_TAGS + " tags");
+  }
+
+  static Refusal refusal(String preface, Problem problem) {
+    return new Refusal(
+        Code.INVALID_LINK,
+        preface + "Line " + problem.line() + ": " + problem.detail() + ".",
+        Map.of("line", problem.line()));
+  }
+
+  private List<String> withRequestTags(List<String> ownTags) throws Unreadable {
+    var tags = new ArrayList<String>();
+    for (List<String> some : List.of(ownTags, reading.tags())) {
+      for (String tag : some) {
+        if (!tags.contains(tag)) {
+          tags.add(tag);
+        }
+      }
+    }
+    if (tags.size() > Link.MAX_TAGS) {
+      throw tooManyTags();
+    }
+    return List.copyOf(tags);
+  }
+
+  private void pack() {
+    PackedChunk packed = PackedChunk.of(builder.take());
+    onPacked.accept(packed.bytes().length);
+    chunks.add(packed);
+  }
+}

@@ -1,0 +1,58 @@
+package io.ringstream.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.PackedChunk;
+import java.io.ByteArrayInputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Reads bodies for tests. They share one reader, so each also shows that it is left clean. */
+final class Bodies {
+  static final Instant NOW = Instant.parse("2026-05-05T05:05:05Z");
+
+  private static final BodyReader READER = new BodyReader();
+
+  private Bodies() {}
+
+  static Reading as(Format format, String... extras) {
+    return new Reading(format, false, "probe", null, List.of(), Set.of(extras), NOW.toEpochMilli());
+  }
+
+  static Reading skippingErrors() {
+    return new Reading(Format.LINKS, true, "probe", null, List.of(), Set.of(), NOW.toEpochMilli());
+  }
+
+  static Body read(Reading reading, byte[] body) {
+    return READER.read(new ByteArrayInputStream(body), null, reading, bytes -> {});
+  }
+
+  static Body read(Reading reading, String body) {
+    return read(reading, body.getBytes(UTF_8));
+  }
+
+  static Refusal refusal(Reading reading, byte[] body) {
+    return catchThrowableOfType(Refusal.class, () -> read(reading, body));
+  }
+
+  static Refusal refusal(Reading reading, String body) {
+    return refusal(reading, body.getBytes(UTF_8));
+  }
+
+  static List<Link> links(Body body) {
+    return body.chunks().stream()
+        .map(PackedChunk::unpack)
+        .flatMap(chunk -> IntStream.range(0, chunk.size()).mapToObj(chunk::link))
+        .toList();
+  }
+
+  /** Each link as its two names with a space between. */
+  static List<String> pairs(Body body) {
+    return links(body).stream().map(link -> link.src() + " " + link.dst()).toList();
+  }
+}
