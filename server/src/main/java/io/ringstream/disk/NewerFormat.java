@@ -1,0 +1,17 @@
+package io.ringstream.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** A file is sound, but a later release wrote it. It must be left alone, not repaired. */
+public final class NewerFormat extends UncheckedIOException {
+  private static final long serialVersionUID = 1;
+
+  public NewerFormat(Path file, int version, int known) {
+    super(
+        "%s has format %d and this release reads only up to %d: run the release that wrote it."
+            .formatted(file, version, known),
+        new IOException("unknown format"));
+  }
+}

@@ -1,0 +1,60 @@
+package io.ringstream.store;
+
+import io.ringstream.link.Chunk;
+import io.ringstream.link.ChunkBuilder;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Merges runs of small consecutive chunks into full ones, and passes the rest on untouched. */
+final class Repacker {
+  /** A chunk with fewer links spends too many bytes on names that its neighbours also hold. */
+  static final int SMALL_CHUNK_LINKS = 512;
+
+  private final Consumer<StoredChunk> out;
+  private final ChunkBuilder builder = new ChunkBuilder();
+  private final long[] positions = new long[Chunk.MAX_LINKS];
+  private long passedOn;
+  private long received;
+
+  Repacker(long from, Consumer<StoredChunk> out) {
+    this.out = out;
+    passedOn = from;
+    received = from;
+  }
+
+  void add(StoredChunk chunk) {
+    if (chunk.from() != received) {
+      throw new IllegalArgumentException("Chunk " + chunk.span() + " does not follow " + received);
+    }
+    if (chunk.links() >= SMALL_CHUNK_LINKS) {
+      flush();
+      out.accept(chunk);
+      passedOn = chunk.to();
+    } else if (chunk.links() > 0) {
+      gather(chunk.chunk().unpack(), chunk.positions());
+    }
+    received = chunk.to();
+  }
+
+  void flush() {
+    if (passedOn < received) {
+      passOn(received);
+    }
+  }
+
+  private void gather(Chunk links, long[] positionOfRow) {
+    for (int row = 0; row < links.size(); row++) {
+      if (builder.isFull()) {
+        passOn(positionOfRow[row]);
+      }
+      positions[builder.size()] = positionOfRow[row];
+      builder.add(links, row);
+    }
+  }
+
+  private void passOn(long to) {
+    long[] gathered = Arrays.copyOf(positions, builder.size());
+    out.accept(StoredChunk.of(new Span(passedOn, to), gathered, builder.take()));
+    passedOn = to;
+  }
+}

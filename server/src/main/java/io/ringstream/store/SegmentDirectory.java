@@ -1,0 +1,145 @@
+package io.ringstream.store;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.Durably;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files of one store: how they are named, found after a crash, and removed. */
+final class SegmentDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+  private static final String OPEN_SEGMENT = "open";
+  private static final String DAMAGED_SUFFIX = ".damaged";
+
+  private final Path path;
+  private final boolean onlyCopy;
+  private final AtomicLong lastSerial = new AtomicLong();
+
+  SegmentDirectory(Path path, boolean onlyCopy) {
+    this.path = path;
+    this.onlyCopy = onlyCopy;
+  }
+
+  /** Clears away what a crash left, and lists, in order, the segments that start before an end. */
+  List<ClosedSegment> recover(long end) {
+    Durably.createDirectories(path);
+    // A merged file's name must be safe on disk before the files that it replaces are deleted.
+    sync();
+    var found = new ArrayList<ClosedSegment>();
+    for (Path file : list()) {
+      SegmentName name = SegmentName.of(file).orElse(null);
+      if (name != null && name.from() < end) {
+        inspect(file, name, found);
+      } else if (name != null || isUnfinished(file)) {
+        delete(file);
+      }
+    }
+    List<ClosedSegment> tiling = keepNewest(found);
+    sync();
+    return tiling;
+  }
+
+  SegmentWriter startOpenSegment(long from) {
+    return new SegmentWriter(path.resolve(OPEN_SEGMENT), Contents.startingAt(from, false));
+  }
+
+  /** Starts the one file that upkeep may have under way. */
+  SegmentWriter startDraft(Contents empty) {
+    return new SegmentWriter(path.resolve("draft" + Durably.TEMPORARY_SUFFIX), empty);
+  }
+
+  long nextSerial() {
+    return lastSerial.incrementAndGet();
+  }
+
+  /** Gives a finished file its name, which lasts once {@link #sync} is called. */
+  void admit(SegmentWriter finished, ClosedSegment segment) {
+    finished.moveInto(path, segment.name());
+  }
+
+  Path fileOf(ClosedSegment segment) {
+    return segment.name().in(path);
+  }
+
+  void delete(ClosedSegment segment) {
+    delete(fileOf(segment));
+  }
+
+  /** Takes a damaged file out of use. If no other copy exists, someone may want what is left. */
+  void condemn(Path file, DamagedFile damage) {
+    if (!onlyCopy || !Files.exists(file)) {
+      LOG.warn("{}. Its links must come from another copy.", damage.getMessage());
+      delete(file);
+      return;
+    }
+    Path aside = file.resolveSibling(file.getFileName() + DAMAGED_SUFFIX);
+    LOG.error("{}. It was the only copy, and is kept as {}.", damage.getMessage(), aside);
+    try {
+      Files.move(file, aside, REPLACE_EXISTING);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot set aside " + file, e);
+    }
+  }
+
+  void sync() {
+    Durably.syncDirectory(path);
+  }
+
+  private void inspect(Path file, SegmentName name, List<ClosedSegment> sound) {
+    lastSerial.accumulateAndGet(name.serial(), Math::max);
+    try (SegmentFile segment = SegmentFile.open(file)) {
+      SegmentFile.Footer footer = segment.readFooter();
+      sound.add(new ClosedSegment(name.serial(), footer.fileBytes(), footer.contents()));
+    } catch (DamagedFile damage) {
+      condemn(file, damage);
+    }
+  }
+
+  /** Finishes any replacement that a crash interrupted, by deleting the files it replaced. */
+  private List<ClosedSegment> keepNewest(List<ClosedSegment> found) {
+    found.sort(Comparator.comparingLong(ClosedSegment::serial).reversed());
+    var kept = new TreeMap<Long, ClosedSegment>();
+    for (ClosedSegment segment : found) {
+      Map.Entry<Long, ClosedSegment> nearest = kept.lowerEntry(segment.span().to());
+      if (nearest != null && nearest.getValue().span().overlaps(segment.span())) {
+        delete(segment);
+      } else {
+        kept.put(segment.span().from(), segment);
+      }
+    }
+    return List.copyOf(kept.values());
+  }
+
+  private List<Path> list() {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list " + path, e);
+    }
+  }
+
+  private static boolean isUnfinished(Path file) {
+    return file.endsWith(OPEN_SEGMENT) || file.toString().endsWith(Durably.TEMPORARY_SUFFIX);
+  }
+
+  private static void delete(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot delete " + file, e);
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package io.ringstream.store;
+
+import io.ringstream.api.Link;
+import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.FileBytes;
+import io.ringstream.disk.NewerFormat;
+import io.ringstream.link.Chunk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/**
+ * The bytes of a segment. The open segment is only frames; closing it adds the rest.
+ *
+ * <pre>
+ * frame | frame | ... | index | footer | stamp
+ *
+ * frame  = length of the frame i32 | from i64 | to i64 | length of survivors i32
+ *          | survivors | packed chunk | CRC32C
+ * index  = first position of each block i64 ... | offset of each block i64 ... | CRC32C
+ * footer = from i64 | to i64 | links i64 | earliest i64 | latest i64 | chunks i32 | repacked u8
+ *          | blocks i32 | length of all frames i64 | CRC32C
+ * stamp  = magic i32 | version i32 | CRC32C
+ * </pre>
+ *
+ * Each checksum covers its own part, and together they cover every byte. The stamp has its own so
+ * that any release can tell a newer format from damage.
+ *
+ * <p>The static methods that are public serve tools, which look at the files of a stopped node.
+ */
+public final class SegmentFile implements AutoCloseable {
+  private static final int MAGIC = 0x52535347; // "RSSG"
+  private static final int VERSION = 1;
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
+  private static final int FRAME_OVERHEAD_BYTES = 24 + CHECKSUM_BYTES;
+  private static final int MAX_FRAME_BYTES = 1024 * 1024;
+  private static final int FOOTER_BYTES = 57 + CHECKSUM_BYTES;
+  private static final int STAMP_BYTES = 8 + CHECKSUM_BYTES;
+
+  record Footer(Contents contents, int blocks, long frameBytes) {
+    long fileBytes() {
+      return frameBytes + indexBytes(blocks) + FOOTER_BYTES + STAMP_BYTES;
+    }
+  }
+
+  private final Path path;
+  private final FileChannel channel;
+
+  private SegmentFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
+  }
+
+  /** Whether the file is named as a closed segment, the kind that {@link #check} is for. */
+  public static boolean isClosedSegment(Path path) {
+    return SegmentName.of(path).isPresent();
+  }
+
+  /** Verifies every byte of a closed segment, and describes it. */
+  public static Segment check(Path path) throws DamagedFile {
+    try (SegmentFile file = open(path)) {
+      Footer footer = file.readFooter();
+      Contents claimed = footer.contents();
+      var reader = new SegmentReader(file, file.readIndex(footer), file::read, claimed.from());
+      Contents found = Contents.startingAt(claimed.from(), claimed.repacked());
+      while (reader.hasNext()) {
+        found = found.plus(reader.next());
+      }
+      if (!found.equals(claimed)) {
+        throw file.damaged("its footer does not describe its chunks");
+      }
+      return new ClosedSegment(0, footer.fileBytes(), found).describe();
+    }
+  }
+
+  /**
+   * Decodes the links in any file of a store: closed, open, half written or set aside. It stops
+   * quietly at the first bytes that are not a sound frame, so only {@link #check} proves it whole.
+   */
+  public static void forEachLink(Path path, Consumer<Link> action) {
+    try (SegmentFile file = open(path)) {
+      for (long offset = 0; offset < file.size(); ) {
+        int length = file.frameLength(file.read(offset, Integer.BYTES), MAX_FRAME_BYTES);
+        Chunk chunk = chunkIn(file.takeFrame(file.read(offset, length))).chunk().unpack();
+        for (int row = 0; row < chunk.size(); row++) {
+          action.accept(chunk.link(row));
+        }
+        offset += length;
+      }
+    } catch (DamagedFile endOfFrames) {
+      // The index, or a torn write.
+    }
+  }
+
+  static SegmentFile open(Path path) throws DamagedFile {
+    try {
+      return new SegmentFile(path, FileChannel.open(path));
+    } catch (NoSuchFileException e) {
+      throw new DamagedFile(path, "it has vanished");
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open " + path, e);
+    }
+  }
+
+  static int frameBytes(StoredChunk chunk) {
+    return FRAME_OVERHEAD_BYTES + chunk.survivors().length + chunk.packed().length;
+  }
+
+  static void putFrame(ByteBuffer out, StoredChunk chunk) {
+    int start = out.position();
+    out.putInt(frameBytes(chunk)).putLong(chunk.from()).putLong(chunk.to());
+    out.putInt(chunk.survivors().length).put(chunk.survivors()).put(chunk.packed());
+    putChecksum(out, start);
+  }
+
+  /** Verifies the next frame in a block and steps over it. */
+  ByteBuffer takeFrame(ByteBuffer block) throws DamagedFile {
+    int length = frameLength(block, block.remaining());
+    ByteBuffer frame = verified(block.slice(block.position(), length), "a chunk");
+    block.position(block.position() + length);
+    return frame;
+  }
+
+  static Span spanOf(ByteBuffer frame) {
+    return new Span(frame.getLong(Integer.BYTES), frame.getLong(Integer.BYTES + Long.BYTES));
+  }
+
+  static StoredChunk chunkIn(ByteBuffer frame) {
+    int length = frame.getInt();
+    long from = frame.getLong();
+    long to = frame.getLong();
+    byte[] survivors = new byte[frame.getInt()];
+    byte[] packed = new byte[length - FRAME_OVERHEAD_BYTES - survivors.length];
+    frame.get(survivors).get(packed);
+    return new StoredChunk(from, to, survivors, packed);
+  }
+
+  /** All that follows the frames. */
+  static ByteBuffer ending(Contents contents, BlockIndex index) {
+    int blocks = index.blocks();
+    ByteBuffer out = ByteBuffer.allocate(indexBytes(blocks) + FOOTER_BYTES + STAMP_BYTES);
+    out.asLongBuffer().put(index.positions(), 0, blocks).put(index.offsets(), 0, blocks);
+    putChecksum(out.position(indexBytes(blocks) - CHECKSUM_BYTES), 0);
+
+    int footer = out.position();
+    out.putLong(contents.from()).putLong(contents.to()).putLong(contents.links());
+    out.putLong(contents.earliestMillis()).putLong(contents.latestMillis());
+    out.putInt(contents.chunks()).put((byte) (contents.repacked() ? 1 : 0));
+    putChecksum(out.putInt(blocks).putLong(index.frameBytes()), footer);
+
+    int stamp = out.position();
+    putChecksum(out.putInt(MAGIC).putInt(VERSION), stamp);
+    return out.flip();
+  }
+
+  Footer readFooter() throws DamagedFile {
+    long size = size();
+    ByteBuffer tail = read(size - FOOTER_BYTES - STAMP_BYTES, FOOTER_BYTES + STAMP_BYTES);
+    checkStamp(verified(tail.slice(FOOTER_BYTES, STAMP_BYTES), "the stamp"));
+    ByteBuffer in = verified(tail.slice(0, FOOTER_BYTES), "the footer");
+    var contents =
+        new Contents(
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getInt(),
+            in.get() == 1);
+    var footer = new Footer(contents, in.getInt(), in.getLong());
+    if (footer.fileBytes() != size) {
+      throw damaged("it has " + size + " bytes, not " + footer.fileBytes());
+    }
+    if (SegmentName.of(path).filter(name -> name.from() != contents.from()).isPresent()) {
+      throw damaged("it holds " + contents.span() + ", unlike its name");
+    }
+    return footer;
+  }
+
+  BlockIndex readIndex(Footer footer) throws DamagedFile {
+    int blocks = footer.blocks();
+    long[] positions = new long[blocks];
+    long[] offsets = new long[blocks];
+    ByteBuffer in = verified(read(footer.frameBytes(), indexBytes(blocks)), "the index");
+    in.asLongBuffer().get(positions).get(offsets);
+    return new BlockIndex(positions, offsets, blocks, footer.contents().to(), footer.frameBytes());
+  }
+
+  ByteBuffer read(long offset, int length) throws DamagedFile {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    read(offset, bytes);
+    return bytes.flip();
+  }
+
+  void read(long offset, ByteBuffer into) throws DamagedFile {
+    try {
+      if (offset >= 0 && FileBytes.read(channel, offset, into)) {
+        return;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path, e);
+    }
+    throw damaged("it is cut short");
+  }
+
+  DamagedFile damaged(String reason) {
+    return new DamagedFile(path, reason);
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot close " + path, e);
+    }
+  }
+
+  private long size() {
+    try {
+      return channel.size();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path, e);
+    }
+  }
+
+  private int frameLength(ByteBuffer in, int limit) throws DamagedFile {
+    int length = in.remaining() < Integer.BYTES ? 0 : in.getInt(in.position());
+    if (length < FRAME_OVERHEAD_BYTES || length > limit) {
+      throw damaged("the length of a chunk is impossible");
+    }
+    return length;
+  }
+
+  private void checkStamp(ByteBuffer stamp) throws DamagedFile {
+    if (stamp.getInt() != MAGIC) {
+      throw damaged("it is not a segment");
+    }
+    int version = stamp.getInt();
+    if (version != VERSION) {
+      throw new NewerFormat(path, version, VERSION);
+    }
+  }
+
+  private ByteBuffer verified(ByteBuffer part, String what) throws DamagedFile {
+    int end = part.limit() - CHECKSUM_BYTES;
+    if (part.getInt(end) != FileBytes.checksum(part, 0, end)) {
+      throw damaged("the checksum of " + what + " is wrong");
+    }
+    return part;
+  }
+
+  private static void putChecksum(ByteBuffer out, int start) {
+    out.putInt(FileBytes.checksum(out, start, out.position()));
+  }
+
+  private static int indexBytes(int blocks) {
+    return 2 * Long.BYTES * blocks + CHECKSUM_BYTES;
+  }
+}

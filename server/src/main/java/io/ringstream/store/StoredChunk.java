@@ -1,0 +1,83 @@
+package io.ringstream.store;
+
+import io.ringstream.link.Chunk;
+import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.PackedChunk;
+import java.util.BitSet;
+
+/**
+ * All the surviving links with positions in [from, to). Plain data, which nodes send to each other.
+ *
+ * @param survivors where the links are; empty if they follow on from {@code from}
+ * @param packed the bytes of a {@link PackedChunk}; empty if there are no links
+ */
+public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
+  private static final ThreadLocal<ChunkBuilder> BUILDER =
+      ThreadLocal.withInitial(ChunkBuilder::new);
+  private static final PackedChunk NO_LINKS = PackedChunk.of(new ChunkBuilder().take());
+
+  /** A chunk as it is first saved: one link at each position. */
+  public static StoredChunk dense(long from, PackedChunk chunk) {
+    return new StoredChunk(from, from + chunk.links(), Survivors.DENSE, chunk.bytes());
+  }
+
+  /** A stretch of positions that hold no link. */
+  public static StoredChunk vacant(Span span) {
+    return new StoredChunk(span.from(), span.to(), Survivors.DENSE, new byte[0]);
+  }
+
+  /** Packs {@code links}, which may be none, given the position of each. */
+  static StoredChunk of(Span span, long[] positions, Chunk links) {
+    if (links.size() == 0) {
+      return vacant(span);
+    }
+    byte[] survivors = Survivors.encode(span.from(), positions);
+    return new StoredChunk(span.from(), span.to(), survivors, PackedChunk.of(links).bytes());
+  }
+
+  public Span span() {
+    return new Span(from, to);
+  }
+
+  public int links() {
+    return chunk().links();
+  }
+
+  /** The position of each row, ascending. */
+  public long[] positions() {
+    return Survivors.decode(from, survivors, links());
+  }
+
+  /** The links. If there are none, it unpacks to a chunk with no rows. */
+  public PackedChunk chunk() {
+    return packed.length == 0 ? NO_LINKS : new PackedChunk(packed);
+  }
+
+  /** The same span without some rows, and without the names and tags that only they used. */
+  public StoredChunk without(BitSet rows) {
+    return rows.isEmpty() ? this : select(span(), rows);
+  }
+
+  /** The part that lies in {@code span}, which must overlap this chunk. */
+  public StoredChunk within(Span span) {
+    if (span.covers(span())) {
+      return this;
+    }
+    return select(new Span(Math.max(from, span.from()), Math.min(to, span.to())), new BitSet());
+  }
+
+  private StoredChunk select(Span span, BitSet dropped) {
+    long[] positions = positions();
+    var kept = new BitSet();
+    for (int row = 0; row < positions.length; row++) {
+      kept.set(row, span.contains(positions[row]) && !dropped.get(row));
+    }
+    if (kept.isEmpty()) {
+      return vacant(span);
+    }
+    Chunk links = chunk().unpack();
+    ChunkBuilder builder = BUILDER.get();
+    kept.stream().forEach(row -> builder.add(links, row));
+    return of(span, kept.stream().mapToLong(row -> positions[row]).toArray(), builder.take());
+  }
+}
