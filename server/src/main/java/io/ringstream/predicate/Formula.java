@@ -1,0 +1,46 @@
+package io.ringstream.predicate;
+
+import java.util.List;
+
+/**
+ * A checked predicate as plain data, with {@code now} and every other constant worked out. It is
+ * true or false of every link, and cannot fail.
+ *
+ * <p>Formulas are stored for good. The names and meanings of these records, and of those in {@link
+ * Text} and {@link Quantity}, may be added to but never changed.
+ */
+public sealed interface Formula extends Term {
+  record Constant(boolean value) implements Formula {}
+
+  record Not(Formula operand) implements Formula {}
+
+  record And(List<Formula> operands) implements Formula {}
+
+  record Or(List<Formula> operands) implements Formula {}
+
+  record Xor(Formula left, Formula right) implements Formula {}
+
+  record Choice(Formula condition, Formula then, Formula otherwise) implements Formula {}
+
+  /** The link's time is less than {@code millis}. */
+  record Before(long millis) implements Formula {}
+
+  record Related(Text left, Relation relation, Text right) implements Formula {}
+
+  record OneOf(Text text, List<String> words) implements Formula {}
+
+  /** Some part of {@code text} matches an RE2 expression. */
+  record Matches(Text text, String regex) implements Formula {}
+
+  record Less(Quantity left, Quantity right) implements Formula {}
+
+  record Equal(Quantity left, Quantity right) implements Formula {}
+
+  enum Relation {
+    EQUALS,
+    PRECEDES,
+    STARTS_WITH,
+    ENDS_WITH,
+    CONTAINS
+  }
+}

@@ -1,0 +1,69 @@
+package io.ringstream.predicate;
+
+import dev.cel.common.CelIssue;
+import dev.cel.common.CelOptions;
+import dev.cel.common.CelSourceLocation;
+import dev.cel.common.CelValidationException;
+import dev.cel.common.types.ListType;
+import dev.cel.common.types.SimpleType;
+import dev.cel.compiler.CelCompiler;
+import dev.cel.compiler.CelCompilerFactory;
+import dev.cel.parser.CelStandardMacro;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import java.time.Instant;
+import java.util.Map;
+
+/** Checks an analyst's CEL and turns it into a {@link Formula}. The only way in to dev.cel. */
+public final class PredicateCompiler {
+  static final CelOptions OPTIONS =
+      CelOptions.current()
+          .enablePrattParser(true)
+          .enableHeterogeneousNumericComparisons(true)
+          .maxExpressionCodePointSize(32_768)
+          .maxParseRecursionDepth(64)
+          .maxParseExpressionNodeCount(5_000)
+          .build();
+
+  static final CelCompiler CHECKER =
+      CelCompilerFactory.standardCelCompilerBuilder()
+          .setOptions(OPTIONS)
+          .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
+          .addVar("time", SimpleType.TIMESTAMP)
+          .addVar("now", SimpleType.TIMESTAMP)
+          .addVar("src", SimpleType.STRING)
+          .addVar("dst", SimpleType.STRING)
+          .addVar("sensor", SimpleType.STRING)
+          .addVar("tags", ListType.create(SimpleType.STRING))
+          .setResultType(SimpleType.BOOL)
+          .build();
+
+  private PredicateCompiler() {}
+
+  /**
+   * The formula that {@code cel} means when ordered at {@code now}.
+   *
+   * @throws Refusal with a {@code line} and {@code column}, both from 1, if it is malformed, not
+   *     Boolean, too costly, able to fail while running, or not supported
+   */
+  public static Formula compile(String cel, Instant now) {
+    try {
+      return new Translation(CHECKER.compile(cel).getAst()).formula(now);
+    } catch (CelValidationException invalid) {
+      CelIssue first = invalid.getErrors().getFirst();
+      throw refusal(first.getMessage(), first.getSourceLocation());
+    }
+  }
+
+  /** Loads dev.cel now, so that the first order does not wait for it. */
+  public static void warmUp() {
+    compile("time < now - duration('720h') && !('kept' in tags)", Instant.EPOCH);
+  }
+
+  /** dev.cel counts columns from 0, and gives -1 for a fault of the whole expression. */
+  static Refusal refusal(String detail, CelSourceLocation where) {
+    int line = Math.max(1, where.getLine());
+    int column = Math.max(0, where.getColumn()) + 1;
+    return new Refusal(Code.INVALID_PREDICATE, detail, Map.of("line", line, "column", column));
+  }
+}

@@ -1,0 +1,43 @@
+package io.ringstream.predicate;
+
+import java.util.List;
+
+/** A whole number within a {@link Formula}. */
+public sealed interface Quantity extends Term {
+  record Whole(long value) implements Quantity {}
+
+  /** In code points. */
+  record Length(Text text) implements Quantity {}
+
+  /** How many of {@code formulas} are true. */
+  record Count(List<Formula> formulas) implements Quantity {}
+
+  /** How many of the link's tags, each in turn as {@link Text.Tag}, make {@code where} true. */
+  record TagCount(int variable, Formula where) implements Quantity {}
+
+  /** A part of the link's time, as read in a {@link java.time.ZoneId}. */
+  record TimePart(Part part, String zone) implements Quantity {}
+
+  /** The compiler has shown that it cannot overflow. */
+  record Arithmetic(Quantity left, Operator operator, Quantity right) implements Quantity {}
+
+  enum Operator {
+    PLUS,
+    MINUS,
+    TIMES
+  }
+
+  /** As in CEL, all but the year and the date count from 0, and a week begins on Sunday. */
+  enum Part {
+    YEAR,
+    MONTH,
+    DAY_OF_YEAR,
+    DAY_OF_MONTH,
+    DATE,
+    DAY_OF_WEEK,
+    HOUR,
+    MINUTE,
+    SECOND,
+    MILLISECOND
+  }
+}

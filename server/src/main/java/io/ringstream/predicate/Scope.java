@@ -1,0 +1,44 @@
+package io.ringstream.predicate;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The variables that a subexpression can see, and how many loops over the tags enclose it. */
+record Scope(Map<String, Value> variables, int tagLoops) {
+  static Scope ofLink(Instant now) {
+    return new Scope(
+        Map.of(
+            "time",
+            new Value.Timed(TimeLine.TIME),
+            "now",
+            new Value.Known(now),
+            "src",
+            Value.of(new Text.Field(Text.Name.SRC)),
+            "dst",
+            Value.of(new Text.Field(Text.Name.DST)),
+            "sensor",
+            Value.of(new Text.Field(Text.Name.SENSOR)),
+            "tags",
+            new Value.Tags()),
+        0);
+  }
+
+  Scope with(String name, Value value) {
+    var inner = new HashMap<>(variables);
+    inner.put(name, value);
+    return new Scope(inner, tagLoops);
+  }
+
+  Scope withTag(String name) {
+    Value tag = Value.of(new Text.Tag(nextTagVariable()));
+    return new Scope(with(name, tag).variables, tagLoops + 1);
+  }
+
+  int nextTagVariable() {
+    if (tagLoops == Row.MAX_TAG_VARIABLES) {
+      throw new Objection("Searches of tags are nested too deeply. Join them with && instead.");
+    }
+    return tagLoops;
+  }
+}

@@ -1,0 +1,124 @@
+package io.ringstream.predicate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+
+/** What the compiler knows of a subexpression's value before it has seen any link. */
+sealed interface Value {
+  /** A constant, as dev.cel represents it. */
+  record Known(Object constant) implements Value {}
+
+  /** A Boolean, string or integer that depends on the link. */
+  record Varying(Term term) implements Value {}
+
+  /** A timestamp or duration that depends on the link's time. */
+  record Timed(TimeLine line) implements Value {}
+
+  /** An integer that only rises, or only falls, with the link's time in milliseconds. */
+  record Monotone(LongUnaryOperator atMillis) implements Value {}
+
+  /** The link's tags. */
+  record Tags() implements Value {}
+
+  /** A list of a known length, not all constant. */
+  record Items(List<Value> values) implements Value {}
+
+  /** A filtered list, of which only the length can be had. */
+  record Filtered(Quantity size) implements Value {}
+
+  /**
+   * A ternary that is not Boolean. Whatever is done to it is done to both arms, until a Boolean
+   * results, so formulas need only the one kind of choice.
+   */
+  record Branch(Formula condition, Value then, Value otherwise) implements Value {}
+
+  static Value of(Term term) {
+    return term instanceof Formula.Constant known ? new Known(known.value()) : new Varying(term);
+  }
+
+  static Value list(List<Value> values) {
+    return values.stream().allMatch(Known.class::isInstance)
+        ? new Known(values.stream().map(Value::constant).toList())
+        : new Items(values);
+  }
+
+  static Value choice(Formula condition, Value then, Value otherwise) {
+    return then.isFormula() && otherwise.isFormula()
+        ? of(new Formula.Choice(condition, then.formula(), otherwise.formula()))
+        : new Branch(condition, then, otherwise);
+  }
+
+  /** Applies {@code operation} to this, or to each arm if this is a branch. */
+  default Value eachArm(Function<Value, Value> operation) {
+    return this instanceof Branch(Formula condition, Value then, Value otherwise)
+        ? choice(condition, then.eachArm(operation), otherwise.eachArm(operation))
+        : operation.apply(this);
+  }
+
+  default boolean isFormula() {
+    return this instanceof Known(Boolean _) || this instanceof Varying(Formula _);
+  }
+
+  default boolean isText() {
+    return this instanceof Known(String _) || this instanceof Varying(Text _);
+  }
+
+  default boolean isList() {
+    return this instanceof Known(List<?> _) || this instanceof Items;
+  }
+
+  default Object constant() {
+    if (this instanceof Known(Object constant)) {
+      return constant;
+    }
+    throw new Objection("This must be a constant, and cannot depend on the link.");
+  }
+
+  default Formula formula() {
+    return switch (this) {
+      case Known(Boolean truth) -> new Formula.Constant(truth);
+      case Varying(Formula formula) -> formula;
+      default -> throw new Objection("This must be true or false. Compare it with something.");
+    };
+  }
+
+  default Text text() {
+    return switch (this) {
+      case Known(String text) when UTF_8.newEncoder().canEncode(text) -> new Text.Literal(text);
+      case Varying(Text text) -> text;
+      default -> throw new Objection("This needs a string of whole Unicode characters.");
+    };
+  }
+
+  default Quantity quantity() {
+    return switch (this) {
+      case Known(Long number) -> new Quantity.Whole(number);
+      case Varying(Quantity quantity) -> quantity;
+      case Monotone _ ->
+          throw new Objection(
+              "This number can only be compared with a constant. Reckon with timestamps and"
+                  + " durations instead, as in now - time > duration(\"24h\").");
+      default ->
+          throw new Objection(
+              "This is not supported on values of these types. Use strings with strings and"
+                  + " integers with integers; for lists, use in, exists or all.");
+    };
+  }
+
+  /** The elements of a list of known length, or the keys of a map. */
+  default List<Value> elements() {
+    return switch (this) {
+      case Items(List<Value> values) -> values;
+      case Known(List<?> list) -> list.stream().<Value>map(Known::new).toList();
+      case Known(Map<?, ?> map) -> map.keySet().stream().<Value>map(Known::new).toList();
+      default ->
+          throw new Objection(
+              "This is not supported on this list. Use exists or all on tags themselves, as in"
+                  + " tags.exists(t, t.startsWith(\"incident-\")).");
+    };
+  }
+}
