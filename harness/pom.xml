@@ -13,6 +13,13 @@
   <artifactId>ringstream-harness</artifactId>
   <description>Workloads, an oracle, tests on real processes, and benchmarks.</description>
 
+  <properties>
+    <!-- Tests on real processes are named *IT. Those tagged "long" run only with -Plong. -->
+    <excludedGroups>long</excludedGroups>
+    <!-- One cluster at a time for every six cores. -->
+    <clusters.at.once>0.17C</clusters.at.once>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.ringstream</groupId>
@@ -26,6 +33,25 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <forkCount>${clusters.at.once}</forkCount>
+          <systemPropertyVariables>
+            <ringstream.home>${project.parent.basedir}</ringstream.home>
+            <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
@@ -43,4 +69,13 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>long</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
+  </profiles>
 </project>

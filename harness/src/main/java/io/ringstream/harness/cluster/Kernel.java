@@ -1,0 +1,71 @@
+package io.ringstream.harness.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The kernel's own account of processes, which nothing in them can flatter. */
+public final class Kernel {
+  private Kernel() {}
+
+  /** Every byte sent over loopback by anyone on this machine, packet headers included. */
+  public static long loopbackBytes() {
+    try {
+      return number(field(Files.readAllLines(Path.of("/proc/net/dev")), "lo"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A zombie is dead once its last thread has gone, and with it its ports and file locks. */
+  static boolean isAlive(long pid) {
+    List<String> status = status(pid);
+    return !status.isEmpty()
+        && (!field(status, "State").startsWith("Z") || number(field(status, "Threads")) > 1);
+  }
+
+  static boolean isPaused(long pid) {
+    return field(status(pid), "State").startsWith("T");
+  }
+
+  /** 0 once the process has gone. */
+  static long peakResidentBytes(long pid) {
+    return number(field(status(pid), "VmHWM")) * 1024;
+  }
+
+  /** 0 once the process has gone. */
+  static long cpuNanos(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(Duration::toNanos)
+        .orElse(0L);
+  }
+
+  static void signal(long pid, String signal) {
+    Command.run(List.of("sh", "-c", "kill -" + signal + " " + pid)).requireSuccess();
+  }
+
+  private static List<String> status(long pid) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + pid + "/status"));
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+
+  private static String field(List<String> lines, String name) {
+    return lines.stream()
+        .map(String::strip)
+        .filter(line -> line.startsWith(name + ":"))
+        .map(line -> line.substring(name.length() + 1).strip())
+        .findFirst()
+        .orElse("0");
+  }
+
+  private static long number(String field) {
+    return Long.parseLong(field.split("\\s", 2)[0]);
+  }
+}

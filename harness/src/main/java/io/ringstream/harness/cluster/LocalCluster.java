@@ -1,0 +1,224 @@
+package io.ringstream.harness.cluster;
+
+import io.ringstream.api.Json;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Endpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real processes in a folder of its own. Each fault returns only once the kernel
+ * confirms that it has struck. The nodes end when this is closed, or else when this JVM does.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private final ClusterSpec spec;
+  private final Path dir;
+  private final PortBlock ports;
+  private final Thread reaper = new Thread(this::killAll);
+  private final Client client;
+  private final Map<Long, Usage> usageByPid = new ConcurrentHashMap<>();
+  private final Set<Long> endedOnPurpose = ConcurrentHashMap.newKeySet();
+
+  /** What {@code cluster.json} holds. */
+  private record Listing(@Nullable String token, List<Node> nodes) {}
+
+  private record Node(int id, String url, long pid, String data) {}
+
+  /** Over all the processes that the cluster has had: their sum of CPU, and the highest peak. */
+  public record Usage(long cpuNanos, long peakResidentBytes) {
+    private Usage orLater(Usage later) {
+      return new Usage(
+          Math.max(cpuNanos, later.cpuNanos), Math.max(peakResidentBytes, later.peakResidentBytes));
+    }
+
+    private Usage plus(Usage other) {
+      return new Usage(
+          cpuNanos + other.cpuNanos, Math.max(peakResidentBytes, other.peakResidentBytes));
+    }
+  }
+
+  private LocalCluster(ClusterSpec spec, Path dir) {
+    this.spec = spec;
+    this.dir = dir;
+    this.ports = PortBlock.claim();
+    Runtime.getRuntime().addShutdownHook(reaper);
+    try {
+      launchAll();
+      Listing listing = listing();
+      this.client =
+          new Client(
+              listing.nodes().stream()
+                  .map(node -> new Endpoint(URI.create(node.url()), listing.token()))
+                  .toList());
+      client.awaitWhole();
+    } catch (RuntimeException e) {
+      close();
+      throw new IllegalStateException("The cluster in " + dir + " did not start", e);
+    }
+  }
+
+  /** Starts a cluster in a new folder under {@code parent}, and returns once it is whole. */
+  public static LocalCluster start(ClusterSpec spec, Path parent) {
+    try {
+      Path dir = Files.createTempDirectory(Files.createDirectories(parent), "cluster-");
+      return new LocalCluster(spec, dir.toAbsolutePath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public ClusterSpec spec() {
+    return spec;
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  public Client client() {
+    return client;
+  }
+
+  public Endpoint endpoint(int node) {
+    return client.nodes().get(node);
+  }
+
+  public Path data(int node) {
+    return Path.of(listing().nodes().get(node).data());
+  }
+
+  public long pid(int node) {
+    return listing().nodes().get(node).pid();
+  }
+
+  public void kill(int node) {
+    kill(List.of(pid(node)));
+  }
+
+  /** Kills every node at the same moment. */
+  public void killAll() {
+    kill(pids());
+  }
+
+  public void pause(int node) {
+    long pid = pid(node);
+    Kernel.signal(pid, "STOP");
+    Await.until("node " + node + " to pause", () -> pid, Kernel::isPaused);
+  }
+
+  public void resume(int node) {
+    Kernel.signal(pid(node), "CONT");
+  }
+
+  /** Kills a node and deletes its data. */
+  public void wipe(int node) {
+    kill(node);
+    Folders.delete(data(node));
+  }
+
+  /** Starts a node again, after killing it if it runs. Returns before it has caught up. */
+  public void restart(int node) {
+    kill(node);
+    launch("restart", List.of("--node", Integer.toString(node)));
+    endpoint(node).hangUp();
+  }
+
+  /** Stops every node in good order. */
+  public void stopAll() {
+    usage();
+    endedOnPurpose.addAll(pids());
+    launch("stop", List.of());
+  }
+
+  /** Starts every node again on its old data, and returns once the cluster answers. */
+  public void startAll() {
+    client.nodes().forEach(Endpoint::hangUp);
+    launchAll();
+  }
+
+  /** The nodes that have died although nobody killed or stopped them. */
+  public List<Integer> crashed() {
+    return listing().nodes().stream()
+        .filter(node -> !Kernel.isAlive(node.pid()) && !endedOnPurpose.contains(node.pid()))
+        .map(Node::id)
+        .toList();
+  }
+
+  public Usage usage() {
+    for (long pid : pids()) {
+      if (!endedOnPurpose.contains(pid)) {
+        var now = new Usage(Kernel.cpuNanos(pid), Kernel.peakResidentBytes(pid));
+        usageByPid.merge(pid, now, Usage::orLater);
+      }
+    }
+    return usageByPid.values().stream().reduce(new Usage(0, 0), Usage::plus);
+  }
+
+  /** Every file in every node's data folder whose name ends in {@code suffix}. */
+  public Map<Path, BasicFileAttributes> files(String suffix) {
+    var files = new TreeMap<Path, BasicFileAttributes>();
+    listing().nodes().forEach(node -> files.putAll(Folders.files(Path.of(node.data()))));
+    files.keySet().removeIf(file -> !file.toString().endsWith(suffix));
+    return files;
+  }
+
+  public long diskBytes(String suffix) {
+    return files(suffix).values().stream().mapToLong(BasicFileAttributes::size).sum();
+  }
+
+  /** Ends the nodes. The folder stays, for whoever wants to read the logs. */
+  @Override
+  public void close() {
+    killAll();
+    ports.close();
+    Runtime.getRuntime().removeShutdownHook(reaper);
+  }
+
+  private void kill(List<Long> pids) {
+    usage();
+    List<Long> victims = pids.stream().filter(Kernel::isAlive).filter(endedOnPurpose::add).toList();
+    victims.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+    Await.until("the kill", () -> victims, all -> all.stream().noneMatch(Kernel::isAlive));
+  }
+
+  private void launchAll() {
+    var options = new ArrayList<>(spec.options());
+    options.addAll(List.of("--nodes", Integer.toString(spec.nodes()), "--memory", spec.memory()));
+    options.addAll(List.of("--base-port", Integer.toString(ports.first())));
+    launch("start", options);
+  }
+
+  private void launch(String verb, List<String> options) {
+    var words = new ArrayList<>(List.of(spec.launcher().toString(), "local", verb));
+    words.addAll(List.of("--dir", dir.toString()));
+    words.addAll(options);
+    Command.run(words).requireSuccess();
+  }
+
+  private List<Long> pids() {
+    return listing().nodes().stream().map(Node::pid).toList();
+  }
+
+  private Listing listing() {
+    Path file = dir.resolve("cluster.json");
+    try {
+      return Files.exists(file)
+          ? Json.MAPPER.readValue(file.toFile(), Listing.class)
+          : new Listing(null, List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.ringstream.harness.http;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Order;
+import io.ringstream.api.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** A patient client: it takes the nodes in turn, and tries again whenever the contract says to. */
+public final class Client {
+  private static final Set<Order.State> UNDER_WAY = Set.of(Order.State.QUEUED, Order.State.RUNNING);
+
+  private final List<Endpoint> nodes;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  public Client(List<Endpoint> nodes) {
+    this.nodes = List.copyOf(nodes);
+  }
+
+  public List<Endpoint> nodes() {
+    return nodes;
+  }
+
+  /** Sends once, to the next node. */
+  public Reply sendOnce(Request request) {
+    return nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size())).send(request);
+  }
+
+  /** The first reply that is final, be it a success or not. */
+  public Reply send(Request request) {
+    return Await.until(
+        "a final reply to " + request, () -> sendOnce(request), reply -> !reply.invitesRetry());
+  }
+
+  /** Saves one batch exactly once, and returns its watermark. */
+  public long save(String lines) {
+    return send(Request.links(lines).from("client-" + UUID.randomUUID(), 0))
+        .as(Receipt.class)
+        .watermark();
+  }
+
+  public Answer.Summary summary() {
+    return send(Request.get("/v1/summary")).as(Answer.Summary.class);
+  }
+
+  public Answer.Group group(String entity) {
+    return send(Request.get("/v1/group").with("entity", entity)).as(Answer.Group.class);
+  }
+
+  public boolean connected(String a, String b) {
+    return send(Request.get("/v1/connected").with("a", a).with("b", b))
+        .as(Answer.Connected.class)
+        .connected();
+  }
+
+  public Status status() {
+    return send(Request.get("/v1/status")).as(Status.class);
+  }
+
+  /** Waits until every node says that the cluster is whole. */
+  public void awaitWhole() {
+    for (Endpoint node : nodes) {
+      Await.until(
+          node.url() + " to be whole",
+          () -> node.send(Request.get("/v1/status")),
+          reply -> reply.json().path("whole").asBoolean());
+    }
+  }
+
+  /** Orders a cut, and returns as soon as the order is accepted. */
+  public Order orderCut(String id, String drop) {
+    return send(Request.put("/v1/cuts/" + id, Map.of("drop", drop))).as(Order.class);
+  }
+
+  public Order cut(String id) {
+    return send(Request.get("/v1/cuts/" + id)).as(Order.class);
+  }
+
+  public List<Order> cuts() {
+    return send(Request.get("/v1/cuts")).as(Cuts.class).cuts();
+  }
+
+  public Order awaitCut(String id, Predicate<Order> wanted) {
+    return Await.until("cut " + id, () -> cut(id), wanted);
+  }
+
+  /** Whether an order is done, cancelled or failed. */
+  public static boolean hasEnded(Order order) {
+    return !UNDER_WAY.contains(order.state());
+  }
+
+  /** The body of an acknowledgement. */
+  public record Receipt(long watermark, long links) {}
+
+  private record Cuts(List<Order> cuts) {}
+}

@@ -1,0 +1,57 @@
+package io.ringstream.harness.http;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import org.jspecify.annotations.Nullable;
+
+/** One node's address, and the idle connections to it. */
+public final class Endpoint {
+  private static final int MAX_IDLE_CONNECTIONS = 1024;
+
+  /** Short, so that no request races with a node that closes idle connections. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(3);
+
+  private final URI url;
+  private final @Nullable String token;
+  private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS);
+
+  public Endpoint(URI url, @Nullable String token) {
+    this.url = url;
+    this.token = token;
+  }
+
+  public URI url() {
+    return url;
+  }
+
+  /** Sends exactly once. */
+  public Reply send(Request request) {
+    Connection connection = idle.pollFirst();
+    if (connection != null && connection.idleFor().compareTo(MAX_IDLE_TIME) > 0) {
+      connection.close();
+      hangUp();
+    }
+    if (connection == null || !connection.isOpen()) {
+      connection = connect();
+    }
+    Reply reply = connection.exchange(request);
+    if (!connection.isOpen() || !idle.offerFirst(connection)) {
+      connection.close();
+    }
+    return reply;
+  }
+
+  /** A connection of the caller's own. */
+  public Connection connect() {
+    return new Connection(url, token);
+  }
+
+  /** Closes the idle connections. The endpoint can still be used. */
+  public void hangUp() {
+    for (Connection each = idle.poll(); each != null; each = idle.poll()) {
+      each.close();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.ringstream.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Starts clusters for the tests of one class, and always ends them.
+ *
+ * <pre>
+ * &#64;RegisterExtension static final Clusters clusters = new Clusters();
+ * </pre>
+ *
+ * A cluster started in a test lasts for that test; one started before them all, for the class. A
+ * test fails if a node crashed or passed its memory cap. After a failure the cluster's folder stays
+ * under {@code target/clusters}.
+ */
+public final class Clusters implements BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+  private static final Path HOME = Path.of("target", "clusters");
+
+  private final List<LocalCluster> running = new ArrayList<>();
+  private int shared;
+  private boolean anyTestFailed;
+
+  public LocalCluster start(ClusterSpec spec) {
+    LocalCluster cluster = LocalCluster.start(spec, HOME);
+    running.add(cluster);
+    return cluster;
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    shared = running.size();
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    boolean failed = true;
+    try {
+      running.forEach(Clusters::requireHealthy);
+      failed = context.getExecutionException().isPresent();
+    } finally {
+      anyTestFailed |= failed;
+      end(running.subList(shared, running.size()), failed, context);
+    }
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    end(running, anyTestFailed || context.getExecutionException().isPresent(), context);
+  }
+
+  private static void requireHealthy(LocalCluster cluster) {
+    assertThat(cluster.crashed()).as("nodes that crashed in %s", cluster.dir()).isEmpty();
+    assertThat(cluster.usage().peakResidentBytes())
+        .as("peak resident bytes of a node")
+        .isLessThanOrEqualTo(cluster.spec().memoryBytes());
+  }
+
+  private static void end(List<LocalCluster> clusters, boolean keep, ExtensionContext context) {
+    for (LocalCluster cluster : clusters) {
+      cluster.close();
+      if (keep) {
+        System.err.println("The logs of " + context.getDisplayName() + " are in " + cluster.dir());
+      } else {
+        Folders.delete(cluster.dir());
+      }
+    }
+    clusters.clear();
+  }
+}
