@@ -1,0 +1,64 @@
+package io.ringstream.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.ringstream.api.Json;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+
+/** A request that is not yet addressed to a node. One thread makes it up, and then sends it. */
+final class Request {
+  private final HttpRequest.Builder draft = HttpRequest.newBuilder();
+  private final String method;
+  private final StringBuilder target;
+
+  Request(String method, String path) {
+    this.method = method;
+    this.target = new StringBuilder(path);
+    draft.method(method, BodyPublishers.noBody());
+  }
+
+  /** For one of the things in a collection. */
+  Request(String method, String collection, String id) {
+    this(method, collection + "/" + escape(id));
+  }
+
+  Request query(String name, Object value) {
+    target.append(target.indexOf("?") < 0 ? '?' : '&');
+    target.append(name).append('=').append(escape(value.toString()));
+    return this;
+  }
+
+  Request header(String name, String value) {
+    draft.setHeader(name, value);
+    return this;
+  }
+
+  Request body(byte[] body) {
+    draft.method(method, BodyPublishers.ofByteArray(body));
+    return this;
+  }
+
+  Request json(Object value) {
+    return header("Content-Type", "application/json").body(encode(value));
+  }
+
+  HttpRequest.Builder to(URI node) {
+    return draft.copy().uri(URI.create(node.toString().replaceFirst("/$", "") + target));
+  }
+
+  static byte[] encode(Object value) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException notJson) {
+      throw new IllegalArgumentException(notJson.getOriginalMessage(), notJson);
+    }
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,232 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster, reached through any of its nodes. It carries the highest watermark that it has been
+ * given, so no answer is older than an earlier answer, or than a batch that it has seen saved.
+ */
+public final class Ringstream implements AutoCloseable {
+  private final Transport transport;
+  private final Duration patience;
+  private final boolean allowStale;
+
+  private record Policies(Map<String, Policy> policies) {}
+
+  /** How to reach a cluster. */
+  public static final class Builder {
+    private final List<URI> urls;
+    private @Nullable String token;
+    private Duration patience = Duration.ofSeconds(30);
+    private Duration replyLimit = Duration.ofSeconds(8);
+    private Consumer<Refusal> onRetry = _ -> {};
+
+    private Builder(List<URI> urls) {
+      this.urls = urls;
+    }
+
+    public Builder token(@Nullable String token) {
+      this.token = token;
+      return this;
+    }
+
+    /** How long to go on trying a request or a batch: 30 s at first. With zero, it gets one try. */
+    public Builder patience(Duration patience) {
+      this.patience = patience;
+      return this;
+    }
+
+    /** How long one try may take: 8 s at first, of which a node needs at most 5. */
+    public Builder replyLimit(Duration replyLimit) {
+      this.replyLimit = replyLimit;
+      return this;
+    }
+
+    /** Is told why, whenever a request is about to be tried again. Any thread may call it. */
+    public Builder onRetry(Consumer<Refusal> onRetry) {
+      this.onRetry = onRetry;
+      return this;
+    }
+
+    public Ringstream connect() {
+      var rotation = new Rotation(urls);
+      HttpClient http =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .connectTimeout(Duration.ofSeconds(2))
+              .build();
+      return new Ringstream(
+          new Transport(http, rotation, token, replyLimit, onRetry), patience, false);
+    }
+  }
+
+  private Ringstream(Transport transport, Duration patience, boolean allowStale) {
+    this.transport = transport;
+    this.patience = patience;
+    this.allowStale = allowStale;
+  }
+
+  /** Nothing is sent until the first request. */
+  public static Ringstream connect(List<URI> urls) {
+    return at(urls).connect();
+  }
+
+  public static Builder at(List<URI> urls) {
+    return new Builder(urls);
+  }
+
+  /** The same connections and watermark, but questions take an older graph over a refusal. */
+  public Ringstream allowingStale() {
+    return new Ringstream(transport, patience, true);
+  }
+
+  /** The highest watermark that this client has been given. */
+  public long watermark() {
+    return transport.watermark();
+  }
+
+  /** Takes over a watermark from elsewhere: no later answer will be below it. */
+  public void require(long watermark) {
+    transport.saw(watermark);
+  }
+
+  public Producer producer() {
+    return producer("client");
+  }
+
+  /** Its name starts with {@code prefix}, and ends at random, as its sequences start from 0. */
+  public Producer producer(String prefix) {
+    String ending = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    return new Producer(transport, prefix + "-" + ending, patience);
+  }
+
+  public Answer.Connected connected(String a, String b) {
+    return ask(get("/v1/connected").query("a", a).query("b", b), Answer.Connected.class);
+  }
+
+  public Answer.Group group(String entity) {
+    return ask(get("/v1/group").query("entity", entity), Answer.Group.class);
+  }
+
+  public Answer.Summary summary() {
+    return ask(get("/v1/summary"), Answer.Summary.class);
+  }
+
+  /** The groups of many entities, at one watermark. */
+  public Answer.Lookup lookup(List<String> entities) {
+    var request = new Request("POST", "/v1/lookup").json(Map.of("entities", entities));
+    return ask(request, Answer.Lookup.class);
+  }
+
+  /** The first page of the entity's group. */
+  public Answer.Members members(String entity, int limit) {
+    return ask(page(entity, limit), Answer.Members.class);
+  }
+
+  /** The page after one that has a {@code next}. It is of that page's watermark, however old. */
+  public Answer.Members membersAfter(Answer.Members previous, String entity, int limit) {
+    String cursor = Objects.requireNonNull(previous.next(), "That was the last page.");
+    return ask(
+        page(entity, limit).query("cursor", cursor), Answer.Members.class, previous.watermark());
+  }
+
+  /** One chain of evidence, which may not be the shortest. */
+  public Answer.Chain path(String a, String b, int limit) {
+    var request = get("/v1/path").query("a", a).query("b", b).query("limit", limit);
+    return ask(request, Answer.Chain.class);
+  }
+
+  public Status status() {
+    return call(get("/v1/status"), Status.class);
+  }
+
+  /** What a cut with this CEL predicate would drop. */
+  public DryRun dryRun(String drop) {
+    return call(new Request("POST", "/v1/dry-runs").json(Map.of("drop", drop)), DryRun.class);
+  }
+
+  /** Orders that the links saved so far be deleted, if they match the CEL predicate. */
+  public Order cut(String id, String drop) {
+    return cuts().place(id, Map.of("drop", drop));
+  }
+
+  /** Orders that matching links, past and future, be kept out of the groups. */
+  public Order mute(String id, String where) {
+    return mutes().place(id, Map.of("where", where));
+  }
+
+  /** Orders that the matching links saved so far be given the tag. */
+  public Order tag(String id, String tag, String where) {
+    return taggings().place(id, Map.of("tag", tag, "where", where));
+  }
+
+  public Orders cuts() {
+    return new Orders(transport, "/v1/cuts", patience);
+  }
+
+  public Orders mutes() {
+    return new Orders(transport, "/v1/mutes", patience);
+  }
+
+  public Orders taggings() {
+    return new Orders(transport, "/v1/taggings", patience);
+  }
+
+  public Map<String, Policy> policies() {
+    return call(get("/v1/policies"), Policies.class).policies();
+  }
+
+  /** Returns all the policies that are now set. */
+  public Map<String, Policy> setPolicy(String id, Policy policy) {
+    return call(new Request("PUT", "/v1/policies", id).json(policy), Policies.class).policies();
+  }
+
+  /** Returns all the policies that are still set. */
+  public Map<String, Policy> removePolicy(String id) {
+    return call(new Request("DELETE", "/v1/policies", id), Policies.class).policies();
+  }
+
+  /** Close its producers first, or what they have under way is abandoned. */
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private <T extends Answer> T ask(Request question, Class<T> type) {
+    return ask(question, type, transport.watermark());
+  }
+
+  private <T extends Answer> T ask(Request question, Class<T> type, long minWatermark) {
+    question.query("min_watermark", minWatermark);
+    T answer = call(allowStale ? question.query("allow_stale", true) : question, type);
+    transport.saw(answer.watermark());
+    return answer;
+  }
+
+  private <T> T call(Request request, Class<T> type) {
+    return transport.call(request, type, patience);
+  }
+
+  private static Request page(String entity, int limit) {
+    return get("/v1/members").query("entity", entity).query("limit", limit);
+  }
+
+  private static Request get(String path) {
+    return new Request("GET", path);
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Whose turn it is. Nodes take turns, except those that lately gave no reply. */
+final class Rotation {
+  /** Long beside the wait for a reply, so that a paused node costs a caller little. */
+  static final Duration SHUNNED_FOR = Duration.ofSeconds(30);
+
+  private final List<URI> urls;
+  private final Map<URI, Long> shunnedUntilNanos = new HashMap<>();
+  private int turn;
+
+  Rotation(List<URI> urls) {
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("A client needs the URL of at least one node.");
+    }
+    this.urls = List.copyOf(urls);
+    this.turn = ThreadLocalRandom.current().nextInt(urls.size());
+  }
+
+  synchronized URI next(long nowNanos) {
+    for (int tried = 0; tried < urls.size(); tried++) {
+      URI url = advance();
+      Long untilNanos = shunnedUntilNanos.get(url);
+      if (untilNanos == null) {
+        return url;
+      }
+      if (nowNanos - untilNanos >= 0) {
+        // One request finds out whether it is back, while the others go on avoiding it.
+        silent(url, nowNanos);
+        return url;
+      }
+    }
+    return advance();
+  }
+
+  synchronized void silent(URI url, long nowNanos) {
+    shunnedUntilNanos.put(url, nowNanos + SHUNNED_FOR.toNanos());
+  }
+
+  synchronized void replied(URI url) {
+    shunnedUntilNanos.remove(url);
+  }
+
+  private URI advance() {
+    turn = (turn + 1) % urls.size();
+    return urls.get(turn);
+  }
+}

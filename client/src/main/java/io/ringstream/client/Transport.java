@@ -1,0 +1,152 @@
+package io.ringstream.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a request from node to node until one serves it. That is safe for every request that the
+ * client makes: questions change nothing, orders have ids, and batches have sequences.
+ */
+final class Transport implements AutoCloseable {
+  private static final long FIRST_BACKOFF_MILLIS = 20;
+  private static final long LONGEST_BACKOFF_MILLIS = 1000;
+
+  private final HttpClient http;
+  private final Rotation rotation;
+  private final @Nullable String token;
+  private final Duration replyLimit;
+  private final Consumer<Refusal> onRetry;
+  private final AtomicLong watermark = new AtomicLong();
+
+  private sealed interface Outcome<T> {
+    record Served<T>(T reply) implements Outcome<T> {}
+
+    record Refused<T>(Refusal refusal, Duration retryAfter) implements Outcome<T> {}
+  }
+
+  Transport(
+      HttpClient http,
+      Rotation rotation,
+      @Nullable String token,
+      Duration replyLimit,
+      Consumer<Refusal> onRetry) {
+    this.http = http;
+    this.rotation = rotation;
+    this.token = token;
+    this.replyLimit = replyLimit;
+    this.onRetry = onRetry;
+  }
+
+  /** Starts no new try once {@code patience} is used up, and then throws the last refusal. */
+  <T> T call(Request request, Class<T> type, Duration patience) {
+    long startNanos = System.nanoTime();
+    long backoffMillis = FIRST_BACKOFF_MILLIS;
+    try {
+      while (true) {
+        switch (attempt(request, type)) {
+          case Outcome.Served<T>(T reply) -> {
+            return reply;
+          }
+          case Outcome.Refused<T>(Refusal refusal, Duration retryAfter) -> {
+            Duration pause =
+                retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(backoffMillis));
+            Duration spent = pause.plusNanos(System.nanoTime() - startNanos);
+            if (!passesByItself(refusal.code()) || spent.compareTo(patience) >= 0) {
+              throw refusal;
+            }
+            onRetry.accept(refusal);
+            Thread.sleep(pause);
+            backoffMillis = Math.min(2 * backoffMillis, LONGEST_BACKOFF_MILLIS);
+          }
+        }
+      }
+    } catch (InterruptedException interrupt) {
+      throw cancelled();
+    }
+  }
+
+  long watermark() {
+    return watermark.get();
+  }
+
+  void saw(long seen) {
+    watermark.accumulateAndGet(seen, Math::max);
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  static CancellationException cancelled() {
+    Thread.currentThread().interrupt();
+    return new CancellationException("Interrupted.");
+  }
+
+  /** A full ring waits for an operator, who had better hear of it at once. */
+  private static boolean passesByItself(Code code) {
+    return code.isTemporary() && code != Code.RING_FULL;
+  }
+
+  private <T> Outcome<T> attempt(Request request, Class<T> type) throws InterruptedException {
+    URI node = rotation.next(System.nanoTime());
+    try {
+      HttpResponse<byte[]> reply = exchange(request.to(node));
+      rotation.replied(node);
+      return reply.statusCode() / 100 == 2
+          ? new Outcome.Served<>(Json.MAPPER.readValue(reply.body(), type))
+          : new Outcome.Refused<>(
+              Problems.read(reply.statusCode(), reply.body()), retryAfter(reply));
+    } catch (IOException | ExecutionException | TimeoutException silence) {
+      rotation.silent(node, System.nanoTime());
+      return new Outcome.Refused<>(Refusal.unavailable(node + explain(silence)), Duration.ZERO);
+    }
+  }
+
+  /** The limit is on the future, so that it also covers a node that stops amid its reply. */
+  private HttpResponse<byte[]> exchange(HttpRequest.Builder request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    var reply = http.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    try {
+      return reply.get(replyLimit.toNanos(), NANOSECONDS);
+    } finally {
+      reply.cancel(true);
+    }
+  }
+
+  private static String explain(Exception silence) {
+    return switch (silence) {
+      case TimeoutException _ -> " did not reply in time.";
+      case IOException _ -> " did not reply as a node does.";
+      case Exception _ when silence.getCause() instanceof ConnectException ->
+          " accepts no connection.";
+      default -> " did not reply: " + silence.getMessage();
+    };
+  }
+
+  private static Duration retryAfter(HttpResponse<?> reply) {
+    String seconds = reply.headers().firstValue("Retry-After").orElse("");
+    return Duration.ofSeconds(seconds.matches("\\d{1,6}") ? Long.parseLong(seconds) : 0);
+  }
+}

@@ -1,0 +1,171 @@
+package io.ringstream.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
+import io.ringstream.client.FakeNode.Reply;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class RingstreamTest {
+  private static final Reply AT_7 = Reply.ok("{'watermark':7}");
+
+  @Test
+  void everyQuestionCarriesTheHighestWatermarkSeenSoFar() throws IOException {
+    try (var node = replying(AT_7, Reply.ok("{'scope':9}"), Reply.ok("{'watermark':12}"), AT_7);
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      cluster.summary();
+      cluster.cut("c", "true");
+      cluster.allowingStale().group("a b+&é");
+      cluster.connected("a", "b");
+      assertThat(node.lines())
+          .containsExactly(
+              "GET /v1/summary?min_watermark=0",
+              "PUT /v1/cuts/c",
+              "GET /v1/group?entity=a%20b%2B%26%C3%A9&min_watermark=9&allow_stale=true",
+              "GET /v1/connected?a=a&b=b&min_watermark=12");
+      assertThat(cluster.watermark()).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void laterPagesStayAtTheWatermarkOfTheFirst() throws IOException {
+    try (var node = replying(Reply.ok("{'watermark':7,'next':'c1'}"), AT_7);
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      Answer.Members first = cluster.members("a", 2);
+      cluster.require(50);
+      cluster.membersAfter(first, "a", 2);
+      assertThat(node.lines().getLast())
+          .isEqualTo("GET /v1/members?entity=a&limit=2&cursor=c1&min_watermark=7");
+    }
+  }
+
+  @Test
+  void waitsAsLongAsRetryAfterSays() throws IOException {
+    var busy = new Reply(429, Map.of("Retry-After", "1"), "{}");
+    try (var node = replying(busy, AT_7);
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      cluster.summary();
+      assertThat(Duration.ofNanos(node.heard.get(1).atNanos() - node.heard.get(0).atNanos()))
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void silentNodeIsTriedOnceAndThenShunned() throws IOException {
+    try (var paused =
+            new FakeNode(
+                _ -> {
+                  new CountDownLatch(1).await();
+                  return AT_7;
+                });
+        var well = new FakeNode(_ -> AT_7);
+        var cluster =
+            Ringstream.at(List.of(paused.url(), well.url()))
+                .replyLimit(Duration.ofSeconds(2))
+                .connect()) {
+      for (int question = 0; question < 6; question++) {
+        assertThat(cluster.summary().watermark()).isEqualTo(7);
+      }
+      assertThat(paused.heard).hasSize(1);
+    }
+  }
+
+  @Test
+  void shunnedNodeGetsOneChanceWhenItsTimeIsUp() {
+    var dead = URI.create("http://dead");
+    var well = URI.create("http://well");
+    var rotation = new Rotation(List.of(dead, well));
+    rotation.silent(dead, 0);
+    long later = Rotation.SHUNNED_FOR.toNanos();
+    assertThat(
+            List.of(
+                rotation.next(later),
+                rotation.next(later),
+                rotation.next(later),
+                rotation.next(later)))
+        .containsOnlyOnce(dead);
+    rotation.replied(dead);
+    assertThat(List.of(rotation.next(later), rotation.next(later))).contains(dead, well);
+  }
+
+  @Test
+  void lastingRefusalIsThrownAtOnceAndSaysWhere() throws IOException {
+    var bad = Reply.problem(422, "{'code':'invalid_predicate','detail':'No.','column':4}");
+    try (var node = replying(bad, Reply.problem(503, "{'code':'ring_full'}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      Refusal refusal = catchThrowableOfType(Refusal.class, () -> cluster.dryRun("1 +"));
+      assertThat(refusal.code()).isEqualTo(Code.INVALID_PREDICATE);
+      assertThat(refusal.detail()).isEqualTo("No.");
+      assertThat(refusal.where()).isEqualTo(Map.of("column", 4));
+      assertThat(catchThrowableOfType(Refusal.class, cluster::summary).code())
+          .isEqualTo(Code.RING_FULL);
+      assertThat(node.heard).hasSize(2);
+    }
+  }
+
+  @Test
+  void proxysErrorPageIsTriedAgainUntilPatienceEnds() throws IOException {
+    var retries = new ArrayList<Refusal>();
+    try (var node = new FakeNode(_ -> Reply.problem(502, "<html>"));
+        var cluster =
+            Ringstream.at(List.of(node.url()))
+                .patience(Duration.ofSeconds(2))
+                .onRetry(retries::add)
+                .connect()) {
+      assertThatThrownBy(cluster::status).hasMessage("The reply was HTTP 502.");
+      assertThat(retries).isNotEmpty().hasSize(node.heard.size() - 1);
+    }
+  }
+
+  @Test
+  void ordersAreFollowedToTheirEndWithTheToken() throws IOException {
+    try (var node =
+            replying(
+                Reply.ok("{'state':'queued','scope':3}"),
+                Reply.ok("{'state':'running','scope':3}"),
+                Reply.ok("{'state':'done','scope':3,'watermark':8}"),
+                Reply.ok("{'taggings':[{'id':'t'}]}"));
+        var cluster = Ringstream.at(List.of(node.url())).token("secret").connect()) {
+      cluster.tag("t", "incident-7", "true");
+      var states = new ArrayList<Order.State>();
+      cluster.taggings().await("t", order -> states.add(order.state()));
+      assertThat(states).containsExactly(Order.State.RUNNING, Order.State.DONE);
+      assertThat(cluster.watermark()).isEqualTo(8);
+      assertThat(cluster.taggings().list()).extracting(Order::id).containsExactly("t");
+      assertThat(node.heard.getFirst().body())
+          .contains("\"tag\":\"incident-7\"", "\"where\":\"true\"");
+      assertThat(node.heard)
+          .allMatch(heard -> heard.headers().getFirst("Authorization").equals("Bearer secret"));
+    }
+  }
+
+  @Test
+  void policiesKeepTheirKindBothWays() throws IOException {
+    var policy = new Policy.Aging(0.9, 0.5, List.of("incident-7"));
+    try (var node = new FakeNode(put -> Reply.ok("{'policies':{'p':" + put.body() + "}}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      assertThat(cluster.setPolicy("p", policy)).isEqualTo(Map.of("p", policy));
+    }
+  }
+
+  private static FakeNode replying(Reply... replies) throws IOException {
+    var left = new ArrayDeque<>(List.of(replies));
+    return new FakeNode(_ -> left.remove());
+  }
+}
