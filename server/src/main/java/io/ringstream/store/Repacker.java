@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 
 /** Merges runs of small consecutive chunks into full ones, and passes the rest on untouched. */
 final class Repacker {
-  /** A chunk with fewer links spends too many bytes on names that its neighbours also hold. */
-  static final int SMALL_CHUNK_LINKS = 512;
+  /** Below this, chunks take less room together than apart. See journal/segments.md. */
+  static final int SMALL_CHUNK_LINKS = 256;
 
   private final Consumer<StoredChunk> out;
   private final ChunkBuilder builder = new ChunkBuilder();

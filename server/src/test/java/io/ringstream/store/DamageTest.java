@@ -1,0 +1,148 @@
+package io.ringstream.store;
+
+import static io.ringstream.store.Stores.dropping;
+import static io.ringstream.store.Stores.linksIn;
+import static io.ringstream.store.Stores.saveSegment;
+import static io.ringstream.store.Stores.segmentFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.FileBytes;
+import io.ringstream.disk.NewerFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class DamageTest {
+  private static final Span ALL = new Span(0, 2);
+
+  private final FileSystem memory = Stores.memory();
+  private final Path directory = memory.getPath("/shard");
+  private final LinkStore store = LinkStore.open(directory, 0);
+  private final Segment segment = saveSegment(store, 2, 1);
+  private final Path file = segmentFiles(directory).getFirst();
+
+  @AfterEach
+  void freeMemory() throws IOException {
+    memory.close();
+  }
+
+  @Test
+  void aFlippedBitInAnyByteMakesAGap() throws IOException {
+    byte[] sound = Files.readAllBytes(file);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= (byte) (1 << at % Byte.SIZE);
+      assertBecomesGap(flipped);
+    }
+  }
+
+  @Test
+  void aTruncationAtAnyByteMakesAGap() throws IOException {
+    byte[] sound = Files.readAllBytes(file);
+    for (int length = 0; length < sound.length; length++) {
+      assertBecomesGap(Arrays.copyOf(sound, length));
+    }
+  }
+
+  @Test
+  void aSoundChunkInTheWrongPlaceMakesAGap() throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int first = ByteBuffer.wrap(bytes).getInt(0);
+    int second = ByteBuffer.wrap(bytes).getInt(first);
+
+    assertBecomesGap(
+        ByteBuffer.wrap(bytes.clone()).put(bytes, first, second).put(bytes, 0, first).array());
+  }
+
+  @Test
+  void aScrubFindsDamageThatReadsPassBy() throws IOException {
+    List<StoredChunk> copy = store.read(ALL, 2);
+    assertThat(store.scrub(segment)).isTrue();
+    flip(file, Files.size(file) - 1);
+    assertThat(linksIn(store, ALL)).hasSize(2);
+
+    assertThat(store.scrub(segment)).isFalse();
+
+    assertThat(store.gaps()).containsExactly(ALL);
+    store.fill(ALL, copy);
+    assertThat(linksIn(store, ALL)).isEqualTo(linksIn(copy));
+  }
+
+  @Test
+  void aRewriteNeverGivesDamageANewChecksum() throws IOException {
+    flip(file, 40);
+
+    assertThatThrownBy(() -> store.rewrite(segment, dropping(p -> p == 1)))
+        .isInstanceOf(MissingLinks.class);
+    assertThat(store.gaps()).containsExactly(ALL);
+  }
+
+  @Test
+  void aMergeThatMeetsDamageSparesTheNeighbours() throws IOException {
+    Segment damaged = saveSegment(store, 1, 5);
+    flip(segmentFiles(directory).getLast(), 40);
+
+    assertThat(store.compactOnce()).isTrue();
+
+    assertThat(store.segments()).containsExactly(segment);
+    assertThat(store.gaps()).containsExactly(damaged.span());
+    assertThat(Stores.files(directory)).containsExactly(file, directory.resolve("open"));
+  }
+
+  @Test
+  void theOnlyCopyIsSetAsideForGood() throws IOException {
+    flip(file, 40);
+    byte[] damaged = Files.readAllBytes(file);
+
+    assertThat(LinkStore.open(directory, ALL.to(), true).scrub(segment)).isFalse();
+
+    assertThat(LinkStore.open(directory, ALL.to(), true).gaps()).containsExactly(ALL);
+    assertThat(Files.readAllBytes(memory.getPath(file + ".damaged"))).isEqualTo(damaged);
+  }
+
+  @Test
+  void damageInTheOpenSegmentStopsTheNode() throws IOException {
+    Stores.save(store, 20, 1000);
+    flip(directory.resolve("open"), 40);
+
+    assertThatThrownBy(() -> store.read(new Span(2, 3), 1))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasCauseInstanceOf(DamagedFile.class);
+  }
+
+  @Test
+  void aSegmentFromALaterReleaseIsRefusedAndKept() throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    int end = bytes.limit();
+    bytes.putInt(end - 8, 2).putInt(end - 4, FileBytes.checksum(bytes, end - 12, end - 4));
+    Files.write(file, bytes.array());
+
+    assertThatThrownBy(() -> LinkStore.open(directory, ALL.to())).isInstanceOf(NewerFormat.class);
+    assertThat(file).exists();
+  }
+
+  private void assertBecomesGap(byte[] damaged) throws IOException {
+    Files.write(file, damaged);
+    assertThatThrownBy(() -> SegmentFile.check(file)).isInstanceOf(DamagedFile.class);
+    try (LinkStore reopened = LinkStore.open(directory, ALL.to())) {
+      assertThatThrownBy(() -> linksIn(reopened, ALL)).isInstanceOf(MissingLinks.class);
+      assertThat(reopened.gaps()).containsExactly(ALL);
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  private static void flip(Path file, long at) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) at] ^= 1;
+    Files.write(file, bytes);
+  }
+}
