@@ -188,6 +188,10 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <systemPropertyVariables>
+              <!-- Its tests damage hundreds of files on purpose. -->
+              <org.slf4j.simpleLogger.log.io.ringstream.store>off</org.slf4j.simpleLogger.log.io.ringstream.store>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

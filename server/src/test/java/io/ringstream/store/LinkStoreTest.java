@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Link;
+import io.ringstream.disk.DamagedFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -157,6 +158,21 @@ class LinkStoreTest {
   }
 
   @Test
+  void aMergeInTheMiddleOfAReadRepeatsNoLink() throws DamagedFile {
+    saveSegment(store, 1, 10);
+    saveSegment(store, 1, 10);
+    var page = new Page(new Span(0, 20), 20);
+
+    continueInFirstFile(page);
+    assertThat(store.compactOnce()).isTrue();
+    continueInFirstFile(page);
+
+    assertThat(page.chunks())
+        .extracting(StoredChunk::span)
+        .containsExactly(new Span(0, 10), new Span(10, 20));
+  }
+
+  @Test
   void anInterruptedReaderHarmsNobodyElse() {
     save(store, 20, 1000);
     Thread.currentThread().interrupt();
@@ -185,6 +201,13 @@ class LinkStoreTest {
       }
     }
     assertThat(store.gaps()).isEmpty();
+  }
+
+  private void continueInFirstFile(Page page) throws DamagedFile {
+    try (SegmentFile file = SegmentFile.open(segmentFiles(directory).getFirst())) {
+      BlockIndex index = file.readIndex(file.readFooter());
+      page.addFrom(new SegmentReader(file, index, file::read, page.position()));
+    }
   }
 
   private void saveAndAbandon() {
