@@ -1,0 +1,142 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+
+/**
+ * Decides which requests the node has room for. It does no I/O, and any thread may call it.
+ *
+ * <p>Only bytes that are really in memory are counted. A declared length can get a request refused
+ * early, but reserves nothing, so promising a large body gains a client nothing.
+ */
+final class Admission {
+  /** The objects that stand for one request, whatever its body. */
+  static final int REQUEST_BYTES = 2048;
+
+  /** What a route asks of the node. */
+  enum Cost {
+    /** Memory and the parser's time. */
+    BATCH,
+    /** One of the many places for questions. */
+    LIGHT,
+    /** One of the few places for questions that read disks or have long answers. */
+    COSTLY
+  }
+
+  private final Limits limits;
+  private final ParseQueue<?> parseQueue;
+  private final FairShare memory;
+  private int questions;
+  private int costlyQuestions;
+
+  Admission(Limits limits, ParseQueue<?> parseQueue) {
+    this.limits = limits;
+    this.parseQueue = parseQueue;
+    this.memory = new FairShare(limits.roomBytes());
+  }
+
+  /** Opens an empty claim, unless a body of the declared length would be refused anyway. */
+  synchronized Claim admit(String sender, Cost cost, long declaredBytes) {
+    requireAllowedLength(declaredBytes);
+    if (declaredBytes > 0) {
+      requireMemory(sender, 0, declaredBytes + REQUEST_BYTES);
+    }
+    if (cost == Cost.BATCH) {
+      parseQueue.requireRoom(sender, declaredBytes);
+    }
+    return new Claim(sender, cost);
+  }
+
+  synchronized long heldBytes() {
+    return memory.used();
+  }
+
+  static void requireAllowedLength(long bodyBytes) {
+    if (bodyBytes > Limits.MAX_BODY_BYTES) {
+      throw new Refusal(Code.TOO_LARGE, "A body may have 16 MiB. Send it in smaller parts.");
+    }
+  }
+
+  private void requireMemory(String sender, long heldBytes, long wantedBytes) {
+    if (!memory.everAllows(wantedBytes)) {
+      throw new Refusal(
+          Code.TOO_LARGE, "This batch needs more memory than a node has. Send it in parts.");
+    }
+    if (!memory.allows(sender, wantedBytes - heldBytes)) {
+      throw new Refusal(Code.BACKPRESSURE, "This node has no room just now. Send it again.");
+    }
+  }
+
+  /** All that one request holds, from its first byte to its reply. */
+  final class Claim implements AutoCloseable {
+    private final String sender;
+    private final Cost cost;
+    private long heldBytes;
+    private boolean placed;
+    private boolean closed;
+
+    private Claim(String sender, Cost cost) {
+      this.sender = sender;
+      this.cost = cost;
+    }
+
+    /** Holds room for at least this many bytes, or throws the refusal. */
+    void growTo(long bytes) {
+      synchronized (Admission.this) {
+        if (closed) {
+          throw Refusal.unavailable("This request took too long. Send it again.");
+        }
+        if (bytes + REQUEST_BYTES > heldBytes) {
+          requireMemory(sender, heldBytes, bytes + REQUEST_BYTES);
+          hold(bytes + REQUEST_BYTES);
+        }
+      }
+    }
+
+    void shrinkTo(long bytes) {
+      synchronized (Admission.this) {
+        hold(Math.min(heldBytes, bytes + REQUEST_BYTES));
+      }
+    }
+
+    /** A question takes its place only once it has all arrived, so slow senders hold none. */
+    void start() {
+      synchronized (Admission.this) {
+        if (cost == Cost.BATCH) {
+          return;
+        }
+        if (questions == limits.questions()
+            || (cost == Cost.COSTLY && costlyQuestions == limits.costlyQuestions())) {
+          throw new Refusal(Code.BACKPRESSURE, "Too many such questions are under way. Ask again.");
+        }
+        placed = true;
+        countQuestion(1);
+      }
+    }
+
+    /** Gives everything back. Closing twice is harmless. */
+    @Override
+    public void close() {
+      synchronized (Admission.this) {
+        closed = true;
+        hold(0);
+        if (placed) {
+          placed = false;
+          countQuestion(-1);
+        }
+      }
+    }
+
+    private void hold(long bytes) {
+      memory.add(sender, bytes - heldBytes);
+      heldBytes = bytes;
+    }
+
+    private void countQuestion(int change) {
+      questions += change;
+      if (cost == Cost.COSTLY) {
+        costlyQuestions += change;
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Link;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has been admitted, as its endpoint sees it. */
+final class Call {
+  static final String PRODUCER = "Ringstream-Producer";
+  static final String SEQUENCE = "Ringstream-Sequence";
+  private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+  private final HttpServerRequest request;
+  private final Route route;
+  private final Query query;
+  private final @Nullable String producer;
+  private final Admission.Claim claim;
+  private final RawBody body = new RawBody();
+
+  /** Judges a request by its head alone, and throws the refusal if it can go no further. */
+  Call(HttpServerRequest request, Route route, Admission admission) {
+    this.request = request;
+    this.route = route;
+    this.query = new Query(request.query(), route.parameters());
+    String named = header(PRODUCER);
+    // A producer is the default sensor of its links, so it has a sensor's limits.
+    this.producer = named == null ? null : Text.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
+    this.claim = admission.admit(sender(), route.cost(), declaredBytes());
+  }
+
+  Route route() {
+    return route;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  Admission.Claim claim() {
+    return claim;
+  }
+
+  RawBody body() {
+    return body;
+  }
+
+  JsonBody json() {
+    return JsonBody.read(body);
+  }
+
+  @Nullable String producer() {
+    return producer;
+  }
+
+  /** Whom to hold to a fair share. */
+  String sender() {
+    return producer != null ? producer : caller();
+  }
+
+  /** Whom to record as the author of an order. */
+  String caller() {
+    return request.remoteAddress().hostAddress();
+  }
+
+  /** The last segment of the path, as the id of an order or a policy. */
+  String id() {
+    String path = request.path();
+    String id = Text.unescape("id", path.substring(path.lastIndexOf('/') + 1));
+    if (!ID.matcher(id).matches()) {
+      throw Text.invalid("id", "must match " + ID);
+    }
+    return id;
+  }
+
+  @Nullable String header(String name) {
+    List<String> values = request.headers().getAll(name);
+    if (values.size() > 1) {
+      throw Text.invalid(name, "may be given only once");
+    }
+    return values.isEmpty() ? null : Text.header(name, values.getFirst());
+  }
+
+  /** Zero for a chunked body. The HTTP decoder has already checked the number. */
+  private long declaredBytes() {
+    String length = request.getHeader("Content-Length");
+    return length == null ? 0 : Long.parseLong(length);
+  }
+}

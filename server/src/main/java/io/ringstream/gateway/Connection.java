@@ -1,0 +1,123 @@
+package io.ringstream.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DuplexChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches one client's socket, and closes it if the client wastes it. It sits in front of the HTTP
+ * decoder, because nothing behind the decoder can see a head that is still unfinished.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final int IDLE_TICKS = 120;
+  private static final int HEAD_TICKS = 10;
+  private static final int REPLY_TICKS = 30;
+  private static final int LINGER_TICKS = 2;
+
+  /** A client may pipeline requests, but not without reading the replies. */
+  private static final int MAX_UNWRITTEN_REPLIES = 64;
+
+  private final Connections all;
+  private final Channel channel;
+  private @Nullable Exchange arriving;
+  private int unwrittenReplies;
+  private int ticksLeft = IDLE_TICKS;
+  private boolean readWasUnderstood;
+  private boolean closing;
+
+  Connection(Connections all, Channel channel) {
+    this.all = all;
+    this.channel = channel;
+  }
+
+  EventLoop loop() {
+    return channel.eventLoop();
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    readWasUnderstood = arriving != null;
+    context.fireChannelRead(bytes);
+    if (!readWasUnderstood && isOpen() && all.markUnfinishedHead(this) && unwrittenReplies == 0) {
+      allow(HEAD_TICKS);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (arriving != null) {
+      arriving.abandon();
+    }
+    context.fireChannelInactive();
+  }
+
+  /** Returns false if the request is not to be served. */
+  boolean requestBegan(Exchange exchange) {
+    if (closing || !isOpen() || unwrittenReplies == MAX_UNWRITTEN_REPLIES) {
+      close();
+      return false;
+    }
+    arriving = exchange;
+    readWasUnderstood = true;
+    unwrittenReplies++;
+    all.markBusy(this);
+    return true;
+  }
+
+  void requestEnded(Exchange exchange) {
+    if (arriving == exchange) {
+      arriving = null;
+      settle();
+    }
+  }
+
+  void replyWritten() {
+    unwrittenReplies--;
+    settle();
+  }
+
+  void tick() {
+    if (arriving != null && !closing) {
+      arriving.tick();
+    } else if (--ticksLeft <= 0) {
+      close();
+    }
+  }
+
+  /** Ends the stream now, but reads on for a moment so that no reset overtakes the last reply. */
+  void closeSoon() {
+    allow(LINGER_TICKS);
+    closing = true;
+    if (isOpen() && channel instanceof DuplexChannel duplex) {
+      duplex.shutdownOutput();
+    }
+  }
+
+  /** Closes from the front of the pipeline, since Vert.x would first wait for unread replies. */
+  void close() {
+    ChannelHandlerContext front = channel.pipeline().context(this);
+    if (front != null) {
+      front.close();
+    }
+  }
+
+  private void settle() {
+    allow(unwrittenReplies > 0 ? REPLY_TICKS : IDLE_TICKS);
+    if (arriving == null && unwrittenReplies == 0 && isOpen()) {
+      all.markIdle(this);
+    }
+  }
+
+  private void allow(int ticks) {
+    if (!closing) {
+      ticksLeft = ticks;
+    }
+  }
+}

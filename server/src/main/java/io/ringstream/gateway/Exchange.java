@@ -1,0 +1,166 @@
+package io.ringstream.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its head to its reply. Only the event loop touches it.
+ *
+ * <p>A refusal is written at once, and the rest of the body is then read and thrown away: closing
+ * on a client that is still sending would reset the connection and lose the reply.
+ */
+final class Exchange {
+  private static final long MAX_DRAINED_BYTES = 8L * Limits.MAX_BODY_BYTES;
+
+  private final HttpServerRequest request;
+  private final Connection connection;
+  private final Limits limits;
+  private final Pace pace = new Pace();
+
+  /** Set from admission until the request has all arrived or has been refused. */
+  private @Nullable Call arriving;
+
+  /** Set once there is a reply. There is never a second. */
+  private @Nullable Future<Void> written;
+
+  private long receivedBytes;
+
+  Exchange(HttpServerRequest request, Connection connection, Limits limits) {
+    this.request = request;
+    this.connection = connection;
+    this.limits = limits;
+  }
+
+  void begin(Routes routes, Admission admission) {
+    if (request.decoderResult().isFailure()) {
+      String fault = request.decoderResult().cause().getMessage();
+      refuseAndClose(new Refusal(Code.INVALID_REQUEST, "This is not valid HTTP: " + fault));
+      return;
+    }
+    request.handler(this::receive).endHandler(_ -> end());
+    boolean waitsToSend = request.headers().contains(HttpHeaders.EXPECT, "100-continue", true);
+    try {
+      arriving = new Call(request, routes.find(request.method(), request.path()), admission);
+      if (waitsToSend) {
+        request.response().writeContinue();
+      }
+    } catch (RuntimeException e) {
+      if (waitsToSend) {
+        // Nobody can tell whether the next bytes would be this body or another request.
+        refuseAndClose(e);
+      } else {
+        refuse(e);
+      }
+    }
+  }
+
+  /** Called once a tick until the request has all arrived. */
+  void tick() {
+    if (pace.keepsUp(receivedBytes)) {
+      return;
+    }
+    if (written == null) {
+      refuseAndClose(new Refusal(Code.REQUEST_TIMEOUT, "The body arrived too slowly."));
+    } else {
+      connection.close();
+    }
+  }
+
+  /** Frees a request that will never be complete. */
+  void abandon() {
+    if (arriving != null) {
+      arriving.claim().close();
+      arriving = null;
+    }
+  }
+
+  private void receive(Buffer piece) {
+    receivedBytes += piece.length();
+    if (receivedBytes > MAX_DRAINED_BYTES) {
+      connection.close();
+    } else if (arriving != null && arriving.route().takesBody()) {
+      try {
+        Admission.requireAllowedLength(receivedBytes);
+        arriving.claim().growTo(receivedBytes);
+        arriving.body().append(piece);
+      } catch (RuntimeException e) {
+        refuse(e);
+      }
+    }
+  }
+
+  private void end() {
+    connection.requestEnded(this);
+    Call call = arriving;
+    arriving = null;
+    if (call != null) {
+      awaitOutcome(call, serve(call));
+    }
+  }
+
+  private static CompletableFuture<?> serve(Call call) {
+    try {
+      call.claim().start();
+      return call.route().endpoint().serve(call);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** The claim lasts as long as the work does, even if the client has gone or has been refused. */
+  private void awaitOutcome(Call call, CompletableFuture<?> outcome) {
+    ScheduledFuture<?> deadline = afterReplyTime(() -> giveUp(call));
+    outcome.whenCompleteAsync(
+        (value, failure) -> {
+          deadline.cancel(false);
+          Reply reply = failure == null ? answer(call, value) : Reply.problem(failure);
+          write(reply).onComplete(_ -> call.claim().close());
+        },
+        connection.loop());
+  }
+
+  private void giveUp(Call call) {
+    refuse(Refusal.unavailable("The cluster gave no answer in time. Send it again, to any node."));
+    // Work that never ends must not keep its room for ever.
+    afterReplyTime(call.claim()::close);
+  }
+
+  private ScheduledFuture<?> afterReplyTime(Runnable task) {
+    return connection.loop().schedule(task, limits.replyMillis(), MILLISECONDS);
+  }
+
+  private static Reply answer(Call call, Object value) {
+    try {
+      return Reply.json(call.route().status(), value);
+    } catch (RuntimeException e) {
+      return Reply.problem(e);
+    }
+  }
+
+  private Future<Void> refuse(RuntimeException why) {
+    abandon();
+    return write(Reply.problem(why));
+  }
+
+  private void refuseAndClose(RuntimeException why) {
+    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    refuse(why).onComplete(_ -> connection.closeSoon());
+  }
+
+  private Future<Void> write(Reply reply) {
+    if (written == null) {
+      written = connection.isOpen() ? reply.writeTo(request.response()) : Future.succeededFuture();
+      written.onComplete(_ -> connection.replyWritten());
+    }
+    return written;
+  }
+}

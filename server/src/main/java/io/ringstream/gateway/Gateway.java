@@ -1,0 +1,140 @@
+package io.ringstream.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.StartFailure;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP server. */
+public final class Gateway implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+  /** Two names of 512 bytes and a cursor of 4 KiB, with every byte escaped. */
+  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+
+  /** As much as one read brings, so that a body comes in few pieces. */
+  private static final int MAX_PIECE_BYTES = 64 << 10;
+
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  static {
+    // Neither is needed, and Vert.x has no other way to leave them out.
+    System.setProperty("vertx.disableDnsResolver", "true");
+    System.setProperty("vertx.disableWebsockets", "true");
+  }
+
+  private final Limits limits;
+  private final Admission admission;
+  private final Ingest ingest;
+  private final Routes routes;
+  private final Connections connections;
+  private final Vertx vertx;
+
+  private Gateway(Cluster cluster, Limits limits) {
+    ParseQueue<Runnable> parseQueue = new ParseQueue<>();
+    this.limits = limits;
+    this.admission = new Admission(limits, parseQueue);
+    this.ingest = new Ingest(cluster, parseQueue);
+    this.routes = new Routes(cluster, ingest);
+    this.connections = new Connections(limits.connections());
+    this.vertx = Vertx.vertx(vertxOptions());
+  }
+
+  /**
+   * Returns once the node's HTTP port is open.
+   *
+   * @throws StartFailure if it cannot be
+   */
+  public static Gateway start(NodeConfig config, Cluster cluster) {
+    return start(config.listen(), config.self().httpPort(), Limits.of(config.budget()), cluster);
+  }
+
+  static Gateway start(String host, int port, Limits limits, Cluster cluster) {
+    Gateway gateway = new Gateway(cluster, limits);
+    try {
+      gateway.listen(host, port);
+      return gateway;
+    } catch (CompletionException e) {
+      gateway.close();
+      throw new StartFailure(
+          "Cannot listen on %s port %d (%s): free that port, or give this node another address."
+              .formatted(host, port, e.getCause() == null ? e : e.getCause().getMessage()));
+    }
+  }
+
+  /** The memory that requests hold at this moment. */
+  public long heldBytes() {
+    return admission.heldBytes();
+  }
+
+  Routes routes() {
+    return routes;
+  }
+
+  /** Drops all connections. Clients send what was under way again, as after any failure. */
+  @Override
+  public void close() {
+    vertx
+        .close()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .completeOnTimeout(null, 5, SECONDS)
+        .join();
+    ingest.close();
+  }
+
+  private void listen(String host, int port) {
+    vertx.setPeriodic(limits.tickMillis(), _ -> connections.tick());
+    vertx
+        .createHttpServer(serverOptions())
+        .connectionHandler(connections::accept)
+        .requestHandler(this::begin)
+        .invalidRequestHandler(this::begin)
+        .exceptionHandler(failure -> LOG.debug("A client's connection failed", failure))
+        .listen(port, host)
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join();
+  }
+
+  private void begin(HttpServerRequest request) {
+    Connection connection = connections.find(request.connection());
+    if (connection != null) {
+      Exchange exchange = new Exchange(request, connection, limits);
+      if (connection.requestBegan(exchange)) {
+        exchange.begin(routes, admission);
+      }
+    }
+  }
+
+  private static VertxOptions vertxOptions() {
+    return new VertxOptions()
+        .setEventLoopPoolSize(1)
+        .setWorkerPoolSize(1)
+        .setInternalBlockingPoolSize(1)
+        .setMaxEventLoopExecuteTime(SECONDS.toNanos(10))
+        .setBlockedThreadCheckInterval(SECONDS.toMillis(10))
+        .setFileSystemOptions(
+            new FileSystemOptions()
+                .setClassPathResolvingEnabled(false)
+                .setFileCachingEnabled(false));
+  }
+
+  private static HttpServerOptions serverOptions() {
+    return new HttpServerOptions()
+        .setHttp2ClearTextEnabled(false)
+        .setPerFrameWebSocketCompressionSupported(false)
+        .setPerMessageWebSocketCompressionSupported(false)
+        .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+        .setMaxChunkSize(MAX_PIECE_BYTES)
+        .setAcceptBacklog(ACCEPT_BACKLOG);
+  }
+}

@@ -1,0 +1,105 @@
+package io.ringstream.gateway;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Code;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+
+/** The one JSON object that is the body of a question, an order or a policy. */
+final class JsonBody {
+  private static final int MAX_STRING_CHARS = 64 << 10;
+
+  /** Without these limits a body of tiny values would take many times its size as a tree. */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxTokenCount(Cluster.Questions.MAX_LOOKUP + 100)
+                  .maxStringLength(MAX_STRING_CHARS)
+                  .maxNestingDepth(8)
+                  .build())
+          .build();
+
+  private final JsonNode object;
+
+  private JsonBody(JsonNode object) {
+    this.object = object;
+  }
+
+  static JsonBody read(InputStream body) {
+    try (JsonParser parser = PARSERS.createParser(Text.reader(body))) {
+      JsonNode tree = Json.MAPPER.readTree(parser);
+      if (tree == null || !tree.isObject() || parser.nextToken() != null) {
+        throw Text.invalid("body", "must be one JSON object");
+      }
+      return new JsonBody(tree);
+    } catch (StreamConstraintsException e) {
+      throw Text.invalid("body", "has too many values, or one that is too long or too deep");
+    } catch (JsonProcessingException e) {
+      JsonLocation at = e.getLocation();
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "The body is not valid JSON: " + e.getOriginalMessage(),
+          at == null ? Map.of() : Map.of("line", at.getLineNr(), "column", at.getColumnNr()));
+    } catch (IOException e) {
+      throw Text.invalid("body", "is not valid UTF-8");
+    }
+  }
+
+  /** Refuses other fields: a cut sent with {@code "dry_run":true} must not simply go ahead. */
+  JsonBody only(String... fields) {
+    List<String> known = List.of(fields);
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      if (!known.contains(field.getKey())) {
+        throw Text.invalid(field.getKey(), "is not one of this body's fields " + known);
+      }
+    }
+    return this;
+  }
+
+  boolean has(String field) {
+    return object.hasNonNull(field);
+  }
+
+  String text(String field) {
+    if (!object.path(field).isTextual()) {
+      throw Text.invalid(field, "must be a string");
+    }
+    return object.path(field).textValue();
+  }
+
+  List<String> texts(String field, int maxCount) {
+    JsonNode list = object.path(field);
+    if (!list.isArray()
+        || list.size() > maxCount
+        || !list.valueStream().allMatch(JsonNode::isTextual)) {
+      throw Text.invalid(field, "must be a list of at most " + maxCount + " strings");
+    }
+    return list.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  long whole(String field, long min, long max) {
+    return Text.whole(field, object.path(field).toString(), min, max);
+  }
+
+  double share(String field) {
+    JsonNode number = object.path(field);
+    if (!number.isNumber() || number.doubleValue() <= 0 || number.doubleValue() >= 1) {
+      throw Text.invalid(field, "must be a number above 0 and below 1");
+    }
+    return number.doubleValue();
+  }
+}

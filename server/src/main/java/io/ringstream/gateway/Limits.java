@@ -1,0 +1,41 @@
+package io.ringstream.gateway;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.ringstream.config.MemoryBudget;
+import java.lang.management.ManagementFactory;
+
+/**
+ * How much the gateway takes on, and how long it waits.
+ *
+ * @param roomBytes for all bodies, and the batches made of them
+ * @param tickMillis the unit of patience with clients. Ticks are counted, not read from a clock, so
+ *     a node that was paused does not blame its clients for the silence.
+ * @param replyMillis from the end of a request until it is refused for want of an answer
+ */
+record Limits(
+    long roomBytes,
+    int connections,
+    int questions,
+    int costlyQuestions,
+    long tickMillis,
+    long replyMillis) {
+
+  static final int MAX_BODY_BYTES = 16 << 20;
+  private static final int ROOM_BYTES_PER_CONNECTION = 8 << 10;
+  private static final int DESCRIPTORS_KEPT_BACK = 2048;
+
+  static Limits of(MemoryBudget budget) {
+    long room = budget.gatewayBytes();
+    long connections = Math.min(room / ROOM_BYTES_PER_CONNECTION, spareDescriptors());
+    return new Limits(room, (int) connections, 1024, 16, 1000, 4500);
+  }
+
+  /** Clients must never take the descriptors that logs, segments and peers need. */
+  private static long spareDescriptors() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      long all = unix.getMaxFileDescriptorCount();
+      return Math.max(all / 2, all - DESCRIPTORS_KEPT_BACK);
+    }
+    return Long.MAX_VALUE;
+  }
+}

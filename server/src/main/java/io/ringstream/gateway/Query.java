@@ -1,0 +1,74 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a request. Only {@code &} separates them. */
+final class Query {
+  private final Map<String, List<String>> values = new HashMap<>();
+
+  /** Refuses unknown names: a misspelt {@code min_watermark} must not quietly weaken an answer. */
+  Query(@Nullable String escaped, List<String> known) {
+    if (escaped == null) {
+      return;
+    }
+    for (String pair : escaped.split("&", -1)) {
+      if (pair.isEmpty()) {
+        continue;
+      }
+      int equals = pair.indexOf('=');
+      String name = Text.unescape("query", equals < 0 ? pair : pair.substring(0, equals));
+      if (!known.contains(name)) {
+        throw Text.invalid(name, "is not one of this route's parameters " + known);
+      }
+      String value = equals < 0 ? "" : Text.unescape(name, pair.substring(equals + 1));
+      values.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
+    }
+  }
+
+  List<String> all(String name) {
+    return values.getOrDefault(name, List.of());
+  }
+
+  @Nullable String optional(String name) {
+    List<String> all = all(name);
+    if (all.size() > 1) {
+      throw Text.invalid(name, "may be given only once");
+    }
+    return all.isEmpty() ? null : all.getFirst();
+  }
+
+  String entity(String name) {
+    String value = optional(name);
+    if (value == null) {
+      throw Text.invalid(name, "is required");
+    }
+    return Text.name(name, value, 1, Link.MAX_NAME_BYTES);
+  }
+
+  int limit(int byDefault, int max) {
+    String value = optional("limit");
+    return value == null ? byDefault : (int) Text.whole("limit", value, 1, max);
+  }
+
+  /** Whether a parameter that has two values, and is {@code off} by default, is {@code on}. */
+  boolean isOn(String name, String on, String off) {
+    String value = optional(name);
+    if (value != null && !value.equals(on) && !value.equals(off)) {
+      throw Text.invalid(name, "must be " + on + " or " + off);
+    }
+    return on.equals(value);
+  }
+
+  Freshness freshness() {
+    String min = optional("min_watermark");
+    return new Freshness(
+        isOn("allow_stale", "true", "false"),
+        min == null ? 0 : Text.whole("min_watermark", min, 0, Text.MAX_WHOLE));
+  }
+}

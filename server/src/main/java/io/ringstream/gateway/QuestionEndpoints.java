@@ -1,0 +1,58 @@
+package io.ringstream.gateway;
+
+import static io.ringstream.gateway.Cluster.Questions.MAX_CHAIN;
+import static io.ringstream.gateway.Cluster.Questions.MAX_LOOKUP;
+import static io.ringstream.gateway.Cluster.Questions.MAX_PAGE;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns requests into questions about the graph. */
+final class QuestionEndpoints {
+  private static final int DEFAULT_PAGE = 1000;
+  private static final int DEFAULT_CHAIN = 100;
+
+  private final Cluster cluster;
+
+  QuestionEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<Answer.Connected> connected(Call call) {
+    Query query = call.query();
+    return cluster.questions().connected(query.entity("a"), query.entity("b"), query.freshness());
+  }
+
+  CompletableFuture<Answer.Group> group(Call call) {
+    return cluster.questions().group(call.query().entity("entity"), call.query().freshness());
+  }
+
+  CompletableFuture<Answer.Summary> summary(Call call) {
+    return cluster.questions().summary(call.query().freshness());
+  }
+
+  CompletableFuture<Answer.Members> members(Call call) {
+    Query query = call.query();
+    String entity = query.entity("entity");
+    int limit = query.limit(DEFAULT_PAGE, MAX_PAGE);
+    String given = query.optional("cursor");
+    String cursor = given == null || given.isEmpty() ? null : given;
+    return cluster.questions().members(entity, limit, cursor, query.freshness());
+  }
+
+  CompletableFuture<Answer.Chain> path(Call call) {
+    Query query = call.query();
+    int limit = query.limit(DEFAULT_CHAIN, MAX_CHAIN);
+    return cluster.questions().path(query.entity("a"), query.entity("b"), limit, query.freshness());
+  }
+
+  CompletableFuture<Answer.Lookup> lookup(Call call) {
+    List<String> entities = call.json().only("entities").texts("entities", MAX_LOOKUP);
+    for (int i = 0; i < entities.size(); i++) {
+      Text.name("entities[" + i + "]", entities.get(i), 1, Link.MAX_NAME_BYTES);
+    }
+    return cluster.questions().lookup(entities, call.query().freshness());
+  }
+}

@@ -1,0 +1,93 @@
+package io.ringstream.gateway;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An answer or a problem, ready for the wire. */
+record Reply(int status, Map<String, String> headers, byte[] body) {
+  /** The member of a problem that lists a path's methods. It is sent as a header too. */
+  static final String ALLOW = "allow";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+  private static final Map<String, String> JSON = Map.of("content-type", "application/json");
+
+  /** What is written goes through direct memory, which is scarce, so long replies go in slices. */
+  private static final int SLICE_BYTES = 64 << 10;
+
+  static Reply json(int status, Object value) {
+    return new Reply(status, JSON, toJson(value));
+  }
+
+  /** Anything but a refusal is a bug. It is logged, and the client learns only to try again. */
+  static Reply problem(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return problem(failure.getCause());
+    }
+    if (failure instanceof Refusal refusal) {
+      return refusal(refusal);
+    }
+    LOG.error("A request failed unexpectedly", failure);
+    return refusal(Refusal.unavailable("This node failed to serve the request; its log says why."));
+  }
+
+  /** Completes once the last byte has been handed to the kernel. */
+  Future<Void> writeTo(HttpServerResponse response) {
+    response.setStatusCode(status);
+    headers.forEach(response::putHeader);
+    response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
+    return writeFrom(0, response);
+  }
+
+  private Future<Void> writeFrom(int offset, HttpServerResponse response) {
+    int length = Math.min(SLICE_BYTES, body.length - offset);
+    Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(body, offset, length));
+    return offset + length == body.length
+        ? response.end(slice)
+        : response.write(slice).compose(_ -> writeFrom(offset + length, response));
+  }
+
+  private static Reply refusal(Refusal refusal) {
+    int status = refusal.code().status();
+    Map<String, Object> problem = new LinkedHashMap<>();
+    problem.put("type", "about:blank");
+    problem.put("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+    problem.put("status", status);
+    problem.put("code", refusal.code().name().toLowerCase(Locale.ROOT));
+    problem.put("detail", refusal.detail());
+    refusal.where().forEach(problem::putIfAbsent);
+
+    Map<String, String> headers = new HashMap<>();
+    headers.put("content-type", "application/problem+json");
+    if (refusal.code().isTemporary()) {
+      headers.put("retry-after", "1");
+    }
+    if (refusal.where().get(ALLOW) instanceof String methods) {
+      headers.put(ALLOW, methods);
+    }
+    return new Reply(status, headers, toJson(problem));
+  }
+
+  private static byte[] toJson(Object value) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Link;
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.link.Batch;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Records what the gateway asks, and gives made-up answers once {@link #gate} lets it. */
+final class FakeCluster implements Cluster, Cluster.Links, Cluster.Questions, Cluster.Orders {
+  static final long WATERMARK = 42;
+  private static final Instant TIME = Instant.parse("2026-01-01T00:00:00.125Z");
+  private static final List<String> MUTES = List.of("resolvers");
+
+  final List<Batch> batches = new CopyOnWriteArrayList<>();
+  final List<List<Object>> calls = new CopyOnWriteArrayList<>();
+  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+
+  private <T> CompletableFuture<T> answer(T answer, Object... call) {
+    CompletableFuture<T> future = gate.thenApply(_ -> answer);
+    calls.add(Arrays.asList(call));
+    return future;
+  }
+
+  @Override
+  public Links links() {
+    return this;
+  }
+
+  @Override
+  public Questions questions() {
+    return this;
+  }
+
+  @Override
+  public Orders orders() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Status> status() {
+    var stage = new Status.Stage(0, 0, List.of(1), false, 3, 100);
+    var ring = new Status.Generation(1, true, 1, Status.RingState.RUNNING, 42, 0.1, List.of(stage));
+    var node = new Status.Node(0, "http://127.0.0.1:7400", true, true, true, 0.2);
+    var shard = new Status.Shard(0, List.of(0), null, 1);
+    return answer(
+        new Status(
+            true, 0, 0, 42, 9, 0, false, List.of(), List.of(node), List.of(shard), List.of(ring)),
+        "status");
+  }
+
+  @Override
+  public CompletableFuture<Long> save(Batch batch) {
+    batches.add(batch);
+    return answer(WATERMARK, "save");
+  }
+
+  @Override
+  public CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness) {
+    return answer(
+        new Answer.Connected(WATERMARK, false, MUTES, true), "connected", a, b, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Group> group(String entity, Freshness freshness) {
+    return answer(new Answer.Group(WATERMARK, false, MUTES, null, 0), "group", entity, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Summary> summary(Freshness freshness) {
+    return answer(new Answer.Summary(WATERMARK, false, MUTES, 9, 4, 2, 3), "summary", freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Lookup> lookup(List<String> entities, Freshness freshness) {
+    var found = entities.stream().map(name -> new Answer.Entity(name, "g", 2)).toList();
+    return answer(new Answer.Lookup(WATERMARK, false, MUTES, found), "lookup", entities, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Members> members(
+      String entity, int limit, String cursor, Freshness freshness) {
+    var names = Collections.nCopies(limit, entity);
+    var page = new Answer.Members(WATERMARK, false, MUTES, "g", limit, names, cursor);
+    return answer(page, "members", entity, limit, cursor, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness) {
+    var links = List.of(new Link(a, b, TIME, "s-1", List.of("incident-7")));
+    var chain = new Answer.Chain(WATERMARK, false, MUTES, true, links, false);
+    return answer(chain, "path", a, b, limit, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Order> place(
+      Order.Kind kind, String id, String predicate, String tag, String by) {
+    var queued =
+        new Order(
+            kind,
+            id,
+            Order.State.QUEUED,
+            predicate,
+            tag,
+            by,
+            TIME,
+            7,
+            null,
+            null,
+            null,
+            false,
+            null,
+            null,
+            null);
+    return answer(queued, "place", kind, id, predicate, tag, by);
+  }
+
+  @Override
+  public CompletableFuture<Order> find(Order.Kind kind, String id) {
+    return answer(done(kind, id), "find", kind, id);
+  }
+
+  @Override
+  public CompletableFuture<List<Order>> list(Order.Kind kind) {
+    return answer(List.of(done(kind, "first")), "list", kind);
+  }
+
+  @Override
+  public CompletableFuture<Order> withdraw(Order.Kind kind, String id, String by) {
+    return answer(done(kind, id), "withdraw", kind, id, by);
+  }
+
+  @Override
+  public CompletableFuture<DryRun> dryRun(String predicate) {
+    return answer(new DryRun(WATERMARK, 5, 4, true), "dryRun", predicate);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Policy>> policies() {
+    return answer(Map.of("full", new Policy.Aging(0.8, 0.5, List.of("keep"))), "policies");
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Policy>> setPolicy(String id, Policy policy, String by) {
+    return answer(policy == null ? Map.of() : Map.of(id, policy), "setPolicy", id, policy, by);
+  }
+
+  private static Order done(Order.Kind kind, String id) {
+    return new Order(
+        kind, id, Order.State.DONE, "true", null, "me", TIME, 7, 8L, 5L, 4L, true, 1.0, 0L, null);
+  }
+}

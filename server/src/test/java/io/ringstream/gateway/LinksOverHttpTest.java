@@ -1,0 +1,161 @@
+package io.ringstream.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.gateway.Wire.Response;
+import io.ringstream.link.Batch;
+import io.ringstream.link.Chunk;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LinksOverHttpTest extends GatewayFixture {
+  private static final String POST = "POST /v1/links";
+  private Wire wire;
+
+  @BeforeEach
+  void open() throws IOException {
+    start();
+    wire = connect();
+  }
+
+  @Test
+  void aBatchIsAcknowledgedWithItsWatermark() throws IOException {
+    Response reply = wire.call(POST, LINK.repeat(3));
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.json()).hasToString("{\"watermark\":42,\"links\":3}");
+    assertThat(cluster.batches.getFirst().origin()).isNull();
+    assertThat(cluster.batches.getFirst().sender()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void aRetryHasTheSameOriginHoweverItIsSent() throws IOException {
+    String origin = "Ringstream-Producer: café\r\nRingstream-Sequence: 9007199254740992";
+    wire.call(POST, LINK + LINK, origin);
+    wire.send(POST, gzip(LINK + LINK), origin, "Content-Encoding: gzip").read();
+    wire.head(POST, origin, "Transfer-Encoding: chunked");
+    for (char letter : (LINK + LINK).toCharArray()) {
+      wire.chunk(String.valueOf(letter));
+    }
+    wire.chunk("").read();
+
+    long hash = cluster.batches.getFirst().origin().bodyHash();
+    assertThat(cluster.batches)
+        .hasSize(3)
+        .extracting(Batch::origin)
+        .containsOnly(new Batch.Origin("café", 1L << 53, hash));
+  }
+
+  @Test
+  void producerAndSequenceComeTogetherAndWellFormed() throws IOException {
+    for (String headers :
+        List.of(
+            "Ringstream-Producer: p",
+            "Ringstream-Sequence: 0",
+            "Ringstream-Producer: p\r\nRingstream-Sequence: -1",
+            "Ringstream-Producer: p\r\nRingstream-Sequence: 9007199254740993",
+            "Ringstream-Producer: p\r\nRingstream-Sequence: 1\r\nRingstream-Sequence: 2",
+            "Ringstream-Producer: \r\nRingstream-Sequence: 0",
+            "Ringstream-Producer: " + "é".repeat(65) + "\r\nRingstream-Sequence: 0")) {
+      assertThat(wire.call(POST, LINK, headers).code()).as(headers).isEqualTo("invalid_request");
+    }
+    assertThat(cluster.batches).isEmpty();
+  }
+
+  @Test
+  void aBadLineIsNamedAndNothingIsSaved() throws IOException {
+    Response reply = wire.call(POST, LINK + "{\"src\":\"a\"}\n");
+
+    assertThat(reply.code()).isEqualTo("invalid_link");
+    assertThat(reply.json().path("line").asInt()).isEqualTo(2);
+    assertThat(cluster.batches).isEmpty();
+  }
+
+  @Test
+  void theQueryLabelsLinksAndCanSkipBadLines() throws IOException {
+    Response reply = wire.call(POST + "?on_error=skip&tag=x&tag=y", LINK + "{\"src\":\"a\"}\n");
+
+    assertThat(reply.json().path("links").asInt()).isEqualTo(1);
+    assertThat(reply.json().at("/problems/0/line").asInt()).isEqualTo(2);
+    assertThat(reply.json().path("skipped")).hasSize(1);
+    Chunk chunk = cluster.batches.getFirst().chunks().getFirst().unpack();
+    assertThat(chunk.tagSets().get(chunk.tagSet()[0])).containsExactly("x", "y");
+  }
+
+  @Test
+  void theClustersRefusalReachesTheClient() throws IOException {
+    cluster.gate = CompletableFuture.failedFuture(new Refusal(Code.DISK_FULL, "No room."));
+    Response reply = wire.call(POST, LINK);
+
+    assertThat(reply.status()).isEqualTo(429);
+    assertThat(reply.json().path("detail").asText()).isEqualTo("No room.");
+    assertThat(reply.headers())
+        .containsEntry("Retry-After", "1")
+        .containsEntry("Content-Type", "application/problem+json");
+  }
+
+  @Test
+  void aClientThatAsksFirstIsToldToContinue() throws IOException {
+    wire.head(POST, "Expect: 100-continue", "Content-Length: " + LINK.length());
+
+    assertThat(wire.read().status()).isEqualTo(100);
+    assertThat(wire.write(LINK).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatAsksFirstIsSparedSendingWhatWouldBeRefused() throws IOException {
+    wire.head(POST, "Expect: 100-continue", "Content-Length: 99999999");
+
+    assertThat(wire.read().status()).isEqualTo(413);
+    assertThat(wire.isHungUpOn()).isTrue();
+  }
+
+  @Test
+  void tooLongABodyIsRefusedBeforeItIsSentAndCostsNoConnection() throws IOException {
+    wire.head(POST, "Content-Length: " + (Limits.MAX_BODY_BYTES + 1));
+
+    assertThat(wire.read().code()).isEqualTo("too_large");
+    wire.write(new byte[Limits.MAX_BODY_BYTES + 1]);
+    assertThat(wire.call(POST, LINK).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aChunkedBodyIsRefusedAsSoonAsItIsTooLong() throws IOException {
+    wire.head(POST, "Transfer-Encoding: chunked").chunk(" ".repeat(Limits.MAX_BODY_BYTES + 1));
+
+    assertThat(wire.read().code()).isEqualTo("too_large");
+    assertThat(gateway.heldBytes()).isZero();
+  }
+
+  @Test
+  void theLongestBodyGetsThroughTheSmallestNode() throws IOException {
+    Random random = new Random(1);
+    StringBuilder body = new StringBuilder();
+    int links = 0;
+    for (; body.length() < Limits.MAX_BODY_BYTES - 100; links++) {
+      body.append(
+          "{\"src\":\"" + random.nextLong() + "\",\"dst\":\"" + random.nextLong() + "\"}\n");
+    }
+    body.repeat(' ', Limits.MAX_BODY_BYTES - body.length());
+
+    assertThat(wire.call(POST, body.toString()).json().path("links").asInt()).isEqualTo(links);
+    assertThat(cluster.batches.getFirst().links()).isEqualTo(links);
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}

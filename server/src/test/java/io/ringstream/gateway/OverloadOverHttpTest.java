@@ -1,0 +1,148 @@
+package io.ringstream.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.gateway.Wire.Response;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OverloadOverHttpTest extends GatewayFixture {
+  private static final String POST = "POST /v1/links";
+  private static final int ROOM = 1 << 20;
+
+  @Test
+  void aFloodIsRefusedWhileOthersAreServed() throws Exception {
+    start(new Limits(ROOM, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
+    for (int i = 0; i < 9; i++) {
+      connect().head(POST, from("flood"), "Content-Length: 100001").write(new byte[100_000]);
+    }
+    await("the flood has filled its share", () -> gateway.heldBytes() >= 900_000);
+
+    Wire flood = connect();
+    Response refused = flood.call(POST, LINK.repeat(1000), from("flood"));
+    assertThat(refused.code()).isEqualTo("backpressure");
+    assertThat(refused.headers()).containsKey("Retry-After");
+    assertThat(cluster.batches).isEmpty();
+
+    assertThat(flood.call(POST, LINK.repeat(1000), from("modest")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aBatchHoldsOnlyItsPackedSizeWhileItIsSaved() throws Exception {
+    start();
+    cluster.gate = new CompletableFuture<>();
+    Wire wire = connect().send(POST, LINK.repeat(30_000).getBytes(UTF_8));
+    await("the batch is being saved", () -> !cluster.batches.isEmpty());
+
+    long packed =
+        cluster.batches.getFirst().chunks().stream().mapToLong(c -> c.bytes().length).sum();
+    assertThat(gateway.heldBytes()).isEqualTo(packed + Admission.REQUEST_BYTES);
+    cluster.gate.complete(null);
+    assertThat(wire.read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void promisingALargeBodyHoldsNothingAndHangingUpFreesTheRest() throws Exception {
+    start();
+    Wire wire = connect().head(POST, "Content-Length: 16000000").write(LINK);
+    await("the first line is counted", () -> gateway.heldBytes() > 0);
+    assertThat(gateway.heldBytes()).isEqualTo(LINK.length() + Admission.REQUEST_BYTES);
+
+    wire.close();
+    await("the room is free", () -> gateway.heldBytes() == 0);
+    assertThat(cluster.batches).isEmpty();
+  }
+
+  @Test
+  void aStalledBodyGets408AndLosesItsRoom() throws Exception {
+    start(new Limits(ROOM, 100, 10, 2, 50, NEVER_MILLIS));
+    Wire wire = connect().head(POST, "Content-Length: 500000").write(new byte[400_000]);
+
+    assertThat(wire.read().code()).isEqualTo("request_timeout");
+    assertThat(gateway.heldBytes()).isZero();
+    assertThat(wire.isHungUpOn()).isTrue();
+  }
+
+  @Test
+  void anUnfinishedHeadIsHungUpOnLongBeforeAnIdleConnection() throws Exception {
+    start(new Limits(ROOM, 100, 10, 2, 20, NEVER_MILLIS));
+    Wire idle = connect();
+    Wire slow = connect().write("GET /v1/summary HTTP/1.1\r\nHost:");
+
+    assertThat(slow.isHungUpOn()).isTrue();
+    assertThat(idle.get("/v1/summary").status()).isEqualTo(200);
+    assertThat(idle.isHungUpOn()).isTrue();
+  }
+
+  @Test
+  void manyUnfinishedHeadsCannotPileUp() throws Exception {
+    start();
+    Wire first = connect().write("GET /v1/summ");
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
+    for (int i = 0; i < 200; i++) {
+      connect().write("GET /v1/summ");
+    }
+    assertThat(first.isHungUpOn()).isTrue();
+  }
+
+  @Test
+  void atTheLimitTheLongestIdleConnectionMakesWay() throws Exception {
+    start(new Limits(ROOM, 2, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
+    Wire busy = connect().head(POST, "Expect: 100-continue", "Content-Length: " + LINK.length());
+    busy.read();
+    Wire idle = connect();
+    idle.get("/v1/summary");
+
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
+    assertThat(idle.isHungUpOn()).isTrue();
+    assertThat(busy.write(LINK).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void costlyQuestionsLeaveRoomForCheapOnes() throws Exception {
+    start(new Limits(ROOM, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
+    CompletableFuture<Void> gate = cluster.gate = new CompletableFuture<>();
+    Wire waiting = connect().head("GET /v1/members?entity=a");
+    connect().head("GET /v1/path?a=a&b=b");
+    await("both are under way", () -> cluster.calls.size() == 2);
+    cluster.gate = CompletableFuture.completedFuture(null);
+
+    assertThat(connect().get("/v1/members?entity=a").code()).isEqualTo("backpressure");
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
+    gate.complete(null);
+    assertThat(waiting.read().status()).isEqualTo(200);
+    assertThat(waiting.get("/v1/members?entity=a").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatNeverReadsItsAnswerLosesItsPlace() throws Exception {
+    start(new Limits(ROOM, 100, 10, 1, 20, NEVER_MILLIS));
+    String longAnswer = "GET /v1/members?limit=10000&entity=" + "%01".repeat(512);
+    connect().head(longAnswer);
+    await("it is being answered", () -> cluster.calls.size() == 1);
+
+    Wire other = connect();
+    assertThat(other.get("/v1/path?a=a&b=b").status()).isEqualTo(429);
+    for (int tries = 0; other.get("/v1/path?a=a&b=b").status() != 200; tries++) {
+      assertThat(tries).isLessThan(3000);
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void aSilentClusterBecomesA503AndItsLateAnswerIsDropped() throws Exception {
+    start(new Limits(ROOM, 100, 10, 2, NEVER_MILLIS, 200));
+    cluster.gate = new CompletableFuture<>();
+    Wire wire = connect();
+
+    assertThat(wire.call(POST, LINK).code()).isEqualTo("unavailable");
+    await("the room is free", () -> gateway.heldBytes() == 0);
+    cluster.gate.complete(null);
+    assertThat(wire.get("/nothing").status()).isEqualTo(404);
+  }
+
+  private static String from(String producer) {
+    return "Ringstream-Producer: " + producer + "\r\nRingstream-Sequence: 0";
+  }
+}
