@@ -3,15 +3,14 @@ package io.ringstream.predicate;
 import io.ringstream.predicate.Formula.Relation;
 import io.ringstream.predicate.Value.Known;
 import io.ringstream.predicate.Value.Monotone;
-import io.ringstream.predicate.Value.Timed;
 import java.util.List;
 
-/** Equality and order of single values, of which at least one depends on the link. */
+/** Equality and order of values other than lists. */
 final class Comparisons {
   private Comparisons() {}
 
   static Formula less(Value left, Value right) {
-    if (left instanceof Timed || right instanceof Timed) {
+    if (TimeLine.describes(left)) {
       TimeLine difference = TimeLine.of(left).minus(TimeLine.of(right));
       return TimeLine.threshold(millis -> difference.nanosAt(millis).signum() < 0);
     }
@@ -31,7 +30,7 @@ final class Comparisons {
   }
 
   static Formula equal(Value left, Value right) {
-    if (followsTime(left) || followsTime(right)) {
+    if (TimeLine.describes(left) || left instanceof Monotone || right instanceof Monotone) {
       return Logic.and(List.of(Logic.not(less(left, right)), Logic.not(less(right, left))));
     }
     if (left.isText()) {
@@ -41,9 +40,5 @@ final class Comparisons {
       return Logic.not(Logic.xor(left.formula(), right.formula()));
     }
     return new Formula.Equal(left.quantity(), right.quantity());
-  }
-
-  private static boolean followsTime(Value value) {
-    return value instanceof Timed || value instanceof Monotone;
   }
 }

@@ -83,7 +83,18 @@ final class Constants {
     try {
       return INTERPRETER.createProgram(alone).eval(bindings);
     } catch (CelEvaluationException failure) {
-      throw new Objection("This cannot be worked out: " + failure.getMessage());
+      String reason =
+          String.valueOf(failure.getMessage())
+              .replaceFirst("^evaluation error[^ ]*( at \\S+)? ", "");
+      throw new Objection("This cannot be worked out: " + reason + "." + hint(alone.getExpr()));
     }
+  }
+
+  private static String hint(CelExpr expression) {
+    return switch (expression.callOrDefault().function()) {
+      case "duration" -> " The largest unit is the hour: 30 days is duration(\"720h\").";
+      case "timestamp" -> " Write it like timestamp(\"2026-01-31T00:00:00Z\").";
+      default -> "";
+    };
   }
 }

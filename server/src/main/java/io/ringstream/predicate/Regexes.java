@@ -14,6 +14,14 @@ final class Regexes {
   private static final java.util.regex.Pattern REPETITION =
       java.util.regex.Pattern.compile("(\\)|\\\\E)?\\{(?:\\d+,)?(\\d+),?}");
 
+  private static final java.util.regex.Pattern IGNORE_CASE =
+      java.util.regex.Pattern.compile("\\(\\?[msU]*i");
+
+  /** A character from U+1C00 upward, as itself or as an escape. */
+  private static final java.util.regex.Pattern HIGH_CHARACTER =
+      java.util.regex.Pattern.compile(
+          "[^\\x00-\\x{1BFF}]|\\\\x\\{0*+(?!1[0-9abAB]..})\\p{XDigit}{4}");
+
   private Regexes() {}
 
   static String checked(Value value) {
@@ -21,6 +29,11 @@ final class Regexes {
       throw new Objection(
           "A regular expression must be a constant. To compare one field with another, use"
               + " contains, startsWith or endsWith.");
+    }
+    // RE2/J never returns from folding the case of U+1C80 to U+1C88, alone or within a range.
+    if (IGNORE_CASE.matcher(regex).find() && HIGH_CHARACTER.matcher(regex).find()) {
+      throw new Objection(
+          "(?i) cannot be used with characters from U+1C00 upward. Write both cases, as in [Aa].");
     }
     if (regex.length() > MAX_LENGTH
         || estimate(regex) > MAX_ESTIMATE

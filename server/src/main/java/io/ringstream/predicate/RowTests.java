@@ -75,7 +75,11 @@ final class RowTests {
 
   private static Predicate<Row> matches(Function<Row, Utf8> text, String regex) {
     Pattern pattern = Pattern.compile(regex);
-    return row -> pattern.matcher(text.apply(row).toString()).find();
+    Utf8 required = Utf8.of(RequiredText.of(regex));
+    return row -> {
+      Utf8 subject = text.apply(row);
+      return subject.contains(required) && pattern.matcher(subject.toString()).find();
+    };
   }
 
   private static Predicate<Row> less(ToLongFunction<Row> left, ToLongFunction<Row> right) {

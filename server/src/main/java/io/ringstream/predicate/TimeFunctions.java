@@ -61,16 +61,22 @@ final class TimeFunctions {
   }
 
   private static Value wholeUnits(TimeLine duration, ChronoUnit unit) {
-    BigInteger unitNanos = BigInteger.valueOf(unit.getDuration().toNanos());
     for (long extreme : List.of(Link.MIN_TIME_MILLIS, Link.MAX_TIME_MILLIS)) {
-      if (duration.nanosAt(extreme).divide(unitNanos).bitLength() >= Long.SIZE) {
+      if (duration.nanosAt(extreme).divide(TimeLine.NANOS_PER_SECOND).bitLength() > 62) {
         throw new Objection("This can overflow. Compare the duration itself.");
       }
     }
+    return new Value.Monotone(millis -> wholeUnits(duration.nanosAt(millis), unit));
+  }
+
+  /** dev.cel rounds towards zero, but for hours and minutes first rounds down to a second. */
+  private static long wholeUnits(BigInteger nanos, ChronoUnit unit) {
+    BigInteger[] split = nanos.divideAndRemainder(TimeLine.NANOS_PER_SECOND);
+    long seconds = split[0].longValueExact();
     if (unit == ChronoUnit.SECONDS) {
-      return new Value.Monotone(millis -> duration.nanosAt(millis).divide(unitNanos).longValue());
+      return seconds;
     }
-    return new Value.Monotone(millis -> duration.nanosAt(millis).divide(unitNanos).longValue());
+    return (split[1].signum() < 0 ? seconds - 1 : seconds) / unit.getDuration().toSeconds();
   }
 
   private static String zone(Value name) {

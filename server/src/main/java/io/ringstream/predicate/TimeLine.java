@@ -13,9 +13,15 @@ import java.util.function.LongPredicate;
  * exact, so it neither rounds nor overflows.
  */
 record TimeLine(BigInteger slope, BigInteger offset) {
-  private static final BigInteger NANOS_PER_SECOND = BigInteger.valueOf(1_000_000_000);
+  static final BigInteger NANOS_PER_SECOND = BigInteger.valueOf(1_000_000_000);
 
   static final TimeLine TIME = new TimeLine(BigInteger.valueOf(1_000_000), BigInteger.ZERO);
+
+  static boolean describes(Value value) {
+    return value instanceof Value.Timed
+        || value instanceof Value.Known(Instant _)
+        || value instanceof Value.Known(Duration _);
+  }
 
   static TimeLine of(Value value) {
     return switch (value) {

@@ -1,8 +1,6 @@
 package io.ringstream.predicate;
 
 import dev.cel.common.CelAbstractSyntaxTree;
-import dev.cel.common.CelSource;
-import dev.cel.common.CelSourceLocation;
 import dev.cel.common.ast.CelExpr;
 import io.ringstream.api.Refusal;
 import io.ringstream.predicate.Value.Known;
@@ -43,10 +41,7 @@ final class Translation {
   }
 
   private Refusal refusal(CelExpr expression, Objection objection) {
-    CelSource source = tree.getSource();
-    int offset = source.getPositionsMap().getOrDefault(expression.id(), 0);
-    return PredicateCompiler.refusal(
-        objection.reason(), source.getOffsetLocation(offset).orElse(CelSourceLocation.NONE));
+    return PredicateCompiler.refusal(objection.reason(), tree, expression);
   }
 
   private Value translate(CelExpr expression, Scope scope) {
