@@ -63,13 +63,33 @@ public final class BodyReader {
 
   private static void readRecords(Window window, Reading reading, Packer packer)
       throws IOException {
-    if (reading.format() != Format.LINKS) {
-      throw new Refusal(Code.INVALID_REQUEST, "Only the links format can be read.");
-    }
+    var lines = new Lines(window, packer);
+    var rules = new LinkRules(packer, reading.extras());
     try (var objects = new JsonObjects()) {
-      new JsonRecords(window, packer, objects)
-          .readAll(new LinksFormat(packer, reading.nowMillis()));
+      var json = new JsonRecords(window, packer, objects);
+      switch (reading.format()) {
+        case LINKS -> json.readAll(new LinksFormat(packer, reading.nowMillis()));
+        case ZEEK -> {
+          window.skipSpace();
+          var table = new ZeekTable(rules);
+          lines.readUntil(first -> (first == '{' || first == '[') && !table.hasBegun(), table);
+          json.readAll(asLog(new Zeek(), rules));
+        }
+        case SURICATA -> json.readAll(asLog(new Suricata(), rules));
+        case OCSF -> json.readAll(asLog(new Ocsf(), rules));
+        case ECS -> json.readAll(asLog(new Ecs(), rules));
+        case CSV -> lines.readAll(new Csv(packer, reading.nowMillis()));
+        case EDGES -> lines.readAll(new Edges(packer, reading.nowMillis()));
+      }
     }
+  }
+
+  private static JsonObjects.Reader asLog(Log log, LinkRules rules) {
+    Values values = log.schema().newValues();
+    return json -> {
+      log.schema().read(json, values);
+      rules.apply(log.event(values));
+    };
   }
 
   private void beginHash(Reading reading) {

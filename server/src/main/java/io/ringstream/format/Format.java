@@ -4,6 +4,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 
 /** The ways in which a body can spell its links. */
 public enum Format {
@@ -14,6 +15,11 @@ public enum Format {
   ECS,
   CSV,
   EDGES;
+
+  /** The format of a file that begins with these bytes, once decompressed, if they show it. */
+  public static Optional<Format> recognise(byte[] head) {
+    return Recognition.of(head);
+  }
 
   /** The format of that name in any case, or else a refusal that lists the names. */
   public static Format named(String name) {

@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a body once decompressed, counted and hashed as they pass. */
@@ -20,7 +19,6 @@ final class PlainBody implements AutoCloseable {
   /** 8 MiB, the most that RFC 9659 lets a sender ask for. It lies outside the heap. */
   private static final int MAX_ZSTD_WINDOW_LOG = 23;
 
-  private static final int GZIP_BUFFER_BYTES = 16 << 10;
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final byte[] ZSTD_MAGIC = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
 
@@ -60,18 +58,16 @@ final class PlainBody implements AutoCloseable {
     in.unread(head);
     String declared = contentEncoding == null ? "" : contentEncoding.strip();
     return switch (declared.toLowerCase(Locale.ROOT)) {
-      case "gzip", "x-gzip" -> gzip(in);
+      case "gzip", "x-gzip" -> new StrictGzip(in);
       case "zstd" -> zstd(in);
       case "", "identity" ->
-          startsWith(head, GZIP_MAGIC) ? gzip(in) : startsWith(head, ZSTD_MAGIC) ? zstd(in) : in;
+          startsWith(head, GZIP_MAGIC)
+              ? new StrictGzip(in)
+              : startsWith(head, ZSTD_MAGIC) ? zstd(in) : in;
       default ->
           throw new Refusal(
               Code.INVALID_REQUEST, "Content-Encoding must be gzip, zstd or identity.");
     };
-  }
-
-  private static InputStream gzip(InputStream in) throws IOException {
-    return new GZIPInputStream(in, GZIP_BUFFER_BYTES);
   }
 
   private static InputStream zstd(InputStream in) throws IOException {

@@ -1,6 +1,8 @@
 package io.ringstream.format;
 
 import io.ringstream.api.Link;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 
@@ -9,7 +11,63 @@ final class Times {
   private static final String DATE_AND_TIME = "0000-00-00T00:00:00";
   private static final int MILLIS_DIGITS = 3;
 
+  private static final int MICROS_DIGITS = 6;
+  private static final int MAX_NUMBER_DIGITS = 40;
+
+  /** The year 5138 in seconds, and 1973 in milliseconds. */
+  private static final BigDecimal FIRST_MILLIS = BigDecimal.valueOf(100_000_000_000L);
+
   private Times() {}
+
+  /** A date and time whose offset may lack its colon, or seconds or milliseconds since 1970. */
+  static long ofLog(String text) throws Unreadable {
+    if (text.isEmpty()) {
+      throw new Unreadable("time is missing");
+    }
+    if (fits(text, 0, DATE_AND_TIME)) {
+      int offset = text.length() - "+0000".length();
+      boolean lacksColon = fits(text, offset, "+0000") || fits(text, offset, "-0000");
+      return rfc3339(
+          lacksColon ? new StringBuilder(text).insert(offset + 3, ':').toString() : text);
+    }
+    BigDecimal number = decimal(text, "time is neither RFC 3339 nor a number");
+    boolean isMillis = number.abs().compareTo(FIRST_MILLIS) >= 0;
+    return ofSeconds(isMillis ? number.movePointLeft(MILLIS_DIGITS) : number);
+  }
+
+  static long ofSeconds(String text) throws Unreadable {
+    return ofSeconds(decimal(text, "time is not a number of seconds"));
+  }
+
+  private static long ofSeconds(BigDecimal seconds) throws Unreadable {
+    // Zeek's TSV rounds to microseconds. Its JSON may print the same time as ...0.0519999.
+    BigDecimal millis =
+        seconds
+            .setScale(MICROS_DIGITS, RoundingMode.HALF_EVEN)
+            .movePointRight(MILLIS_DIGITS)
+            .setScale(0, RoundingMode.FLOOR);
+    try {
+      return inRange(millis.longValueExact());
+    } catch (ArithmeticException e) {
+      throw outOfRange();
+    }
+  }
+
+  private static BigDecimal decimal(String text, String complaint) throws Unreadable {
+    if (text.length() > MAX_NUMBER_DIGITS) {
+      throw new Unreadable(complaint);
+    }
+    try {
+      var number = new BigDecimal(text);
+      // Rounding 1e999999999 would take minutes.
+      if (Math.abs((long) number.scale()) > MAX_NUMBER_DIGITS) {
+        throw outOfRange();
+      }
+      return number;
+    } catch (NumberFormatException e) {
+      throw new Unreadable(complaint);
+    }
+  }
 
   static long inRange(long millis) throws Unreadable {
     if (millis < Link.MIN_TIME_MILLIS || millis > Link.MAX_TIME_MILLIS) {

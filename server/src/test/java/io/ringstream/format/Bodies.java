@@ -7,6 +7,7 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.link.PackedChunk;
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -28,8 +29,32 @@ final class Bodies {
     return new Reading(Format.LINKS, true, "probe", null, List.of(), Set.of(), NOW.toEpochMilli());
   }
 
+  /** Spares tests the backslashes. */
+  static String json(String singleQuoted) {
+    return singleQuoted.replace('\'', '"');
+  }
+
+  /** Hands over one byte at a time, as the slowest of senders might. */
+  static InputStream trickle(byte[] body) {
+    return new ByteArrayInputStream(body) {
+      @Override
+      public synchronized int read(byte[] into, int offset, int length) {
+        return super.read(into, offset, Math.min(length, 1));
+      }
+
+      @Override
+      public synchronized int available() {
+        return 0;
+      }
+    };
+  }
+
+  static Body read(Reading reading, InputStream body) {
+    return READER.read(body, null, reading, bytes -> {});
+  }
+
   static Body read(Reading reading, byte[] body) {
-    return READER.read(new ByteArrayInputStream(body), null, reading, bytes -> {});
+    return read(reading, new ByteArrayInputStream(body));
   }
 
   static Body read(Reading reading, String body) {

@@ -1,6 +1,7 @@
 package io.ringstream.format;
 
 import static io.ringstream.format.Bodies.NOW;
+import static io.ringstream.format.Bodies.json;
 import static io.ringstream.format.Bodies.links;
 import static io.ringstream.format.Bodies.pairs;
 import static io.ringstream.format.Bodies.read;
@@ -168,9 +169,5 @@ class LinksFormatTest {
 
   private static String with(String fields) {
     return json("{'src':'a','dst':'b'," + fields + "}");
-  }
-
-  private static String json(String singleQuoted) {
-    return singleQuoted.replace('\'', '"');
   }
 }

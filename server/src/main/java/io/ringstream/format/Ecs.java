@@ -1,0 +1,69 @@
+package io.ringstream.format;
+
+import io.ringstream.format.Event.Ends;
+import io.ringstream.format.Schema.Field;
+
+/** Events of the Elastic Common Schema, which have no one field that says what they are. */
+final class Ecs implements Log {
+  private static final Schema SCHEMA = new Schema();
+  private static final Field TIME = SCHEMA.field("@timestamp");
+  private static final Field KIND = SCHEMA.field("event.kind");
+  private static final Field CATEGORY = SCHEMA.field("event.category");
+  private static final Field TYPE = SCHEMA.field("event.type");
+  private static final Field OUTCOME = SCHEMA.field("event.outcome");
+  private static final Field PROTOCOL = SCHEMA.field("network.protocol");
+  private static final Field CLIENT = SCHEMA.field("client.ip", "source.ip");
+  private static final Field CLIENT_PORT = SCHEMA.field("client.port", "source.port");
+  private static final Field SERVER = SCHEMA.field("server.ip", "destination.ip");
+  private static final Field SERVER_PORT = SCHEMA.field("server.port", "destination.port");
+  private static final Field OF_DNS = SCHEMA.field("dns.question.name", "dns.type", "dns.id");
+  private static final Field QUERY = SCHEMA.field("dns.question.name");
+  private static final Field ANSWERS = SCHEMA.field("dns.resolved_ip", "dns.answers.data");
+  private static final Field SERVER_NAME = SCHEMA.field("tls.client.server_name", "url.domain");
+  private static final Field SERVER_DOMAIN = SCHEMA.field("server.domain", "destination.domain");
+  private static final Field TARGET_USER = SCHEMA.field("user.target.name");
+  private static final Field TARGET_REALM = SCHEMA.field("user.target.domain");
+  private static final Field USER = SCHEMA.field("user.name");
+  private static final Field REALM = SCHEMA.field("user.domain");
+
+  @Override
+  public Schema schema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public Event event(Values record) throws Unreadable {
+    if (!record.has(TIME)) {
+      throw new Unreadable("@timestamp is missing, so this is not an ECS event");
+    }
+    var ends = new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER));
+    if (record.has(KIND, "alert")) {
+      return new Event.Other();
+    } else if (record.has(CATEGORY, "authentication")) {
+      return record.has(TYPE, "end") ? new Event.Other() : logon(record, ends);
+    } else if (record.has(OF_DNS)) {
+      return new Event.Question(
+          ends.towardResolver(record.one(CLIENT_PORT), record.one(SERVER_PORT)),
+          record.all(QUERY),
+          record.all(ANSWERS));
+    } else if (record.has(SERVER_NAME)) {
+      return new Event.Visit(ends, record.one(SERVER_NAME));
+    } else if (record.has(SERVER_DOMAIN) && isWeb(record)) {
+      return new Event.Visit(ends, record.one(SERVER_DOMAIN));
+    } else if (record.has(CATEGORY, "network") || (record.has(CLIENT) && record.has(SERVER))) {
+      return new Event.Connection(ends);
+    }
+    return new Event.Other();
+  }
+
+  private static boolean isWeb(Values record) {
+    return record.has(PROTOCOL, "http") || record.has(PROTOCOL, "tls");
+  }
+
+  private static Event logon(Values record, Ends ends) {
+    boolean succeeded = record.has(OUTCOME, "success");
+    return record.has(TARGET_USER)
+        ? new Event.Logon(ends, record.one(TARGET_USER), record.one(TARGET_REALM), succeeded)
+        : new Event.Logon(ends, record.one(USER), record.one(REALM), succeeded);
+  }
+}

@@ -1,0 +1,36 @@
+package io.ringstream.format;
+
+import java.util.List;
+
+/**
+ * What a record of any log says happened, in the log's own spelling. Whatever the record lacks is
+ * the empty string.
+ */
+sealed interface Event {
+  /** When it happened, and between which addresses. */
+  record Ends(String time, String client, String server) {
+    Ends swapped() {
+      return new Ends(time, server, client);
+    }
+
+    /** Some sensors write a DNS response with the resolver first, and only the ports show it. */
+    Ends towardResolver(String firstPort, String secondPort) {
+      return firstPort.equals("53") && !secondPort.equals("53") ? swapped() : this;
+    }
+  }
+
+  record Connection(Ends ends) implements Event {}
+
+  /** A DNS question, with its answers if the record has them. */
+  record Question(Ends ends, List<String> names, List<String> answers) implements Event {}
+
+  /** A DNS answer, from a log that gives the question a record of its own. */
+  record Answer(Ends ends, List<String> names, List<String> answers) implements Event {}
+
+  /** A TLS handshake or an HTTP request. */
+  record Visit(Ends ends, String serverName) implements Event {}
+
+  record Logon(Ends ends, String user, String realm, boolean succeeded) implements Event {}
+
+  record Other() implements Event {}
+}

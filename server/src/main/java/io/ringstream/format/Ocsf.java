@@ -1,0 +1,63 @@
+package io.ringstream.format;
+
+import io.ringstream.format.Event.Ends;
+import io.ringstream.format.Schema.Field;
+import java.util.Set;
+
+/** Events of the Open Cybersecurity Schema Framework. */
+final class Ocsf implements Log {
+  private static final String AUTHENTICATION = "3002";
+  private static final String NETWORK_ACTIVITY = "4001";
+  private static final String HTTP_ACTIVITY = "4002";
+  private static final String DNS_ACTIVITY = "4003";
+  private static final String SUCCESS = "1";
+
+  /** Logon, and the two kinds of Kerberos ticket. */
+  private static final Set<String> LOGON_ACTIVITIES = Set.of("1", "3", "4");
+
+  private static final Schema SCHEMA = new Schema();
+  private static final Field CLASS = SCHEMA.field("class_uid");
+  private static final Field ACTIVITY = SCHEMA.field("activity_id");
+  private static final Field STATUS = SCHEMA.field("status_id");
+  private static final Field TIME = SCHEMA.field("time", "time_dt");
+  private static final Field SOURCE = SCHEMA.field("src_endpoint.ip");
+  private static final Field SOURCE_PORT = SCHEMA.field("src_endpoint.port");
+  private static final Field DESTINATION = SCHEMA.field("dst_endpoint.ip");
+  private static final Field DESTINATION_PORT = SCHEMA.field("dst_endpoint.port");
+  private static final Field QUERY = SCHEMA.field("query.hostname");
+  private static final Field ANSWERS = SCHEMA.field("answers.rdata");
+  private static final Field TLS_NAME = SCHEMA.field("tls.sni");
+  private static final Field HTTP_HOST =
+      SCHEMA.field("http_request.url.hostname", "dst_endpoint.hostname");
+  private static final Field USER = SCHEMA.field("user.name");
+  private static final Field REALM = SCHEMA.field("user.domain");
+
+  @Override
+  public Schema schema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public Event event(Values record) throws Unreadable {
+    var ends = new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION));
+    return switch (record.one(CLASS)) {
+      case NETWORK_ACTIVITY ->
+          record.has(TLS_NAME)
+              ? new Event.Visit(ends, record.one(TLS_NAME))
+              : new Event.Connection(ends);
+      case HTTP_ACTIVITY -> new Event.Visit(ends, record.one(HTTP_HOST));
+      case DNS_ACTIVITY ->
+          new Event.Question(
+              ends.towardResolver(record.one(SOURCE_PORT), record.one(DESTINATION_PORT)),
+              record.all(QUERY),
+              record.all(ANSWERS));
+      case AUTHENTICATION ->
+          LOGON_ACTIVITIES.contains(record.one(ACTIVITY))
+              ? new Event.Logon(
+                  ends, record.one(USER), record.one(REALM), record.has(STATUS, SUCCESS))
+              : new Event.Other();
+      case "" -> throw new Unreadable("class_uid is missing, so this is not an OCSF event");
+      default -> new Event.Other();
+    };
+  }
+}

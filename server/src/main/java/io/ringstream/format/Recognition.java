@@ -1,0 +1,77 @@
+package io.ringstream.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Tells a format from the first record of a file. */
+final class Recognition {
+  private Recognition() {}
+
+  static Optional<Format> of(byte[] head) {
+    String text = new String(head, UTF_8).replace("\ufeff", "").stripLeading();
+    if (text.startsWith("{") || text.startsWith("[")) {
+      return byKeys(keysOfFirstObject(text));
+    }
+    if (text.startsWith("#separator") || text.startsWith("#fields") || text.startsWith("#path")) {
+      return Optional.of(Format.ZEEK);
+    }
+    return text.lines()
+        .filter(line -> !Edges.words(line).isEmpty())
+        .findFirst()
+        .flatMap(Recognition::byRow);
+  }
+
+  private static Optional<Format> byKeys(Set<String> keys) {
+    if (keys.contains("class_uid")) {
+      return Optional.of(Format.OCSF);
+    } else if (keys.contains("event_type") && keys.contains("timestamp")) {
+      return Optional.of(Format.SURICATA);
+    } else if (keys.contains("src") && keys.contains("dst") && !keys.contains("ts")) {
+      return Optional.of(Format.LINKS);
+    } else if (keys.contains("ts") && !keys.contains("src")) {
+      return Optional.of(Format.ZEEK);
+    } else if (keys.contains("@timestamp")) {
+      return Optional.of(Format.ECS);
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Format> byRow(String row) {
+    if (row.chars().anyMatch(c -> c == '\ufffd' || (c < ' ' && c != '\t'))) {
+      return Optional.empty();
+    } else if (ZeekLayout.of(row) != null) {
+      return Optional.of(Format.ZEEK);
+    } else if (row.contains(",") && !row.contains("\t")) {
+      return Optional.of(Format.CSV);
+    }
+    List<String> words = Edges.words(row);
+    boolean isEdge = words.size() == 2 || (words.size() == 3 && words.get(2).matches("[-0-9.]+"));
+    return isEdge ? Optional.of(Format.EDGES) : Optional.empty();
+  }
+
+  private static Set<String> keysOfFirstObject(String text) {
+    var keys = new HashSet<String>();
+    try (JsonParser json = new JsonFactory().createParser(text)) {
+      if (json.nextToken() == JsonToken.START_ARRAY) {
+        json.nextToken();
+      }
+      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        keys.add(key);
+        json.nextToken();
+        json.skipChildren();
+      }
+      return keys;
+    } catch (IOException _) {
+      // The head may end in the middle of the object, and the keys so far may be enough.
+      return keys;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.ringstream.format;
+
+import io.ringstream.format.Event.Ends;
+import io.ringstream.format.Schema.Field;
+
+/** Suricata's EVE log, with the DNS layouts from before version 8 and since. */
+final class Suricata implements Log {
+  private static final Schema SCHEMA = new Schema();
+  private static final Field KIND = SCHEMA.field("event_type");
+  private static final Field TIME = SCHEMA.field("timestamp");
+  private static final Field SOURCE = SCHEMA.field("src_ip");
+  private static final Field SOURCE_PORT = SCHEMA.field("src_port");
+  private static final Field DESTINATION = SCHEMA.field("dest_ip");
+  private static final Field DNS_TYPE = SCHEMA.field("dns.type");
+  private static final Field QUERIES = SCHEMA.field("dns.queries.rrname", "dns.rrname");
+  private static final Field ANSWERS =
+      SCHEMA.field("dns.answers.rdata", "dns.grouped.A", "dns.grouped.AAAA", "dns.rdata");
+  private static final Field TLS_NAME = SCHEMA.field("tls.sni", "quic.sni");
+  private static final Field HTTP_HOST = SCHEMA.field("http.hostname");
+  private static final Field KERBEROS_TYPE = SCHEMA.field("krb5.msg_type");
+  private static final Field KERBEROS_ERROR = SCHEMA.field("krb5.error_code");
+  private static final Field PRINCIPAL = SCHEMA.field("krb5.cname");
+  private static final Field NTLM_USER = SCHEMA.field("smb.ntlmssp.user");
+  private static final Field REALM = SCHEMA.field("krb5.realm", "smb.ntlmssp.domain");
+  private static final Field SMB_STATUS = SCHEMA.field("smb.status");
+
+  @Override
+  public Schema schema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public Event event(Values record) throws Unreadable {
+    var ends = new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION));
+    return switch (record.one(KIND)) {
+      case "flow", "netflow" -> new Event.Connection(ends);
+      case "dns" -> dns(record, ends);
+      case "tls", "quic" -> new Event.Visit(ends, record.one(TLS_NAME));
+      case "http" -> new Event.Visit(ends, record.one(HTTP_HOST));
+      case "krb5" -> kerberos(record, ends);
+      case "smb" -> smb(record, ends);
+      case "" -> throw new Unreadable("event_type is missing, so this is not a Suricata record");
+      default -> new Event.Other();
+    };
+  }
+
+  private static Event dns(Values record, Ends ends) {
+    return record.has(DNS_TYPE, "answer") || record.has(DNS_TYPE, "response")
+        ? new Event.Answer(ends, record.all(QUERIES), record.all(ANSWERS))
+        : new Event.Question(ends, record.all(QUERIES), record.all(ANSWERS));
+  }
+
+  private static Event kerberos(Values record, Ends ends) {
+    boolean failed = record.has(KERBEROS_ERROR);
+    if (!failed && !record.one(KERBEROS_TYPE).endsWith("_REP")) {
+      return new Event.Other();
+    }
+    // A principal may have a slash of its own, so its realm is joined on as Zeek does it.
+    String principal = record.one(PRINCIPAL) + "/" + record.one(REALM);
+    Ends fromClient = record.has(SOURCE_PORT, "88") ? ends.swapped() : ends;
+    return new Event.Logon(fromClient, principal, "", !failed);
+  }
+
+  private static Event smb(Values record, Ends ends) {
+    if (!record.has(NTLM_USER)) {
+      return new Event.Other();
+    }
+    return new Event.Logon(
+        record.has(SOURCE_PORT, "445") ? ends.swapped() : ends,
+        record.one(NTLM_USER),
+        record.one(REALM),
+        record.has(SMB_STATUS, "STATUS_SUCCESS"));
+  }
+}

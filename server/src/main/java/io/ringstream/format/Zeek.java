@@ -1,0 +1,70 @@
+package io.ringstream.format;
+
+import io.ringstream.format.Event.Ends;
+import io.ringstream.format.Schema.Field;
+
+/** Zeek's logs. Its JSON and its TSV have the same fields. */
+final class Zeek implements Log {
+  private static final Schema SCHEMA = new Schema();
+  private static final Field PATH = SCHEMA.field("_path", "@stream");
+  private static final Field TIME = SCHEMA.field("ts");
+  private static final Field CLIENT = SCHEMA.field("id.orig_h", "id_orig_h");
+  private static final Field SERVER = SCHEMA.field("id.resp_h", "id_resp_h");
+  private static final Field QUERY = SCHEMA.field("query");
+  private static final Field ANSWERS = SCHEMA.field("answers");
+  private static final Field TLS_NAME = SCHEMA.field("server_name");
+  private static final Field HTTP_HOST = SCHEMA.field("host");
+  private static final Field PRINCIPAL = SCHEMA.field("client");
+  private static final Field USER = SCHEMA.field("username");
+  private static final Field REALM = SCHEMA.field("domainname");
+  private static final Field SUCCESS = SCHEMA.field("success");
+
+  // Fields that give away the kind of a record which does not state it.
+  private static final Field OF_CONN = SCHEMA.field("conn_state", "orig_pkts");
+  private static final Field OF_DNS = SCHEMA.field("query", "trans_id");
+  private static final Field OF_SSL = SCHEMA.field("server_name", "established");
+  private static final Field OF_SIP = SCHEMA.field("call_id", "request_from", "response_from");
+  private static final Field OF_HTTP = SCHEMA.field("uri", "status_code");
+  private static final Field OF_KERBEROS = SCHEMA.field("request_type");
+  private static final Field OF_NTLM = SCHEMA.field("domainname", "server_nb_computer_name");
+
+  @Override
+  public Schema schema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public Event event(Values record) throws Unreadable {
+    if (!record.has(TIME)) {
+      throw new Unreadable("ts is missing, so this is not a Zeek record");
+    }
+    var ends = new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER));
+    boolean succeeded = record.has(SUCCESS, "true") || record.has(SUCCESS, "T");
+    return switch (record.has(PATH) ? record.one(PATH) : pathByShape(record)) {
+      case "conn" -> new Event.Connection(ends);
+      case "dns" -> new Event.Question(ends, record.all(QUERY), record.all(ANSWERS));
+      case "ssl", "quic" -> new Event.Visit(ends, record.one(TLS_NAME));
+      case "http" -> new Event.Visit(ends, record.one(HTTP_HOST));
+      case "kerberos" -> new Event.Logon(ends, record.one(PRINCIPAL), "", succeeded);
+      case "ntlm" -> new Event.Logon(ends, record.one(USER), record.one(REALM), succeeded);
+      default -> new Event.Other();
+    };
+  }
+
+  private static String pathByShape(Values record) {
+    if (record.has(OF_CONN)) {
+      return "conn";
+    } else if (record.has(OF_DNS)) {
+      return "dns";
+    } else if (record.has(OF_SSL)) {
+      return "ssl";
+    } else if (record.has(OF_HTTP) && !record.has(OF_SIP)) {
+      return "http";
+    } else if (record.has(OF_KERBEROS)) {
+      return "kerberos";
+    } else if (record.has(OF_NTLM) || (record.has(USER) && record.has(SUCCESS))) {
+      return "ntlm";
+    }
+    return "";
+  }
+}
