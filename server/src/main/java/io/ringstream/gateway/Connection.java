@@ -45,7 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     readWasUnderstood = arriving != null;
     context.fireChannelRead(bytes);
-    if (!readWasUnderstood && isOpen() && all.markUnfinishedHead(this) && unwrittenReplies == 0) {
+    if (!readWasUnderstood && isOpen() && all.markBulkyHead(this) && unwrittenReplies == 0) {
       allow(HEAD_TICKS);
     }
   }
@@ -68,12 +68,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     readWasUnderstood = true;
     unwrittenReplies++;
     all.markBusy(this);
+    if (exchange.hasLongHead()) {
+      all.markBulkyHead(this);
+    }
     return true;
   }
 
   void requestEnded(Exchange exchange) {
     if (arriving == exchange) {
       arriving = null;
+      all.unmarkBulkyHead(this);
       settle();
     }
   }

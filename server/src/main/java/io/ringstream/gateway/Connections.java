@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
  * each, so an idle one costs only its memory. Only the event loop touches it.
  */
 final class Connections {
-  /** Each may pin a read buffer of 64 KiB in direct memory. An honest head arrives in one piece. */
-  private static final int MAX_UNFINISHED_HEADS = 128;
+  /**
+   * A head is bulky while it is unfinished, since it then pins a read buffer of up to 64 KiB, or
+   * while it is long and waits for its body. Admission counts neither, and honest clients seldom
+   * cause either, so the oldest is hung up on when there are too many.
+   */
+  private static final int MAX_BULKY_HEADS = 128;
 
   private final int limit;
   private final Map<HttpConnection, Connection> open = new HashMap<>();
   private final SequencedSet<Connection> idle = new LinkedHashSet<>();
-  private final SequencedSet<Connection> unfinishedHeads = new LinkedHashSet<>();
+  private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
 
   Connections(int limit) {
     this.limit = limit;
@@ -51,25 +55,29 @@ final class Connections {
 
   void markBusy(Connection connection) {
     idle.remove(connection);
-    unfinishedHeads.remove(connection);
+    bulkyHeads.remove(connection);
   }
 
   void markIdle(Connection connection) {
     idle.add(connection);
   }
 
-  /** Returns whether these are the first bytes of the head. */
-  boolean markUnfinishedHead(Connection connection) {
-    boolean first = unfinishedHeads.add(connection);
-    if (unfinishedHeads.size() > MAX_UNFINISHED_HEADS) {
-      unfinishedHeads.removeFirst().close();
+  /** Returns false if it was marked already. */
+  boolean markBulkyHead(Connection connection) {
+    boolean first = bulkyHeads.add(connection);
+    if (bulkyHeads.size() > MAX_BULKY_HEADS) {
+      bulkyHeads.removeFirst().close();
     }
     return first;
+  }
+
+  void unmarkBulkyHead(Connection connection) {
+    bulkyHeads.remove(connection);
   }
 
   private void forget(HttpConnection http, Connection connection) {
     open.remove(http);
     idle.remove(connection);
-    unfinishedHeads.remove(connection);
+    bulkyHeads.remove(connection);
   }
 }

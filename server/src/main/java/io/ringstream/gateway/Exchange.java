@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Exchange {
   private static final long MAX_DRAINED_BYTES = 8L * Limits.MAX_BODY_BYTES;
+  private static final int HEADER_OVERHEAD_BYTES = 64;
 
   private final HttpServerRequest request;
   private final Connection connection;
@@ -61,6 +62,15 @@ final class Exchange {
         refuse(e);
       }
     }
+  }
+
+  /** Whether the head takes more memory than admission allows for a request. */
+  boolean hasLongHead() {
+    long bytes = request.uri().length();
+    for (var header : request.headers()) {
+      bytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes > Admission.REQUEST_BYTES;
   }
 
   /** Called once a tick until the request has all arrived. */

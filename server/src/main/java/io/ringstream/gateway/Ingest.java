@@ -2,16 +2,13 @@ package io.ringstream.gateway;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.ringstream.api.Receipt;
 import io.ringstream.format.Body;
 import io.ringstream.format.BodyReader;
 import io.ringstream.format.Format;
-import io.ringstream.format.Problem;
 import io.ringstream.format.Reading;
 import io.ringstream.link.Batch;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,13 +22,6 @@ final class Ingest implements AutoCloseable {
 
   /** The queue only estimates. After such a wait, a clear 429 beats a 503 that leaves doubt. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
-
-  /** The reply to a batch. */
-  record Receipt(
-      long watermark,
-      int links,
-      @JsonInclude(Include.NON_EMPTY) Map<String, Long> skipped,
-      @JsonInclude(Include.NON_EMPTY) List<Problem> problems) {}
 
   private final Cluster cluster;
   private final ParseQueue<Runnable> queue;
@@ -129,12 +119,14 @@ final class Ingest implements AutoCloseable {
     CompletableFuture<Receipt> save(Body body) {
       Batch.Origin origin =
           producer == null ? null : new Batch.Origin(producer, sequence, body.hash());
+      List<Receipt.Problem> problems =
+          body.firstProblems().stream()
+              .map(problem -> new Receipt.Problem(problem.line(), problem.detail()))
+              .toList();
       return cluster
           .links()
           .save(new Batch(origin, sender, body.chunks()))
-          .thenApply(
-              watermark ->
-                  new Receipt(watermark, body.links(), body.skipped(), body.firstProblems()));
+          .thenApply(watermark -> new Receipt(watermark, body.links(), body.skipped(), problems));
     }
   }
 }

@@ -87,6 +87,18 @@ class OverloadOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void manyLongHeadsCannotWaitForTheirBodies() throws Exception {
+    start();
+    String[] head = {"Expect: 100-continue", "Content-Length: 9", "Padding: " + "x".repeat(4000)};
+    Wire first = connect().head(POST, head);
+    assertThat(first.read().status()).isEqualTo(100);
+    for (int i = 0; i < 200; i++) {
+      connect().head(POST, head);
+    }
+    assertThat(first.isHungUpOn()).isTrue();
+  }
+
+  @Test
   void atTheLimitTheLongestIdleConnectionMakesWay() throws Exception {
     start(new Limits(ROOM, 2, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
     Wire busy = connect().head(POST, "Expect: 100-continue", "Content-Length: " + LINK.length());

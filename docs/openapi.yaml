@@ -1,0 +1,989 @@
+openapi: 3.1.0
+info:
+  title: Ringstream
+  version: 0.1.0
+  summary: Keeps the connected groups of an endless stream of links current.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    A **link** is one observation that two **entities** were joined, and a **group** is all the
+    entities joined by some chain of links. Every acknowledged batch has a **watermark**, a number
+    that only grows, and every answer describes exactly the graph at one watermark.
+
+    Every node serves every request, never redirects, and answers or refuses within 5 seconds.
+    Refusals are RFC 9457 problems with a stable `code`. Send a request again after 408, 429 or 503.
+
+    Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
+    only `&` separates parameters. An unknown parameter or body field gets 422, an unknown path 404,
+    and an unknown method 405. Replies may gain fields.
+
+    A body must arrive within a minute and without stalling. A connection is closed after two idle
+    minutes, or sooner if the node has too many.
+servers:
+  - url: http://127.0.0.1:7400
+    description: Any node
+tags:
+  - {name: links, description: Saving what the sensors saw}
+  - {name: questions, description: Asking about the graph}
+  - {name: cuts, description: Deleting links in bulk}
+  - {name: mutes, description: Keeping noisy links out of the groups}
+  - {name: taggings, description: Tagging stored links}
+  - {name: policies, description: Cuts that the cluster orders by itself}
+  - {name: cluster, description: The health of the cluster}
+
+paths:
+  /v1/links:
+    post:
+      operationId: saveLinks
+      tags: [links]
+      summary: Save a batch of links, whole or not at all
+      description: |
+        200 means synced to the disks of a majority of three nodes. With a producer and a sequence, a
+        batch counts once however often and wherever it is sent, and each reply gives the same
+        watermark. Without them, a batch sent twice counts twice.
+
+        A body may have 16 MiB, and 64 MiB once decompressed. Its content type is ignored.
+      parameters:
+        - name: Ringstream-Producer
+          in: header
+          description: Who sends, in 1 to 128 bytes. It is remembered for a week after its last batch.
+          schema: {type: string, minLength: 1, maxLength: 128}
+        - name: Ringstream-Sequence
+          in: header
+          description: |
+            Required with a producer, and only then. Any 64 consecutive sequences may be under way,
+            in any order. An older one, or a known one with another body, may get 409.
+          schema: {type: integer, minimum: 0, maximum: 9007199254740992}
+        - name: Content-Encoding
+          in: header
+          schema: {enum: [identity, gzip, zstd]}
+        - name: format
+          in: query
+          schema: {enum: [links, zeek, suricata, ocsf, ecs, csv, edges], default: links}
+        - name: on_error
+          in: query
+          description: What an unreadable record does in the links format. Log formats skip it.
+          schema: {enum: [fail, skip], default: fail}
+        - name: tag
+          in: query
+          description: Added to every link. It may be repeated.
+          schema: {$ref: "#/components/schemas/Tags"}
+        - name: sensor
+          in: query
+          description: The sensor of every link, whatever its record says.
+          schema: {$ref: "#/components/schemas/Label"}
+        - name: extra
+          in: query
+          description: Further links to take from logs. It may be repeated.
+          schema:
+            type: array
+            items: {enum: [name-to-address, client-to-server, account-to-server]}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/NewLink"}
+            example: {"src": "host:10.1.2.3", "dst": "domain:example.com", "tags": ["incident-7"]}
+          "*/*":
+            schema: {description: Records in the format that the query names.}
+      responses:
+        "200":
+          description: The batch is saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/connected:
+    get:
+      operationId: connected
+      tags: [questions]
+      summary: Whether two entities are in one group
+      description: |
+        An unknown entity is connected to nothing, not even itself.
+      parameters:
+        - $ref: "#/components/parameters/A"
+        - $ref: "#/components/parameters/B"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Connected"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/group:
+    get:
+      operationId: group
+      tags: [questions]
+      summary: An entity's group and its size
+      parameters:
+        - $ref: "#/components/parameters/Entity"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Group"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/summary:
+    get:
+      operationId: summary
+      tags: [questions]
+      summary: The size of the whole graph
+      parameters:
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Summary"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/members:
+    get:
+      operationId: members
+      tags: [questions]
+      summary: One page of the members of an entity's group
+      description: |
+        All pages are of one watermark. A cursor that can no longer be served gets 409.
+      parameters:
+        - $ref: "#/components/parameters/Entity"
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - name: cursor
+          in: query
+          description: The `next` of the page before.
+          schema: {type: string}
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: A full page, unless it is the last.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Members"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/path:
+    get:
+      operationId: path
+      tags: [questions]
+      summary: A chain of stored links from one entity to another
+      description: |
+        It is one chain of evidence, visits no entity twice, and may not be the shortest.
+      parameters:
+        - $ref: "#/components/parameters/A"
+        - $ref: "#/components/parameters/B"
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Chain"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/lookup:
+    post:
+      operationId: lookup
+      tags: [questions]
+      summary: The groups of many entities at one watermark
+      parameters:
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Names"}
+            example: {"entities": ["host:10.1.2.3", "account:alice"]}
+      responses:
+        "200":
+          description: The entities, in the order asked.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Lookup"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/cuts:
+    get:
+      operationId: listCuts
+      tags: [cuts]
+      summary: Every cut, oldest first
+      responses:
+        "200":
+          description: The cuts.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cuts"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/cuts/{id}:
+    put:
+      operationId: orderCut
+      tags: [cuts]
+      summary: Delete the links saved so far that match a predicate
+      description: |
+        The cut takes effect all at once, and never touches a link that arrives after it is ordered.
+        The same request again returns the same cut; another under that id gets 409.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewCut"}
+            example: {"drop": "time < now - duration('720h') && !('incident-7' in tags)"}
+      responses:
+        "202":
+          description: The cut is ordered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findCut
+      tags: [cuts]
+      summary: How far a cut has got
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The cut.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: withdrawCut
+      tags: [cuts]
+      summary: Cancel a cut
+      description: |
+        Once the cut has taken effect, this gets 409.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The order as it now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/dry-runs:
+    post:
+      operationId: dryRun
+      tags: [cuts]
+      summary: Count what a cut would drop, and drop nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewCut"}
+            example: {"drop": "sensor == 's-17'"}
+      responses:
+        "200":
+          description: The counts.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DryRun"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/mutes:
+    get:
+      operationId: listMutes
+      tags: [mutes]
+      summary: Every mute, oldest first
+      responses:
+        "200":
+          description: The mutes.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Mutes"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/mutes/{id}:
+    put:
+      operationId: orderMute
+      tags: [mutes]
+      summary: Keep matching links, past and future, out of the groups
+      description: |
+        They stay stored, and are still counted in `links`.
+        The same request again returns the same mute; another under that id gets 409.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewMute"}
+            example: {"where": "dst == 'domain:example.com'"}
+      responses:
+        "202":
+          description: The mute is ordered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findMute
+      tags: [mutes]
+      summary: How far a mute has got
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The mute.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: withdrawMute
+      tags: [mutes]
+      summary: Cancel or lift a mute
+      description: |
+        Nothing is lost. Lifting is an order of its own, of kind `unmute`, which GET then shows.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "202":
+          description: The order as it now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/taggings:
+    get:
+      operationId: listTaggings
+      tags: [taggings]
+      summary: Every tagging, oldest first
+      responses:
+        "200":
+          description: The taggings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Taggings"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/taggings/{id}:
+    put:
+      operationId: orderTagging
+      tags: [taggings]
+      summary: Add a tag to the links saved so far that match a predicate
+      description: |
+        Every cut ordered later sees the tag, even if the tagging has not finished.
+        The same request again returns the same tagging; another under that id gets 409.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewTagging"}
+            example: {"tag": "incident-7", "where": "src == 'host:10.1.2.3'"}
+      responses:
+        "202":
+          description: The tagging is ordered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findTagging
+      tags: [taggings]
+      summary: How far a tagging has got
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The tagging.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: withdrawTagging
+      tags: [taggings]
+      summary: Cancel a tagging
+      description: |
+        Once the tagging has taken effect, this gets 409.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The order as it now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/policies:
+    get:
+      operationId: listPolicies
+      tags: [policies]
+      summary: Every policy
+      description: |
+        There are none by default.
+      responses:
+        "200":
+          description: The policies, by id.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Policies"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/policies/{id}:
+    put:
+      operationId: setPolicy
+      tags: [policies]
+      summary: Set or replace a policy
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Policy"}
+            example: {"kind": "schedule", "drop": "time < now - duration('720h')", "every_seconds": 604800}
+      responses:
+        "200":
+          description: All the policies that are now set.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Policies"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removePolicy
+      tags: [policies]
+      summary: Remove a policy
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: All the policies that are now set.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Policies"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/status:
+    get:
+      operationId: status
+      tags: [cluster]
+      summary: The cluster as this node sees it
+      description: |
+        A node that is out of touch still answers, and says so.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+components:
+  parameters:
+    A:
+      name: a
+      in: query
+      required: true
+      schema: {$ref: "#/components/schemas/Name"}
+      example: host:10.1.2.3
+    B:
+      name: b
+      in: query
+      required: true
+      schema: {$ref: "#/components/schemas/Name"}
+      example: domain:example.com
+    Entity:
+      name: entity
+      in: query
+      required: true
+      schema: {$ref: "#/components/schemas/Name"}
+      example: host:10.1.2.3
+    AllowStale:
+      name: allow_stale
+      in: query
+      description: |
+        By default an answer is at least as new as every watermark that any client had been given
+        before the question was sent, or else it is refused with 503. This accepts an older graph,
+        marked `stale`, in place of the refusal; but never one from before a cut that is done.
+      schema: {type: boolean, default: false}
+    MinWatermark:
+      name: min_watermark
+      in: query
+      description: No answer is below this, stale or not.
+      schema: {$ref: "#/components/schemas/Watermark"}
+    Id:
+      name: id
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
+      example: week-52
+
+  headers:
+    RetryAfter:
+      description: Seconds to wait before sending the request again.
+      required: true
+      schema: {type: integer}
+
+  responses:
+    NotFound:
+      description: There is nothing of that id.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Timeout:
+      description: The body arrived too slowly. Nothing was saved.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Conflict:
+      description: It conflicts with something earlier; `code` says what.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    TooLarge:
+      description: The body is too large. Nothing was saved.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Invalid:
+      description: It can never succeed as written. Says where and why. Nothing was saved.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Backpressure:
+      description: Backpressure. Nothing was saved. Send it again.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Unavailable:
+      description: No sure answer now. A change may or may not be made. Send it again, to any node.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+
+  schemas:
+    Watermark: {type: integer, minimum: 0, maximum: 9007199254740992}
+    Name:
+      description: An entity's name, in 1 to 512 bytes of UTF-8 without control characters.
+      type: string
+      minLength: 1
+      maxLength: 512
+    Label: {type: string, maxLength: 128, description: Up to 128 bytes of UTF-8.}
+    Tags: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Label"}}
+    Predicate:
+      description: |
+        A CEL expression over `time` and `now` (timestamps; `now` is fixed by the order), `src`,
+        `dst` and `sensor` (strings), and `tags` (a list of strings).
+      type: string
+    GroupId:
+      description: It depends only on the members. Null for an unknown entity, whose size is 0.
+      type: [string, "null"]
+
+    NewLink:
+      description: One line of a body in the links format.
+      type: object
+      required: [src, dst]
+      properties:
+        src: {$ref: "#/components/schemas/Name"}
+        dst: {$ref: "#/components/schemas/Name"}
+        time:
+          type: [integer, string]
+          description: Milliseconds since 1970, or RFC 3339. By default, now.
+        sensor:
+          $ref: "#/components/schemas/Label"
+          description: By default the producer, or else empty.
+        tags: {$ref: "#/components/schemas/Tags"}
+    Link:
+      type: object
+      required: [src, dst, time, sensor, tags]
+      properties:
+        src: {$ref: "#/components/schemas/Name"}
+        dst: {$ref: "#/components/schemas/Name"}
+        time: {type: string, format: date-time}
+        sensor: {$ref: "#/components/schemas/Label"}
+        tags: {type: array, items: {$ref: "#/components/schemas/Label"}}
+    Receipt:
+      type: object
+      required: [watermark, links]
+      properties:
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        links: {type: integer}
+        skipped:
+          description: How many records gave no link, by reason. Absent if all gave one.
+          type: object
+          additionalProperties: {type: integer}
+        problems:
+          description: The first few unreadable records. Absent if there were none.
+          type: array
+          items: {$ref: "#/components/schemas/BadRecord"}
+    BadRecord:
+      type: object
+      required: [line, detail]
+      properties:
+        line: {type: integer}
+        detail: {type: string}
+
+    Answer:
+      description: What every answer has.
+      type: object
+      required: [watermark, stale, mutes]
+      properties:
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        stale: {type: boolean}
+        mutes:
+          description: The ids of the mutes in force at that watermark.
+          type: array
+          items: {type: string}
+    Connected:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [connected]
+      properties:
+        connected: {type: boolean}
+    Group:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [group, size]
+      properties:
+        group: {$ref: "#/components/schemas/GroupId"}
+        size: {type: integer}
+    Summary:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [links, entities, groups, largest]
+      properties:
+        links: {type: integer}
+        entities: {type: integer}
+        groups: {type: integer}
+        largest: {type: integer, description: "The size of the largest group."}
+    Members:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [group, size, members, next]
+      properties:
+        group: {$ref: "#/components/schemas/GroupId"}
+        size: {type: integer}
+        members: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
+    Chain:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [connected, links, truncated]
+      properties:
+        connected: {type: boolean}
+        links:
+          description: In order from `a` to `b`. Empty if they are not connected, or are the same.
+          type: array
+          items: {$ref: "#/components/schemas/Link"}
+        truncated: {type: boolean, description: "Only the first `limit` links are given."}
+    Names:
+      type: object
+      required: [entities]
+      additionalProperties: false
+      properties:
+        entities: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Name"}}
+    Lookup:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [entities]
+      properties:
+        entities: {type: array, items: {$ref: "#/components/schemas/Entity"}}
+    Entity:
+      type: object
+      required: [entity, group, size]
+      properties:
+        entity: {$ref: "#/components/schemas/Name"}
+        group: {$ref: "#/components/schemas/GroupId"}
+        size: {type: integer}
+
+    NewCut:
+      type: object
+      required: [drop]
+      additionalProperties: false
+      properties:
+        drop: {$ref: "#/components/schemas/Predicate"}
+    NewMute:
+      type: object
+      required: [where]
+      additionalProperties: false
+      properties:
+        where: {$ref: "#/components/schemas/Predicate"}
+    NewTagging:
+      type: object
+      required: [tag, where]
+      additionalProperties: false
+      properties:
+        tag: {$ref: "#/components/schemas/Label"}
+        where: {$ref: "#/components/schemas/Predicate"}
+    Order:
+      type: object
+      required: [kind, id, state, predicate, ordered_by, ordered_at, scope, purged]
+      properties:
+        kind: {enum: [cut, tagging, mute, unmute]}
+        id: {type: string}
+        state:
+          enum: [queued, running, done, cancelled, failed]
+          description: The last two changed nothing.
+        predicate: {$ref: "#/components/schemas/Predicate"}
+        tag: {type: [string, "null"], description: "What a tagging adds."}
+        ordered_by: {type: string}
+        ordered_at: {type: string, format: date-time}
+        scope:
+          $ref: "#/components/schemas/Watermark"
+          description: The watermark at which it was ordered.
+        watermark: {type: [integer, "null"], description: "Where it took effect, once done."}
+        dropped:
+          type: [integer, "null"]
+          description: The links that this cut removed and no earlier one had.
+        kept: {type: [integer, "null"], description: "The links that were left at that moment."}
+        purged: {type: boolean, description: "No member's disk holds the dropped links any more."}
+        progress: {type: [number, "null"], description: "From 0 to 1, while running."}
+        seconds_left: {type: [integer, "null"]}
+        reason: {type: [string, "null"], description: "Why it failed."}
+    Cuts:
+      type: object
+      required: [cuts]
+      properties:
+        cuts: {type: array, items: {$ref: "#/components/schemas/Order"}}
+    Mutes:
+      type: object
+      required: [mutes]
+      properties:
+        mutes: {type: array, items: {$ref: "#/components/schemas/Order"}}
+    Taggings:
+      type: object
+      required: [taggings]
+      properties:
+        taggings: {type: array, items: {$ref: "#/components/schemas/Order"}}
+    DryRun:
+      type: object
+      required: [watermark, would_drop, would_keep, exact]
+      properties:
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        would_drop: {type: integer}
+        would_keep: {type: integer}
+        exact: {type: boolean, description: "False if a sample was scaled up, for want of time."}
+
+    Policy:
+      oneOf:
+        - $ref: "#/components/schemas/Schedule"
+        - $ref: "#/components/schemas/Aging"
+    Schedule:
+      description: Orders a cut once in every period, first one period after it is set.
+      type: object
+      required: [kind, drop, every_seconds]
+      additionalProperties: false
+      properties:
+        kind: {const: schedule}
+        drop: {$ref: "#/components/schemas/Predicate"}
+        every_seconds: {type: integer, minimum: 1, maximum: 315360000}
+    Aging:
+      description: |
+        When the forest or a disk is fuller than `threshold`, drops the oldest links so that about
+        the share `keep` is left. Links with any of `except_tags` stay.
+      type: object
+      required: [kind, threshold, keep]
+      additionalProperties: false
+      properties:
+        kind: {const: aging}
+        threshold: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
+        keep: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
+        except_tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Label"}}
+    Policies:
+      type: object
+      required: [policies]
+      properties:
+        policies: {type: object, additionalProperties: {$ref: "#/components/schemas/Policy"}}
+
+    Status:
+      type: object
+      required:
+        [whole, node, control_leader, watermark, links_saved, lag_links, throttled, warnings, nodes,
+         shards, generations]
+      properties:
+        whole:
+          type: boolean
+          description: This node has caught up, every member is up, and everything has all its copies.
+        node: {type: integer, description: "The node that answered."}
+        control_leader:
+          type: [integer, "null"]
+          description: Null if this node is out of touch with control.
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        links_saved: {type: integer, description: "All links ever saved, dropped ones too."}
+        lag_links: {type: integer, description: "Saved links that the ring has yet to take in."}
+        throttled: {type: boolean}
+        warnings: {type: array, items: {type: string}, description: What needs doing.}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
+    Node:
+      type: object
+      required: [id, url, up, caught_up, control, disk_fill]
+      properties:
+        id: {type: integer}
+        url: {type: string}
+        up: {type: boolean}
+        caught_up: {type: boolean, description: "All its copies are complete, and may vote."}
+        control: {type: boolean}
+        disk_fill: {type: number}
+    Shard:
+      type: object
+      required: [id, members, leader, copies]
+      properties:
+        id: {type: integer}
+        members: {type: array, items: {type: integer}}
+        leader: {type: [integer, "null"]}
+        copies: {type: integer, description: "The members that are up and complete."}
+    Generation:
+      description: One forest, either the one that answers or the next, which an order is building.
+      type: object
+      required: [id, serving, layout, state, watermark, fill, stages]
+      properties:
+        id: {type: integer}
+        serving: {type: boolean}
+        layout: {type: integer, description: "Grows each time the ring is repaired."}
+        state: {enum: [running, recovering, full]}
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        fill: {type: number}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
+    Stage:
+      description: The first is the head, and the one that is not sealed is the builder.
+      type: object
+      required: [index, host, keepers, sealed, blocks, capacity]
+      properties:
+        index: {type: integer}
+        host: {type: integer}
+        keepers: {type: array, items: {type: integer}}
+        sealed: {type: boolean}
+        blocks: {type: integer}
+        capacity: {type: integer}
+
+    Problem:
+      type: object
+      required: [type, title, status, code, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code:
+          description: Stable, so programs may rely on it.
+          enum:
+            - unauthenticated
+            - forbidden
+            - not_found
+            - method_not_allowed
+            - request_timeout
+            - sequence_reused
+            - sequence_too_old
+            - conflict
+            - cursor_expired
+            - too_large
+            - invalid_link
+            - invalid_predicate
+            - invalid_request
+            - backpressure
+            - disk_full
+            - too_many_producers
+            - unavailable
+            - ring_behind
+            - ring_full
+        detail: {type: string, description: "What is wrong and what to do, for people."}
+        field: {type: string, description: "The parameter, header or body field at fault."}
+        line: {type: integer, description: "In the body or the predicate, from 1."}
+        column: {type: integer}
+        allow: {type: string, description: "With 405, the methods that the path takes."}
