@@ -1,0 +1,59 @@
+# Admitting requests at the gateway
+
+## The problem
+
+A 1 GB node has 80 MiB for all request bodies and the batches made of them, and one core. A single
+batch may need 64 MiB of that, thousands of sensors each need 2 KB, and one flooding producer must
+not starve the others. Nobody knows in advance how many senders there are.
+
+## Sharing the room
+
+Equal fixed shares would shut out the largest batch. Reserving the declared length would let a
+client hold the room by promising a body and never sending it. Neither was built. Instead bytes are
+counted as they arrive, and a sender may hold a multiple of what it leaves free (`FairShare`). The
+same rule shares one second of the parser's time (`ParseQueue`).
+
+| Multiple | A lone sender gets | Two floods of 1 MiB requests settle at |
+|---|---|---|
+| Always 8 | 71 MiB | 45 and 30 MiB, in favour of the earlier one |
+| Always 2 (worked out, not run) | 53 MiB: too little for the largest batch | |
+| **8 while the others hold under a sixteenth, else 2** | 71 MiB | within a quarter of each other |
+
+The first guess was that any multiple converges to equal shares. With requests that are large
+beside the free room it stops short, and `AdmissionTest` caught that.
+
+The parser lets go of each piece of the raw body as it reads it, and packed chunks move into that
+room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
+
+## Slow clients
+
+A fixed minimum rate lets a client send 15 MB at once and then hold it with a trickle. So in every
+five seconds a body must grow by a sixteenth of what it holds (`Pace`). Patience is counted in ticks
+of the event loop, so that a node that was paused does not answer its clients with 408.
+
+Heads are not in the budget, yet an unfinished one pins a read buffer in direct memory. At most 128
+connections may have a head that is unfinished, or long and waiting for its body.
+
+## Measured
+
+The gateway alone, pinned to one core with a 1 GB node's heap, in front of a fake cluster that
+acknowledges after 50 ms. Loopback, on a busy shared machine, one or two runs of 6 to 10 s each. The
+JIT compiler still took a fifth to a third of the core, so these are guides and not results.
+
+| Load | Outcome |
+|---|---|
+| Bodies of 120 KB (1,224 links), flat out | 480 and 670 a second. In the second run each took 0.21 ms on the event loop and 0.75 ms in the parser |
+| 5,000 connections, 2,500 bodies of 2 KB a second | All saved, p99 104 and 126 ms. Each took 0.10 ms on the event loop and 0.05 ms in the parser |
+| An idle connection | 3.9 KB of heap |
+| One producer floods on 1,500 connections; 50 others send 120 KB twice a second | The flood got 429 for 83% and 87% of its tries. The others were never refused; their p50 was 0.6 and 0.8 s, p99 1.8 and 2.1 s |
+| One producer sends 16 MiB on 20 connections; the same 50 others | The others were never refused; p99 1.1 s |
+| 64 MiB of random names, compressed with zstd | Saved in 1.5 s |
+
+The process never held more than 451 MB.
+
+## What is still weak
+
+- Refusing a flood is not free. Its bodies must be read to keep its connections, and that took about
+  a third of the core above.
+- A sender is its producer's name, so a client that invents names gets a share for each.
+- The places for questions are capped, but not shared out by client.
