@@ -1,0 +1,18 @@
+package io.ringstream.harness.workload;
+
+/** The links of one request, in columns. {@code tags} holds a set of {@link Tag#bit}s a link. */
+public record Batch(int[] src, int[] dst, long[] millis, int[] sensor, int[] tags) {
+
+  public static Batch ofSize(int links) {
+    return new Batch(
+        new int[links], new int[links], new long[links], new int[links], new int[links]);
+  }
+
+  public int size() {
+    return src.length;
+  }
+
+  public static String sensorName(int sensor) {
+    return "tap-" + sensor;
+  }
+}
