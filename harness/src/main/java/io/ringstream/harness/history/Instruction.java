@@ -1,0 +1,54 @@
+package io.ringstream.harness.history;
+
+import io.ringstream.api.Order.Kind;
+import io.ringstream.harness.http.Request;
+import io.ringstream.harness.workload.Rule;
+import io.ringstream.harness.workload.Tag;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An order as its client gives it. */
+public record Instruction(Kind kind, String id, Rule rule, @Nullable Tag tag) {
+
+  public static Instruction cut(String id, Rule drop) {
+    return new Instruction(Kind.CUT, id, drop, null);
+  }
+
+  public static Instruction tagging(String id, Tag tag, Rule where) {
+    return new Instruction(Kind.TAGGING, id, where, tag);
+  }
+
+  public static Instruction mute(String id, Rule where) {
+    return new Instruction(Kind.MUTE, id, where, null);
+  }
+
+  /** The order that lifts this mute, to be given once the mute is done. */
+  public Instruction lifting() {
+    return new Instruction(Kind.UNMUTE, id, rule, null);
+  }
+
+  public String path() {
+    return switch (kind) {
+      case CUT -> "/v1/cuts/" + id;
+      case TAGGING -> "/v1/taggings/" + id;
+      case MUTE, UNMUTE -> "/v1/mutes/" + id;
+    };
+  }
+
+  public Request request() {
+    return switch (kind) {
+      case CUT -> Request.put(path(), Map.of("drop", rule.cel()));
+      case TAGGING ->
+          Request.put(
+              path(), Map.of("tag", Objects.requireNonNull(tag).text(), "where", rule.cel()));
+      case MUTE -> Request.put(path(), Map.of("where", rule.cel()));
+      case UNMUTE -> Request.delete(path());
+    };
+  }
+
+  @Override
+  public String toString() {
+    return kind + " " + id;
+  }
+}

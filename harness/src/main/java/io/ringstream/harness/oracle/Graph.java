@@ -1,0 +1,130 @@
+package io.ringstream.harness.oracle;
+
+import io.ringstream.api.Link;
+import io.ringstream.harness.workload.Batch;
+import io.ringstream.harness.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The true graph, moving forward through the watermarks. Whenever an order takes effect, it starts
+ * again from the first batch. All cores make batches and set aside the links that would change no
+ * group; one thread joins the rest.
+ */
+final class Graph {
+  private static final int LINKS_PER_STEP = 1 << 20;
+
+  private final Workload workload;
+  private final Acks acks;
+  private final int[] batches;
+  private final List<Effect> effects;
+  private final Evidence evidence;
+  private final Groups groups;
+  private final Set<Link> citedLinks = new HashSet<>();
+  private final long[] droppedBy;
+  private Rules rules;
+  private long effectsInForce;
+  private int batchesTaken;
+  private long links;
+
+  /** What one batch adds. {@code ends} holds pairs of entities that may be news. */
+  private record Gain(int[] ends, int links, long[] droppedBy, List<Link> cited) {}
+
+  Graph(Workload workload, Acks acks, List<Effect> effects, Evidence evidence) {
+    this.workload = workload;
+    this.acks = acks;
+    this.batches = acks.batchesByWatermark();
+    this.effects = effects;
+    this.evidence = evidence;
+    this.groups = new Groups(workload.entities());
+    this.droppedBy = new long[effects.size()];
+    this.rules = new Rules(effects, Long.MIN_VALUE);
+  }
+
+  void advanceTo(long watermark) {
+    long inForce = effects.stream().filter(effect -> effect.watermark() <= watermark).count();
+    if (inForce != effectsInForce) {
+      effectsInForce = inForce;
+      startAgain(watermark);
+    }
+    int end = batchesTaken;
+    while (end < batches.length && acks.watermark(batches[end]) <= watermark) {
+      end++;
+    }
+    while (batchesTaken < end) {
+      int next = Math.min(end, batchesTaken + LINKS_PER_STEP / workload.linksPerBatch());
+      Arrays.stream(batches, batchesTaken, next)
+          .parallel()
+          .mapToObj(this::gain)
+          .toList()
+          .forEach(this::add);
+      batchesTaken = next;
+    }
+  }
+
+  Groups groups() {
+    return groups;
+  }
+
+  /** Muted ones included. */
+  long links() {
+    return links;
+  }
+
+  List<String> mutes() {
+    return rules.muteIds();
+  }
+
+  /** Whether a link that a path has cited is part of the graph, with exactly these tags. */
+  boolean has(Link cited) {
+    return citedLinks.contains(Evidence.withSortedTags(cited));
+  }
+
+  long droppedBy(Effect cut) {
+    return droppedBy[effects.indexOf(cut)];
+  }
+
+  private void startAgain(long watermark) {
+    rules = new Rules(effects, watermark);
+    groups.clear();
+    citedLinks.clear();
+    Arrays.fill(droppedBy, 0);
+    batchesTaken = 0;
+    links = 0;
+  }
+
+  private Gain gain(int index) {
+    Batch batch = workload.batch(index);
+    int[] ends = new int[2 * batch.size()];
+    int endsUsed = 0;
+    long[] dropped = new long[effects.size()];
+    var cited = new ArrayList<Link>();
+    for (int row = 0; row < batch.size(); row++) {
+      int tags = rules.tags(batch, row, acks.watermark(index), dropped);
+      if (tags == Rules.DROPPED || rules.isMuted(batch, row, tags)) {
+        continue;
+      }
+      if (evidence.mayBeCited(batch, row)) {
+        cited.add(evidence.link(batch, row, tags));
+      }
+      if (!groups.connected(batch.src()[row], batch.dst()[row])) {
+        ends[endsUsed++] = batch.src()[row];
+        ends[endsUsed++] = batch.dst()[row];
+      }
+    }
+    int kept = batch.size() - (int) Arrays.stream(dropped).sum();
+    return new Gain(Arrays.copyOf(ends, endsUsed), kept, dropped, cited);
+  }
+
+  private void add(Gain gain) {
+    for (int i = 0; i < gain.ends().length; i += 2) {
+      groups.join(gain.ends()[i], gain.ends()[i + 1]);
+    }
+    links += gain.links();
+    Arrays.setAll(droppedBy, i -> droppedBy[i] + gain.droppedBy()[i]);
+    citedLinks.addAll(gain.cited());
+  }
+}

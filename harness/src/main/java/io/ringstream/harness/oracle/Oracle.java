@@ -1,0 +1,78 @@
+package io.ringstream.harness.oracle;
+
+import static io.ringstream.harness.oracle.Promise.CUTS_ARE_FINAL;
+import static io.ringstream.harness.oracle.Promise.DROPPED_IS_EXACT;
+import static io.ringstream.harness.oracle.Promise.FRESH_ANSWERS;
+import static io.ringstream.harness.oracle.Promise.MIN_WATERMARK;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Order.Kind;
+import io.ringstream.harness.history.History;
+import io.ringstream.harness.workload.Workload;
+import java.util.Comparator;
+import java.util.List;
+
+/** Judges a history: first the order of events, and then what each answer says. */
+public final class Oracle {
+  private final Workload workload;
+  private final Verdict verdict = new Verdict();
+  private final Sightings seen = new Sightings();
+  private final Acks acks;
+  private final Orders orders;
+  private final List<Claim> claims;
+
+  private Oracle(Workload workload, History history) {
+    this.workload = workload;
+    this.acks = new Acks(workload, history.sendings(), seen, verdict);
+    this.orders = new Orders(history.orderings(), seen, verdict);
+    this.claims =
+        history.askings().stream()
+            .flatMap(asking -> Claim.of(asking, new Replies(verdict)).stream())
+            .sorted(Comparator.comparingLong(Claim::watermark))
+            .toList();
+    for (Claim claim : claims) {
+      claim.pages().forEach(page -> seen.add(page.exchange(), page.answer().watermark()));
+    }
+  }
+
+  public static Verdict judge(Workload workload, History history) {
+    var oracle = new Oracle(workload, history);
+    oracle.acks.check(oracle.seen);
+    oracle.orders.check(oracle.seen);
+    oracle.claims.forEach(oracle::checkAge);
+    oracle.checkContents();
+    return oracle.verdict;
+  }
+
+  private void checkAge(Claim claim) {
+    Freshness asked = claim.question().freshness();
+    long newest = seen.highestBefore(claim.pages().getFirst().exchange().sentNanos());
+    boolean honest = claim.answer().stale() ? asked.allowStale() : claim.watermark() >= newest;
+    verdict.require(honest, FRESH_ANSWERS, "with", newest, "seen,", claim);
+    verdict.require(claim.watermark() >= asked.minWatermark(), MIN_WATERMARK, claim);
+    for (Claim.Page page : claim.pages()) {
+      long cut = orders.cutsSeenDone().highestBefore(page.exchange().sentNanos());
+      boolean after = page.answer().watermark() >= cut;
+      verdict.require(after, CUTS_ARE_FINAL, "after the cut at", cut, page.exchange());
+    }
+  }
+
+  private void checkContents() {
+    var evidence = new Evidence(workload);
+    for (Claim claim : claims) {
+      if (claim.answer() instanceof Answer.Chain path) {
+        path.links().forEach(evidence::cite);
+      }
+    }
+    List<Effect> effects = orders.effects();
+    var graph = new Graph(workload, acks, effects, evidence);
+    claims.forEach(new Examiner(workload, graph, verdict)::examine);
+    graph.advanceTo(Long.MAX_VALUE);
+    for (Effect effect : effects) {
+      long truth = graph.droppedBy(effect);
+      boolean exact = !effect.is(Kind.CUT) || effect.dropped() == truth;
+      verdict.require(exact, DROPPED_IS_EXACT, effect, "should have dropped", truth);
+    }
+  }
+}

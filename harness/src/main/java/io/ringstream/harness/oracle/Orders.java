@@ -1,0 +1,99 @@
+package io.ringstream.harness.oracle;
+
+import static io.ringstream.harness.oracle.Promise.ORDERS_ARE_STABLE;
+import static io.ringstream.harness.oracle.Promise.ORDERS_TAKE_TURNS;
+import static java.util.Objects.requireNonNullElse;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Order.Kind;
+import io.ringstream.harness.history.Exchange;
+import io.ringstream.harness.history.History.Ordering;
+import io.ringstream.harness.history.History.Verb;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.http.Client;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/** What became of each order, as the cluster told it. */
+final class Orders {
+  private final Verdict verdict;
+  private final Sightings cutsSeenDone = new Sightings();
+  private final Map<Instruction, Long> placedNanos = new HashMap<>();
+  private final Map<Instruction, Long> scopes = new HashMap<>();
+  private final Map<Instruction, Outcome> outcomes = new HashMap<>();
+
+  private record Outcome(Order.State state, long watermark, long dropped) {}
+
+  Orders(List<Ordering> orderings, Sightings seen, Verdict verdict) {
+    this.verdict = verdict;
+    for (Ordering ordering : orderings) {
+      Instruction instruction = ordering.instruction();
+      placedNanos.merge(instruction, ordering.exchanges().getFirst().sentNanos(), Math::min);
+      for (Exchange exchange : ordering.exchanges()) {
+        verdict.require(exchange.reply().status() != 404, ORDERS_ARE_STABLE, instruction, exchange);
+        new Replies(verdict)
+            .read(exchange, Order.class, instruction, ordering.verb() == Verb.CANCEL)
+            .ifPresent(order -> accept(instruction, order, exchange, seen));
+      }
+    }
+  }
+
+  Sightings cutsSeenDone() {
+    return cutsSeenDone;
+  }
+
+  /** The orders that were done, by scope. */
+  List<Effect> effects() {
+    return outcomes.entrySet().stream()
+        .filter(entry -> entry.getValue().state() == Order.State.DONE)
+        .map(entry -> effect(entry.getKey(), entry.getValue()))
+        .sorted(Comparator.comparingLong(Effect::scope))
+        .toList();
+  }
+
+  /** To be called once {@code seen} holds the whole history. */
+  void check(Sightings seen) {
+    var taken = new HashSet<Long>();
+    placedNanos.forEach(
+        (instruction, nanos) -> {
+          boolean ended = outcomes.containsKey(instruction);
+          verdict.require(ended, ORDERS_ARE_STABLE, instruction, "was never seen to end");
+          long scope = scopes.getOrDefault(instruction, -1L);
+          boolean own = scope > seen.highestBefore(nanos) && taken.add(scope);
+          verdict.require(own, ORDERS_TAKE_TURNS, instruction, "has the used scope", scope);
+        });
+    long lastCut = 0;
+    for (Effect effect : effects()) {
+      long earliest = Math.max(effect.scope(), effect.is(Kind.CUT) ? lastCut : 0);
+      verdict.require(effect.watermark() >= earliest, ORDERS_TAKE_TURNS, effect, "is too early");
+      lastCut = effect.is(Kind.CUT) ? effect.watermark() : lastCut;
+    }
+  }
+
+  private void accept(Instruction instruction, Order order, Exchange exchange, Sightings seen) {
+    long scope = scopes.computeIfAbsent(instruction, _ -> order.scope());
+    boolean same = order.scope() == scope && order.kind() == instruction.kind();
+    verdict.require(same, ORDERS_ARE_STABLE, instruction, "had scope", scope, exchange);
+    seen.add(exchange, order.scope());
+    if (same && Client.hasEnded(order)) {
+      long watermark = requireNonNullElse(order.watermark(), -1L);
+      var outcome = new Outcome(order.state(), watermark, requireNonNullElse(order.dropped(), -1L));
+      Outcome first = outcomes.computeIfAbsent(instruction, _ -> outcome);
+      verdict.require(first.equals(outcome), ORDERS_ARE_STABLE, instruction, first, exchange);
+      if (order.state() == Order.State.DONE) {
+        seen.add(exchange, watermark);
+        if (instruction.kind() == Kind.CUT) {
+          cutsSeenDone.add(exchange, watermark);
+        }
+      }
+    }
+  }
+
+  private Effect effect(Instruction instruction, Outcome outcome) {
+    long scope = scopes.getOrDefault(instruction, -1L);
+    return new Effect(instruction, scope, outcome.watermark(), outcome.dropped());
+  }
+}

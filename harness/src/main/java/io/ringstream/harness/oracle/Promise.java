@@ -1,0 +1,33 @@
+package io.ringstream.harness.oracle;
+
+/** What the contract promises, in the pieces that a history can show to be broken. */
+public enum Promise {
+  /** A reply has a status that the contract allows there, and the fields and headers it names. */
+  WELL_FORMED_REPLIES,
+  /** A batch that is sent until it gets a final reply is acknowledged, all of it. */
+  BATCHES_ARE_ACKNOWLEDGED,
+  /** Each reply to a batch gives the same watermark. */
+  RETRIES_COUNT_ONCE,
+  /** Nothing joins a watermark that a client has seen, and a batch that got 429 was not saved. */
+  SEEN_WATERMARKS_ARE_CLOSED,
+  /** An answer is fresh, unless it may be stale and says that it is. */
+  FRESH_ANSWERS,
+  /** No answer is below the {@code min_watermark} of its question. */
+  MIN_WATERMARK,
+  /** No answer is from before a cut that a client has seen done. */
+  CUTS_ARE_FINAL,
+  /** An accepted order is never lost, keeps its scope, and ends once and in one way. */
+  ORDERS_ARE_STABLE,
+  /** An order has a scope of its own and takes effect no earlier; cuts in the order of scopes. */
+  ORDERS_TAKE_TURNS,
+  /** {@code dropped} counts the links that this cut removed and no earlier one had. */
+  DROPPED_IS_EXACT,
+  /** An answer describes exactly the graph at its watermark. */
+  EXACT_ANSWERS,
+  /** A group's id depends on its members alone, and no two groups at one watermark share one. */
+  GROUP_IDS,
+  /** Pages are full, of one watermark, and list each member once. */
+  MEMBERS_ARE_COMPLETE,
+  /** A path is stored links of the graph, in order, and visits no entity twice. */
+  PATHS_ARE_REAL
+}

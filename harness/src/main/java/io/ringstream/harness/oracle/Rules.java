@@ -1,0 +1,69 @@
+package io.ringstream.harness.oracle;
+
+import io.ringstream.api.Order.Kind;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.workload.Batch;
+import java.util.List;
+import java.util.Objects;
+
+/** The contract's definition of the graph at a watermark, applied to one link at a time. */
+final class Rules {
+  static final int DROPPED = -1;
+
+  private final Effect[] effects;
+  private final long watermark;
+  private final Instruction[] mutes;
+
+  /** {@code effects} are all the orders ever done, by scope. */
+  Rules(List<Effect> effects, long watermark) {
+    this.effects = effects.toArray(Effect[]::new);
+    this.watermark = watermark;
+    List<Instruction> inForce =
+        effects.stream().filter(e -> e.watermark() <= watermark).map(Effect::instruction).toList();
+    this.mutes =
+        inForce.stream()
+            .filter(order -> order.kind() == Kind.MUTE && !inForce.contains(order.lifting()))
+            .toArray(Instruction[]::new);
+  }
+
+  List<String> muteIds() {
+    return List.of(mutes).stream().map(Instruction::id).sorted().toList();
+  }
+
+  /**
+   * The tags that mutes and paths see on a link, or {@link #DROPPED}. A dropped link is counted in
+   * {@code droppedBy}, under the first cut that matches it.
+   */
+  int tags(Batch batch, int row, long batchWatermark, long[] droppedBy) {
+    int shown = batch.tags()[row];
+    // Later orders see a tagging even before it has taken effect.
+    int promised = shown;
+    for (int i = 0; i < effects.length; i++) {
+      Effect effect = effects[i];
+      Instruction order = effect.instruction();
+      boolean inForce = effect.watermark() <= watermark;
+      boolean applies = effect.is(Kind.TAGGING) || (effect.is(Kind.CUT) && inForce);
+      if (applies
+          && effect.scope() >= batchWatermark
+          && order.rule().test().matches(batch, row, promised)) {
+        if (effect.is(Kind.CUT)) {
+          droppedBy[i]++;
+          return DROPPED;
+        }
+        int bit = Objects.requireNonNull(order.tag()).bit();
+        promised |= bit;
+        shown |= inForce ? bit : 0;
+      }
+    }
+    return shown;
+  }
+
+  boolean isMuted(Batch batch, int row, int tags) {
+    for (Instruction mute : mutes) {
+      if (mute.rule().test().matches(batch, row, tags)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,154 @@
+package io.ringstream.harness.recorder;
+
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Order;
+import io.ringstream.harness.history.History;
+import io.ringstream.harness.history.History.Asking;
+import io.ringstream.harness.history.History.Sending;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.history.Question;
+import io.ringstream.harness.history.Question.Kind;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.workload.Workload;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One run of a workload against a cluster that is empty at first and has no other writer.
+ *
+ * <pre>
+ * try (var recorder = new Recorder(cluster.client(), workload)) {
+ *   recorder.hireAnalysts(10);
+ *   recorder.sendUpTo(1.0, Pace.of(50_000));
+ *   recorder.awaitSent(0.5);
+ *   recorder.order(Instruction.cut("old", Rule.oldAndInnocent(7)));
+ *   cluster.restart(1);
+ *   Verdict verdict = Oracle.judge(workload, recorder.finish());
+ * }
+ * </pre>
+ */
+public final class Recorder implements AutoCloseable {
+  private static final int AUDIT_ROUNDS = 10;
+  private static final int AUDIT_PAGE = 10_000;
+  private static final int AUDIT_PAGES = 100;
+
+  private final Workload workload;
+  private final List<Kind> kinds;
+  private final Wire wire;
+  private final Sensors sensors;
+  private final Analysts analysts;
+  private final Operators operators;
+
+  public Recorder(Client cluster, Workload workload) {
+    this(cluster, workload, List.of(Kind.values()));
+  }
+
+  /** Asks only those kinds of question. */
+  public Recorder(Client cluster, Workload workload, List<Kind> kinds) {
+    this.workload = workload;
+    this.kinds = List.copyOf(kinds);
+    this.wire = new Wire(cluster.nodes());
+    this.analysts = new Analysts(workload, wire);
+    this.sensors = new Sensors(workload, wire, analysts::probe);
+    this.operators = new Operators(wire);
+  }
+
+  public Workload workload() {
+    return workload;
+  }
+
+  /** Each asks about five questions a second until the run ends, a quarter of them stale. */
+  public void hireAnalysts(int count) {
+    for (int i = 0; i < count; i++) {
+      analysts.hire(kinds, sensors::started);
+    }
+  }
+
+  /** Waits for the batches so far, starts on those up to that share of all, and returns. */
+  public void sendUpTo(double share, Pace pace) {
+    sensors.sendUpTo(batchesIn(share), pace);
+  }
+
+  /** Waits until that share of all the workload's batches has been acknowledged. */
+  public void awaitSent(double share) {
+    sensors.awaitEnded(batchesIn(share));
+  }
+
+  /** Returns once the order is accepted, and goes on watching it. */
+  public Order order(Instruction instruction) {
+    return operators.place(instruction);
+  }
+
+  public Reply cancel(Instruction instruction) {
+    return operators.cancel(instruction);
+  }
+
+  public Order awaitEnd(Instruction instruction) {
+    return operators.awaitEnd(instruction);
+  }
+
+  /** Asks until some node gives a final reply. */
+  public Reply ask(Question question) {
+    return analysts.ask(question, 1).exchanges().getLast().reply();
+  }
+
+  /**
+   * Sends some old batches again, asks questions of every kind, and reads one group to its last
+   * page. Throws if the cluster will not answer.
+   */
+  public void audit(Freshness freshness) {
+    var random = new SplittableRandom(sensors.started());
+    List<Sending> sent = sensors.sendings();
+    for (int round = 0; round < AUDIT_ROUNDS; round++) {
+      if (!sent.isEmpty()) {
+        sensors.repeat(sent.get(random.nextInt(sent.size())));
+      }
+      for (Kind kind : kinds) {
+        demand(analysts.invent(kind, sensors.started(), freshness, random), 1);
+      }
+    }
+    if (kinds.contains(Kind.MEMBERS)) {
+      int entity = workload.batch(Math.max(0, sensors.started() - 1)).src()[0];
+      demand(new Question(Kind.MEMBERS, entity, entity, AUDIT_PAGE, freshness), AUDIT_PAGES);
+    }
+    demand(Question.summary(freshness), 1);
+  }
+
+  /** Lets every batch and order end, audits the result, and ends the run. */
+  public History finish() {
+    sensors.awaitAll();
+    operators.awaitAll();
+    analysts.awaitProbes();
+    audit(Freshness.FRESH);
+    return stop();
+  }
+
+  /** Ends the run as soon as every batch has ended, without asking for anything more. */
+  public History stop() {
+    sensors.awaitAll();
+    close();
+    return new History(
+        sensors.sendings(), analysts.askings(), operators.orderings(), analysts.probes());
+  }
+
+  @Override
+  public void close() {
+    sensors.close();
+    operators.close();
+    analysts.close();
+    wire.nodes().forEach(node -> node.hangUp());
+  }
+
+  private void demand(Question question, int maxPages) {
+    Asking asking = analysts.ask(question, maxPages);
+    if (asking.exchanges().getLast().reply().invitesRetry()) {
+      throw new IllegalStateException(
+          "No answer to " + question.request(workload) + ": " + asking.exchanges().getLast());
+    }
+  }
+
+  private int batchesIn(double share) {
+    return (int) Math.round(share * workload.batches());
+  }
+}

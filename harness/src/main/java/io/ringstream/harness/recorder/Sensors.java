@@ -1,0 +1,159 @@
+package io.ringstream.harness.recorder;
+
+import io.ringstream.harness.history.Exchange;
+import io.ringstream.harness.history.History.Sending;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Request;
+import io.ringstream.harness.workload.Lines;
+import io.ringstream.harness.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Sends the workload's batches on schedule, each until it is acknowledged, and some twice. */
+final class Sensors implements AutoCloseable {
+  private static final int MAX_WAITING_BATCHES = 50_000;
+  private static final int MAX_LINKS_IN_FLIGHT = 2_000_000;
+  private static final int MAX_BATCHES_IN_FLIGHT = 8_000;
+  private static final double PROBES_PER_SECOND = 100;
+
+  /** One batch in this many races with a copy of itself; another is sent again afterwards. */
+  private static final int BATCHES_PER_REPEAT = 128;
+
+  private final Workload workload;
+  private final Wire wire;
+  private final Consumer<Sending> probe;
+  private final Crew crew = new Crew();
+  private final Queue<Sending> sendings = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Producer> producers = new ConcurrentHashMap<>();
+  private final Semaphore waiting = new Semaphore(MAX_WAITING_BATCHES);
+  private final Semaphore inFlight;
+  private final AtomicInteger started = new AtomicInteger();
+  private final AtomicInteger ended = new AtomicInteger();
+  private int scheduled;
+  private Pace pace = Pace.of(1);
+  private Switchboard switchboard;
+
+  Sensors(Workload workload, Wire wire, Consumer<Sending> probe) {
+    this.workload = workload;
+    this.wire = wire;
+    this.probe = probe;
+    this.switchboard = new Switchboard(wire, 0);
+    int batches = MAX_LINKS_IN_FLIGHT / workload.linksPerBatch();
+    this.inFlight = new Semaphore(Math.min(batches, MAX_BATCHES_IN_FLIGHT), true);
+  }
+
+  /** Once all earlier batches have ended, starts on those from there up to {@code end}. */
+  void sendUpTo(int end, Pace newPace) {
+    awaitAll();
+    switchboard.close();
+    switchboard = new Switchboard(wire, newPace.connections());
+    pace = newPace;
+    int first = scheduled;
+    scheduled = end;
+    crew.start(() -> keepSchedule(first, end));
+  }
+
+  /** About how many batches have gone out. */
+  int started() {
+    return started.get();
+  }
+
+  /** Waits for as long as batches keep ending. */
+  void awaitEnded(int batches) {
+    for (int seen = ended.get(); seen < batches; seen = ended.get()) {
+      int before = seen;
+      Duration limit = Wire.PATIENCE.plus(Await.LIMIT);
+      Await.until("a batch to end", limit, crew::busy, _ -> ended.get() > before);
+    }
+  }
+
+  void awaitAll() {
+    awaitEnded(scheduled);
+    Await.until("the last repeats", Wire.PATIENCE, crew::busy, busy -> busy == 0);
+  }
+
+  /** Sends a batch again, however long ago it was acknowledged. */
+  void repeat(Sending first) {
+    Request request = request(first.batch(), first.sequence());
+    send(first.batch(), first.sequence(), System.nanoTime(), true, request);
+  }
+
+  List<Sending> sendings() {
+    return List.copyOf(sendings);
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+    switchboard.close();
+  }
+
+  private void keepSchedule(int first, int end) {
+    double batchesPerSecond = (double) pace.linksPerSecond() / workload.linksPerBatch();
+    int batchesPerProbe = Math.clamp((long) (batchesPerSecond / PROBES_PER_SECOND), 1, 512);
+    long startNanos = System.nanoTime();
+    for (int index = first; index < end; index++) {
+      long dueNanos = startNanos + (long) ((index - first) * 1e9 / batchesPerSecond);
+      long earlyNanos = dueNanos - System.nanoTime();
+      if (earlyNanos > 0) {
+        Await.sleep(Duration.ofNanos(earlyNanos));
+      }
+      Crew.acquire(waiting);
+      Producer producer = producers.computeIfAbsent(workload.producer(index), _ -> new Producer());
+      boolean probed = pace.probed() && index % batchesPerProbe == 0;
+      var due = new Due(index, producer, producer.nextSequence(), dueNanos, probed);
+      crew.start(() -> sendInTurn(due));
+    }
+  }
+
+  private record Due(int batch, Producer producer, long sequence, long nanos, boolean probed) {}
+
+  private void sendInTurn(Due due) {
+    due.producer().awaitTurn(due.sequence());
+    Crew.acquire(inFlight);
+    if (System.nanoTime() - due.nanos() < pace.maxDelay().toNanos()) {
+      started.incrementAndGet();
+      deliver(due);
+    }
+    inFlight.release();
+    due.producer().end(due.sequence());
+    waiting.release();
+    ended.incrementAndGet();
+  }
+
+  private void deliver(Due due) {
+    Request request = request(due.batch(), due.sequence());
+    Runnable repeat = () -> send(due.batch(), due.sequence(), due.nanos(), true, request);
+    if (due.batch() % BATCHES_PER_REPEAT == 1) {
+      crew.start(repeat);
+    }
+    Sending sending = send(due.batch(), due.sequence(), due.nanos(), false, request);
+    if (due.probed() && sending.exchanges().getLast().succeeded()) {
+      probe.accept(sending);
+    }
+    if (due.batch() % BATCHES_PER_REPEAT == 2) {
+      crew.start(repeat);
+    }
+  }
+
+  private Sending send(int batch, long sequence, long dueNanos, boolean repeat, Request request) {
+    Supplier<Exchange> attempt =
+        pace.connections() > 0 ? () -> switchboard.once(request) : () -> wire.once(request);
+    var sending = new Sending(batch, sequence, dueNanos, repeat, Wire.untilFinal(attempt));
+    sendings.add(sending);
+    return sending;
+  }
+
+  private Request request(int batch, long sequence) {
+    return Request.links(Lines.of(workload, workload.batch(batch)))
+        .from("producer-" + workload.producer(batch), sequence);
+  }
+}

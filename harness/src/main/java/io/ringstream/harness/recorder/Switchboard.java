@@ -1,0 +1,44 @@
+package io.ringstream.harness.recorder;
+
+import io.ringstream.harness.history.Exchange;
+import io.ringstream.harness.http.Connection;
+import io.ringstream.harness.http.Request;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+
+/** A fixed number of connections that stay open and are used in turn, as many sensors' would be. */
+final class Switchboard implements AutoCloseable {
+  private record Line(int node, Connection connection) {}
+
+  private final Wire wire;
+  private final BlockingQueue<Line> idle;
+  private final Semaphore free;
+
+  Switchboard(Wire wire, int connections) {
+    this.wire = wire;
+    this.idle = new ArrayBlockingQueue<>(Math.max(1, connections));
+    this.free = new Semaphore(connections);
+    Stream.generate(this::dial).limit(connections).forEach(idle::add);
+  }
+
+  Exchange once(Request request) {
+    Crew.acquire(free);
+    Line line = idle.remove();
+    Exchange exchange = Wire.timed(line.node(), () -> line.connection().exchange(request));
+    idle.add(line.connection().isOpen() ? line : dial());
+    free.release();
+    return exchange;
+  }
+
+  @Override
+  public void close() {
+    idle.forEach(line -> line.connection().close());
+  }
+
+  private Line dial() {
+    int node = wire.anyNode();
+    return new Line(node, wire.nodes().get(node).connect());
+  }
+}

@@ -1,0 +1,144 @@
+package io.ringstream.harness.oracle;
+
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Json;
+import io.ringstream.api.Link;
+import io.ringstream.harness.history.Exchange;
+import io.ringstream.harness.history.History;
+import io.ringstream.harness.history.History.Asking;
+import io.ringstream.harness.history.History.Ordering;
+import io.ringstream.harness.history.History.Sending;
+import io.ringstream.harness.history.History.Verb;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.history.Question;
+import io.ringstream.harness.http.Client.Receipt;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.workload.Batch;
+import io.ringstream.harness.workload.Naming;
+import io.ringstream.harness.workload.Tag;
+import io.ringstream.harness.workload.Workload;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A history written by hand, one request after another, about a few links whose times are their
+ * batch's number. The first link of batch 0 is tagged as part of the incident.
+ *
+ * <pre>
+ * batch 0: 0-1 1-2     batch 1: 2-3 4-5     batch 2: 6-6 6-7
+ * </pre>
+ */
+final class Story implements Workload {
+  private static final int[][] SRC = {{0, 1}, {2, 4}, {6, 6}};
+  private static final int[][] DST = {{1, 2}, {3, 5}, {6, 7}};
+
+  private final List<Sending> sendings = new ArrayList<>();
+  private final List<Asking> askings = new ArrayList<>();
+  private final List<Ordering> orderings = new ArrayList<>();
+  private long nanos;
+
+  static Reply ok(Object body) {
+    return new Reply(200, Map.of(), Json.MAPPER.valueToTree(body).toString());
+  }
+
+  static Reply problem(int status) {
+    var headers = Map.of("content-type", "application/problem+json", "retry-after", "1");
+    return new Reply(status, headers, "{\"code\":\"some_code\"}");
+  }
+
+  Story acknowledged(int batch, long watermark) {
+    return sent(batch, batch, ok(new Receipt(watermark, 2)));
+  }
+
+  Story sent(int batch, long sequence, Reply reply) {
+    boolean repeat = sendings.stream().anyMatch(sending -> sending.batch() == batch);
+    sendings.add(new Sending(batch, sequence, nanos, repeat, List.of(exchange(reply))));
+    return this;
+  }
+
+  Story answered(Question question, Object... pages) {
+    return asked(question, Arrays.stream(pages).map(Story::ok).toArray(Reply[]::new));
+  }
+
+  Story asked(Question question, Reply... replies) {
+    askings.add(new Asking(question, Arrays.stream(replies).map(this::exchange).toList()));
+    return this;
+  }
+
+  Story queued(Instruction order, long scope) {
+    return told(order, ok(Map.of("kind", order.kind(), "state", "queued", "scope", scope)));
+  }
+
+  Story done(Instruction order, long scope, long watermark, long dropped) {
+    Map<String, Object> body =
+        Map.of(
+            "kind", order.kind(),
+            "state", "done",
+            "scope", scope,
+            "watermark", watermark,
+            "dropped", dropped);
+    return told(order, ok(body));
+  }
+
+  Story told(Instruction order, Reply reply) {
+    orderings.add(new Ordering(order, Verb.LOOK, List.of(exchange(reply))));
+    return this;
+  }
+
+  Set<Promise> broken() {
+    return Oracle.judge(this, new History(sendings, askings, orderings, List.of())).broken();
+  }
+
+  static Question about(Question.Kind kind, int a, int b, int limit) {
+    return new Question(kind, a, b, limit, Freshness.FRESH);
+  }
+
+  Link link(int batch, int row, Tag... tags) {
+    return new Link(
+        name(SRC[batch][row]),
+        name(DST[batch][row]),
+        Instant.ofEpochMilli(batch),
+        Batch.sensorName(0),
+        Arrays.stream(tags).map(Tag::text).toList());
+  }
+
+  @Override
+  public int batches() {
+    return SRC.length;
+  }
+
+  @Override
+  public int linksPerBatch() {
+    return 2;
+  }
+
+  @Override
+  public int entities() {
+    return 9;
+  }
+
+  @Override
+  public Batch batch(int index) {
+    int[] tags = {index == 0 ? Tag.INCIDENT.bit() : 0, 0};
+    return new Batch(SRC[index], DST[index], new long[] {index, index}, new int[2], tags);
+  }
+
+  @Override
+  public int producer(int index) {
+    return 0;
+  }
+
+  @Override
+  public Naming naming(int entity) {
+    return Naming.HOST;
+  }
+
+  private Exchange exchange(Reply reply) {
+    nanos += 10;
+    return new Exchange(0, nanos, nanos + 5, reply);
+  }
+}
