@@ -25,10 +25,6 @@
       <groupId>io.ringstream</groupId>
       <artifactId>ringstream-cli</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
   </dependencies>
 
   <build>
@@ -38,6 +34,10 @@
         <configuration>
           <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <forkCount>${clusters.at.once}</forkCount>
+          <environmentVariables>
+            <!-- So that the launcher never rebuilds the jars under a running cluster. -->
+            <RINGSTREAM_LIB>${project.parent.basedir}/cli/target/lib</RINGSTREAM_LIB>
+          </environmentVariables>
           <systemPropertyVariables>
             <ringstream.home>${project.parent.basedir}</ringstream.home>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>

@@ -1,0 +1,144 @@
+package io.ringstream.harness.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.ringstream.api.Json;
+import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.workload.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code bin/bench}. */
+@Command(
+    name = "bin/bench",
+    sortOptions = false,
+    usageHelpWidth = 100,
+    description = {
+      "Offers links at a fixed rate while analysts ask, and checks every answer.",
+      "Prints any violations and then one line of JSON. Exits with 1 if a promise was broken.",
+      "Costs are sums over all nodes. Loopback bytes are those of the whole machine."
+    })
+public final class Bench implements Callable<Integer> {
+  @Mixin final ClusterOptions cluster = new ClusterOptions();
+  @Mixin final LoadOptions load = new LoadOptions();
+
+  @Option(names = "--timeline", paramLabel = "FILE", description = "CSV, one row a second.")
+  @Nullable Path timeline;
+
+  @Option(
+      names = "--search",
+      description =
+          "Finds the fresh rate: the highest at which the slowest 1%% of send-to-answer times stay"
+              + " within 2 s and no backlog grows. Each step has a new cluster.")
+  boolean search;
+
+  @Option(names = "--steps", description = "At most, for each workload. Default: ${DEFAULT-VALUE}.")
+  int steps = 6;
+
+  @Option(names = "--help", usageHelp = true, description = "Shows this.")
+  boolean help;
+
+  private boolean anyViolation;
+
+  public static void main(String[] arguments) {
+    var command = new CommandLine(new Bench()).setCaseInsensitiveEnumValuesAllowed(true);
+    System.exit(command.execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    if (!cluster.urls.isEmpty() && (search || load.kill != null)) {
+      System.err.println("--search and --kill need clusters of their own: leave out --urls.");
+      return 2;
+    }
+    cluster.moveOffTheNodesCores();
+    if (search) {
+      print(searchAll());
+    } else {
+      trial(requireNonNullElse(load.workload, Traffic.OFFICE), load.rate);
+    }
+    return anyViolation ? 1 : 0;
+  }
+
+  /** The figures of the best trial of the worst workload. */
+  private Map<String, Object> searchAll() throws IOException {
+    List<Traffic> workloads =
+        load.workload == null ? List.of(Traffic.OFFICE, Traffic.SCAN) : List.of(load.workload);
+    var rates = new LinkedHashMap<Traffic, Long>();
+    long lowest = Long.MAX_VALUE;
+    Map<String, Object> lowestFigures = Map.of();
+    for (Traffic traffic : workloads) {
+      var rate = new FreshRateSearch(load.rate);
+      Map<String, Object> figures = search(traffic, rate);
+      rates.put(traffic, rate.best());
+      if (rate.best() < lowest) {
+        lowest = rate.best();
+        lowestFigures = figures;
+      }
+    }
+    var all = new LinkedHashMap<String, Object>();
+    all.put("fresh_rate", lowest);
+    all.put("fresh_rates", rates);
+    all.putAll(lowestFigures);
+    return all;
+  }
+
+  private Map<String, Object> search(Traffic traffic, FreshRateSearch rate) throws IOException {
+    Map<String, Object> best = Map.of();
+    for (int step = 0; step < steps && !rate.isSettled(); step++) {
+      Result result = trial(traffic, rate.next());
+      if (result.held()) {
+        best = result.figures();
+        rate.noteHeld();
+      } else {
+        rate.noteFailed(result.achievedRate());
+      }
+    }
+    return best;
+  }
+
+  private Result trial(Traffic traffic, long rate) throws IOException {
+    Result result =
+        cluster.urls.isEmpty()
+            ? trialOnNewCluster(traffic, rate)
+            : new Trial(load, traffic, rate, null).run(cluster.runningCluster());
+    if (timeline != null) {
+      Files.writeString(timeline, result.timeline());
+    }
+    anyViolation |= !result.violations().isEmpty();
+    result.violations().forEach(System.out::println);
+    print(result.figures());
+    return result;
+  }
+
+  private Result trialOnNewCluster(Traffic traffic, long rate) {
+    LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir);
+    boolean keep = true;
+    try (local) {
+      Result result = new Trial(load, traffic, rate, local).run(local.client());
+      keep = cluster.keep || !result.violations().isEmpty();
+      return result;
+    } finally {
+      if (keep) {
+        System.err.println("The cluster's logs are in " + local.dir());
+      } else {
+        Folders.delete(local.dir());
+      }
+    }
+  }
+
+  private static void print(Map<String, Object> figures) throws IOException {
+    System.out.println(Json.MAPPER.writeValueAsString(figures));
+  }
+}

@@ -1,0 +1,83 @@
+package io.ringstream.harness.bench;
+
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Endpoint;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The cluster to measure. */
+final class ClusterOptions {
+  @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+  int nodes = 3;
+
+  @Option(names = "--memory", description = "Of each node. Default: ${DEFAULT-VALUE}.")
+  String memory = "2g";
+
+  @Option(names = "--forest-memory", description = "Lowers each node's share for the forest.")
+  @Nullable String forestMemory;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
+  List<String> settings = new ArrayList<>();
+
+  @Option(
+      names = "--pin",
+      paramLabel = "CORE",
+      description = "Gives each node one core, from this one up, and the generator all others.")
+  @Nullable Integer pin;
+
+  @Option(names = "--launcher", description = "The bin/ringstream of another checkout.")
+  @Nullable Path launcher;
+
+  @Option(names = "--dir", description = "Where the cluster's folder goes.")
+  Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep", description = "Keeps that folder even if all went well.")
+  boolean keep;
+
+  @Option(names = "--urls", split = ",", description = "Uses this empty, running cluster instead.")
+  List<URI> urls = new ArrayList<>();
+
+  @Option(names = "--token", description = "Goes with --urls.")
+  @Nullable String token;
+
+  Client runningCluster() {
+    return new Client(urls.stream().map(url -> new Endpoint(url, token)).toList());
+  }
+
+  ClusterSpec spec() {
+    ClusterSpec spec = ClusterSpec.ofNodes(nodes).withMemory(memory);
+    spec = launcher == null ? spec : spec.launchedBy(launcher.toAbsolutePath());
+    spec = forestMemory == null ? spec : spec.withForestMemory(forestMemory);
+    spec = pin == null ? spec : spec.pinnedFrom(pin);
+    for (String setting : settings) {
+      spec = spec.withSetting(setting);
+    }
+    return spec;
+  }
+
+  void moveOffTheNodesCores() {
+    if (pin == null) {
+      return;
+    }
+    int first = pin;
+    String others =
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+            .filter(core -> core < first || core >= first + nodes)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(","));
+    if (others.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--pin leaves no core for the generator: use fewer nodes.");
+    }
+    String self = Long.toString(ProcessHandle.current().pid());
+    Command.run(List.of("taskset", "-a", "-c", "-p", others, self)).requireSuccess();
+  }
+}

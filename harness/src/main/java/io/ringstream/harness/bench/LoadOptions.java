@@ -1,0 +1,90 @@
+package io.ringstream.harness.bench;
+
+import io.ringstream.harness.history.Question;
+import io.ringstream.harness.workload.Traffic;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The load to offer, and what is to happen in the middle of it. */
+final class LoadOptions {
+  private static final int SWARM_CONNECTIONS = 10_000;
+
+  enum Cut {
+    WEEKLY,
+    NAMES
+  }
+
+  @Option(
+      names = "--workload",
+      description =
+          "One of office, scan, tangle, hot and swarm. Default: office; for --search, both office"
+              + " and scan.")
+  @Nullable Traffic workload;
+
+  @Option(
+      names = "--rate",
+      converter = Count.class,
+      description = "Links a second, such as 900k; a search starts there. Default: 100k.")
+  long rate = 100_000;
+
+  @Option(names = "--duration", description = "Seconds measured. Default: ${DEFAULT-VALUE}.")
+  int durationSeconds = 90;
+
+  @Option(
+      names = "--warm-up",
+      description = "Seconds before that, checked but not measured. Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 30;
+
+  @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
+  long seed = 1;
+
+  @Option(names = "--analysts", description = "Default: ${DEFAULT-VALUE}.")
+  int analysts = 60;
+
+  @Option(
+      names = "--ask",
+      split = ",",
+      description = "Some of connected, group, summary, members and path. Default: all.")
+  List<Question.Kind> kinds = List.of(Question.Kind.values());
+
+  @Option(
+      names = "--connections",
+      description = "Kept open and used in turn. Default: as needed; 10,000 for swarm.")
+  @Nullable Integer connections;
+
+  @Option(
+      names = "--cut",
+      description = "weekly drops the first 7 days of 37; names can skip no segment.")
+  @Nullable Cut cut;
+
+  @Option(names = "--cut-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
+  double cutAt = 0.5;
+
+  @Option(names = "--kill", paramLabel = "NODE", description = "Kills that node.")
+  @Nullable Integer kill;
+
+  @Option(names = "--kill-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
+  double killAt = 0.6;
+
+  @Option(names = "--restart-after", description = "Seconds. By default the node stays away.")
+  @Nullable Integer restartAfterSeconds;
+
+  int connections(Traffic traffic) {
+    if (connections != null) {
+      return connections;
+    }
+    return traffic == Traffic.SWARM ? SWARM_CONNECTIONS : 0;
+  }
+
+  /** Reads 900k and 1.5M. */
+  static final class Count implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      String scientific = text.toLowerCase(Locale.ROOT).replace("k", "e3").replace("m", "e6");
+      return Math.round(Double.parseDouble(scientific));
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.ringstream.harness.bench;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+
+import io.ringstream.harness.bench.Trial.Moment;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.history.History;
+import io.ringstream.harness.oracle.Oracle;
+import io.ringstream.harness.oracle.Verdict;
+import io.ringstream.harness.workload.Lines;
+import io.ringstream.harness.workload.Traffic;
+import io.ringstream.harness.workload.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The verdict on a trial, and its figures. */
+final class Result {
+  private static final long FRESH_MILLIS = 2_000;
+
+  record Run(
+      LoadOptions load,
+      Traffic traffic,
+      long rate,
+      Workload workload,
+      History history,
+      long startNanos) {}
+
+  private final Run run;
+  private final Map<Moment, Meter> meters;
+  private final long warmNanos;
+  private final Experience whole;
+  private final Experience measured;
+  private final Verdict verdict;
+  private final List<String> mishaps = new ArrayList<>();
+
+  Result(Run run, Map<Moment, Meter> meters, @Nullable LocalCluster local) {
+    this.run = run;
+    this.meters = meters;
+    this.warmNanos = run.startNanos() + SECONDS.toNanos(run.load().warmUpSeconds);
+    this.whole = Experience.of(run.history(), run.startNanos(), System.nanoTime());
+    this.measured =
+        whole.during(warmNanos, warmNanos + SECONDS.toNanos(run.load().durationSeconds));
+    this.verdict = Oracle.judge(run.workload(), run.history());
+    if (run.load().cut != null && Experience.orderMillis(run.history()).isEmpty()) {
+      mishaps.add("The cut failed.");
+    }
+    if (local != null) {
+      local.crashed().forEach(node -> mishaps.add("Node " + node + " crashed."));
+      if (meter(Moment.AFTER_AUDIT).peakResidentBytes() > local.spec().memoryBytes()) {
+        mishaps.add("A node passed its memory cap.");
+      }
+    }
+  }
+
+  /** In words; empty if every promise was kept. */
+  List<String> violations() {
+    var all = new ArrayList<>(verdict.examples());
+    all.addAll(mishaps);
+    return all;
+  }
+
+  /** Whether the offered rate is a fresh rate. */
+  boolean held() {
+    long slowest = measured.sendToAnswerMillis(0.99);
+    return violations().isEmpty()
+        && linksShed() == 0
+        && !measured.backlogGrew()
+        && slowest <= FRESH_MILLIS;
+  }
+
+  long achievedRate() {
+    return links(measured) / run.load().durationSeconds;
+  }
+
+  Map<String, Object> figures() {
+    var figures = new LinkedHashMap<String, Object>();
+    figures.put("workload", run.traffic());
+    figures.put("seed", run.load().seed);
+    figures.put("offered_links_per_s", run.rate());
+    figures.put("links_per_s", achievedRate());
+    figures.put("held", held());
+    figures.put("links", links(whole));
+    figures.put("links_shed", linksShed());
+    addWaits(figures);
+    figures.putAll(measured.setbacks());
+    Experience.orderMillis(run.history()).forEach(millis -> figures.put("cut_ms", millis));
+    if (!meters.isEmpty()) {
+      addCosts(figures);
+    }
+    figures.put("answers_checked", verdict.answersChecked());
+    figures.put("violations", verdict.violations() + mishaps.size());
+    return figures;
+  }
+
+  /** CSV, one row a second, the warm-up included. */
+  String timeline() {
+    String header =
+        "second,links,send_to_answer_p50_ms,send_to_answer_max_ms,question_max_ms,"
+            + String.join(",", measured.setbacks().keySet());
+    return IntStream.range(0, run.load().warmUpSeconds + run.load().durationSeconds)
+        .mapToObj(this::row)
+        .collect(joining("\n", header + "\n", "\n"));
+  }
+
+  private String row(int index) {
+    Experience second = whole.second(index);
+    var cells = new ArrayList<>(List.of((long) index, links(second)));
+    cells.addAll(List.of(second.sendToAnswerMillis(0.5), second.sendToAnswerMillis(1)));
+    cells.add(second.questionMillis(1));
+    cells.addAll(second.setbacks().values());
+    return cells.stream().map(Object::toString).collect(joining(","));
+  }
+
+  private void addWaits(Map<String, Object> figures) {
+    figures.put("send_to_answer_p50_ms", measured.sendToAnswerMillis(0.5));
+    figures.put("send_to_answer_p99_ms", measured.sendToAnswerMillis(0.99));
+    figures.put("send_to_answer_max_ms", measured.sendToAnswerMillis(1));
+    Experience cold = whole.during(run.startNanos(), warmNanos);
+    figures.put("cold_send_to_answer_max_ms", cold.sendToAnswerMillis(1));
+    figures.put("ack_p99_ms", measured.sendToAckMillis(0.99));
+    figures.put("question_p99_ms", measured.questionMillis(0.99));
+    figures.put("longest_without_ack_ms", measured.longestWithoutAckMillis());
+    figures.put("longest_without_fresh_answer_ms", measured.longestWithoutFreshAnswerMillis());
+    figures.put("backlog_grew", measured.backlogGrew());
+  }
+
+  private void addCosts(Map<String, Object> figures) {
+    Meter first = meter(Moment.WARM);
+    Meter last = meter(Moment.END);
+    long links = links(whole.during(first.nanos(), last.nanos()));
+    long cpuNanos = last.cpuNanos() - first.cpuNanos();
+    figures.put("cpu_ns_per_link", Math.round(ratio(cpuNanos, links)));
+    figures.put("cores_used", ratio(cpuNanos, last.nanos() - first.nanos()));
+    figures.put("peak_memory_mib", meter(Moment.AFTER_AUDIT).peakResidentBytes() >> 20);
+
+    // Between a cut and its purge, the disks hold links that no longer count.
+    Meter disks = meters.getOrDefault(Moment.BEFORE_CUT, meter(Moment.AFTER_AUDIT));
+    long stored = links(whole.during(run.startNanos(), disks.nanos()));
+    figures.put("disk_bytes_per_link", ratio(disks.diskBytes(), stored));
+    figures.put("segment_bytes_per_link", ratio(disks.segmentBytes(), stored));
+
+    // What the nodes send each other is about the first of these less the second.
+    long loopbackBytes = last.loopbackBytes() - first.loopbackBytes();
+    figures.put("loopback_bytes_per_link", ratio(loopbackBytes, links));
+    figures.put("request_bytes_per_link", requestBytesPerLink());
+  }
+
+  private double requestBytesPerLink() {
+    Workload workload = run.workload();
+    int samples = 100;
+    long bytes =
+        IntStream.range(0, samples)
+            .mapToObj(i -> workload.batch((int) ((long) i * workload.batches() / samples)))
+            .mapToLong(batch -> Lines.of(workload, batch).remaining())
+            .sum();
+    return ratio(bytes, (long) samples * workload.linksPerBatch());
+  }
+
+  /** The links that were due after the warm-up, and too late to be worth sending. */
+  private long linksShed() {
+    Workload workload = run.workload();
+    long warmBatches = run.rate() * run.load().warmUpSeconds / workload.linksPerBatch();
+    long sent =
+        run.history().sendings().stream()
+            .filter(sending -> !sending.repeat() && sending.batch() >= warmBatches)
+            .count();
+    return (workload.batches() - warmBatches - sent) * workload.linksPerBatch();
+  }
+
+  private long links(Experience experience) {
+    return experience.batchesAcknowledged() * run.workload().linksPerBatch();
+  }
+
+  private Meter meter(Moment moment) {
+    return requireNonNull(meters.get(moment));
+  }
+
+  private static double ratio(long amount, long per) {
+    return Math.round(100.0 * amount / Math.max(1, per)) / 100.0;
+  }
+}
