@@ -1,32 +1,142 @@
 package io.ringstream.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.ask.ConnectedCommand;
+import io.ringstream.cli.ask.GroupCommand;
+import io.ringstream.cli.ask.MembersCommand;
+import io.ringstream.cli.ask.PathCommand;
+import io.ringstream.cli.ask.StatusCommand;
+import io.ringstream.cli.ask.SummaryCommand;
+import io.ringstream.cli.demo.DemoCommand;
 import io.ringstream.cli.local.LocalCommand;
 import io.ringstream.cli.local.NodeCommand;
+import io.ringstream.cli.order.CutCommand;
+import io.ringstream.cli.order.MuteCommand;
+import io.ringstream.cli.order.PolicyCommand;
+import io.ringstream.cli.order.TagCommand;
+import io.ringstream.cli.send.SendCommand;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.config.StartFailure;
+import io.ringstream.config.Units;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The entry point. */
+/** The entry point, and the one place where a failure becomes a sentence and an exit code. */
 @Command(
     name = "ringstream",
-    description = "Keeps the connected groups of an endless stream of links current.",
-    mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {LocalCommand.class, NodeCommand.class})
+    description = "Keeps the connected groups of an endless stream of links current.%n",
+    footer = "%nNew here? Run: ringstream demo",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Done, or the answer is yes.",
+      "1:The answer is no: not connected, unknown, not whole, or not carried out.",
+      "2:It cannot work as written. The message says what to change.",
+      "3:No sure answer now. Try again."
+    },
+    subcommands = {
+      DemoCommand.class,
+      SendCommand.class,
+      ConnectedCommand.class,
+      GroupCommand.class,
+      MembersCommand.class,
+      PathCommand.class,
+      SummaryCommand.class,
+      CutCommand.class,
+      MuteCommand.class,
+      TagCommand.class,
+      PolicyCommand.class,
+      StatusCommand.class,
+      LocalCommand.class,
+      NodeCommand.class
+    })
 public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Unlike System.out, this stream tells when its reader has gone.
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    System.exit(commands().setOut(out).execute(arguments));
+  }
+
+  public static CommandLine commands() {
     var commands = new CommandLine(new Main());
-    commands.setExecutionExceptionHandler(
-        (failure, command, _) -> {
-          if (!(failure instanceof StartFailure)) {
-            throw failure;
-          }
-          command.getErr().println(failure.getMessage());
-          return 2;
-        });
-    System.exit(commands.execute(arguments));
+    commands.getCommandSpec().version(Main.class.getPackage().getImplementationVersion());
+    return commands
+        .setExpandAtFiles(false) // An entity's name may start with @.
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, Main::duration)
+        .setParameterExceptionHandler((misuse, _) -> explain(misuse))
+        .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));
+  }
+
+  private static Duration duration(String text) {
+    try {
+      return Units.duration(text);
+    } catch (IllegalArgumentException bad) {
+      throw new TypeConversionException(bad.getMessage());
+    }
+  }
+
+  private static int explain(ParameterException misuse) {
+    CommandLine command = misuse.getCommandLine();
+    if ("Missing required subcommand".equals(misuse.getMessage())) {
+      command.usage(command.getErr());
+      return Exit.INVALID;
+    }
+    var terminal = new Terminal(command);
+    terminal.note(String.valueOf(misuse.getMessage()));
+    UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+    terminal.note("See: " + command.getCommandSpec().qualifiedName() + " --help");
+    return Exit.INVALID;
+  }
+
+  private static int explain(Exception failure, CommandLine command) {
+    var terminal = new Terminal(command);
+    String message = Objects.requireNonNullElse(failure.getMessage(), "");
+    return switch (failure) {
+      case CancellationException _, InterruptedException _ -> Exit.INTERRUPTED;
+      case Failure _, StartFailure _ -> {
+        terminal.note(message);
+        yield Exit.INVALID;
+      }
+      case Refusal refusal -> {
+        terminal.note(message);
+        yield Exit.after(refusal);
+      }
+      case IOException _ -> {
+        terminal.note("A file cannot be used: " + failure);
+        yield Exit.INVALID;
+      }
+      default -> {
+        failure.printStackTrace(command.getErr());
+        yield Exit.BUG;
+      }
+    };
   }
 }

@@ -79,7 +79,7 @@ final class Csv implements Lines.Reader {
     return tags;
   }
 
-  private static @Nullable List<String> asHeader(List<String> cells) {
+  static @Nullable List<String> asHeader(List<String> cells) {
     List<String> columns = cells.stream().map(Csv::column).toList();
     return columns.contains("src") && columns.contains("dst") ? columns : null;
   }
@@ -94,7 +94,7 @@ final class Csv implements Lines.Reader {
     };
   }
 
-  private static List<String> cells(String line) throws Unreadable {
+  static List<String> cells(String line) throws Unreadable {
     var cells = new ArrayList<String>();
     int start = 0;
     while (start <= line.length()) {

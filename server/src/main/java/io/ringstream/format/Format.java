@@ -21,6 +21,15 @@ public enum Format {
     return Recognition.of(head);
   }
 
+  /** Whether the first line of a CSV file names its columns, so that every batch needs it. */
+  public static boolean isCsvHeader(String line) {
+    try {
+      return Csv.asHeader(Csv.cells(line)) != null;
+    } catch (Unreadable _) {
+      return false;
+    }
+  }
+
   /** The format of that name in any case, or else a refusal that lists the names. */
   public static Format named(String name) {
     for (Format format : values()) {

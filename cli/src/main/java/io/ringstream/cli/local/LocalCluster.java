@@ -3,8 +3,8 @@ package io.ringstream.cli.local;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.ringstream.api.Json;
-import io.ringstream.api.Status;
+import io.ringstream.api.Refusal;
+import io.ringstream.client.Ringstream;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,32 +174,26 @@ public final class LocalCluster {
       throws InterruptedException {
     Deadline deadline = Deadline.after(START_LIMIT);
     for (Manifest.Node node : manifest.nodes()) {
-      boolean whole =
-          deadline.await(
-              () -> {
-                launched.forEach(LocalNode::requireAlive);
-                return isWhole(node.url(), manifest.token());
-              });
-      if (!whole) {
-        throw new StartFailure(
-            "Node %d was not whole after %d minutes: see %s."
-                .formatted(node.id(), START_LIMIT.toMinutes(), node(node.id()).log()));
+      var once = Ringstream.at(List.of(node.url())).token(manifest.token()).patience(Duration.ZERO);
+      try (Ringstream client = once.connect()) {
+        BooleanSupplier whole =
+            () -> {
+              launched.forEach(LocalNode::requireAlive);
+              return isWhole(client);
+            };
+        if (!deadline.await(whole)) {
+          throw new StartFailure(
+              "Node %d was not whole after %d minutes: see %s."
+                  .formatted(node.id(), START_LIMIT.toMinutes(), node(node.id()).log()));
+        }
       }
     }
   }
 
-  private static boolean isWhole(URI url, @Nullable String token) {
+  private static boolean isWhole(Ringstream node) {
     try {
-      var connection = url.resolve("/v1/status").toURL().openConnection();
-      connection.setConnectTimeout(1000);
-      connection.setReadTimeout(6000);
-      if (token != null) {
-        connection.setRequestProperty("Authorization", "Bearer " + token);
-      }
-      try (var body = connection.getInputStream()) {
-        return Json.MAPPER.readValue(body, Status.class).whole();
-      }
-    } catch (IOException starting) {
+      return node.status().whole();
+    } catch (Refusal starting) {
       return false;
     }
   }

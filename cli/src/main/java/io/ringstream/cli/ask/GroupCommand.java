@@ -1,0 +1,41 @@
+package io.ringstream.cli.ask;
+
+import io.ringstream.api.Answer;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Text;
+import io.ringstream.client.Ringstream;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code ringstream group}. */
+@Command(name = "group", description = "Show the group that each entity is in, and its size.")
+public final class GroupCommand extends Question {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "ENTITY",
+      description = "Several are looked up at one watermark.")
+  private List<String> entities;
+
+  @Override
+  int ask(Ringstream cluster) {
+    if (entities.size() == 1) {
+      Answer.Group one = cluster.group(entities.getFirst());
+      return report(one, List.of(new Answer.Entity(entities.getFirst(), one.group(), one.size())));
+    }
+    Answer.Lookup many = cluster.lookup(entities);
+    return report(many, many.entities());
+  }
+
+  private int report(Answer answer, List<Answer.Entity> found) {
+    show(answer, terminal -> found.forEach(entity -> terminal.print(describe(entity))));
+    return Exit.yesIf(found.stream().allMatch(entity -> entity.group() != null));
+  }
+
+  private static String describe(Answer.Entity found) {
+    return found.group() == null
+        ? UNKNOWN + found.entity() + "."
+        : "%s is in group %s, of %s."
+            .formatted(found.entity(), found.group(), Text.count(found.size(), "entity"));
+  }
+}

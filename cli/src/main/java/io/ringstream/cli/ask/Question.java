@@ -1,0 +1,51 @@
+package io.ringstream.cli.ask;
+
+import io.ringstream.api.Answer;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.terminal.Text;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What all questions share: how fresh the answer must be, and saying how fresh it was. */
+abstract class Question implements Callable<Integer> {
+  static final String UNKNOWN = "No link names ";
+
+  @Mixin Remote remote;
+
+  @Option(names = "--allow-stale", description = "Take an older graph in place of a refusal.")
+  private boolean allowStale;
+
+  @Option(
+      names = "--min-watermark",
+      paramLabel = "W",
+      description = "Take no answer below this watermark, such as one that send printed.")
+  private long minWatermark;
+
+  /** Returns the exit code. */
+  abstract int ask(Ringstream cluster);
+
+  @Override
+  public Integer call() throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      cluster.require(minWatermark);
+      return ask(allowStale ? cluster.allowingStale() : cluster);
+    }
+  }
+
+  void show(Answer answer, Consumer<Terminal> readably) {
+    remote.show(answer, readably.andThen(terminal -> terminal.note(standing(answer))));
+  }
+
+  static String standing(Answer answer) {
+    return "At watermark "
+        + Text.number(answer.watermark())
+        + (answer.stale() ? ", which is STALE: newer links are left out" : "")
+        + (answer.mutes().isEmpty() ? "" : "; muted: " + String.join(", ", answer.mutes()))
+        + ".";
+  }
+}

@@ -1,0 +1,119 @@
+package io.ringstream.cli.ask;
+
+import io.ringstream.api.Status;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.terminal.Text;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code ringstream status}. */
+@Command(
+    name = "status",
+    description = {
+      "Show the ring at a glance, and what needs doing.",
+      "Exits with 1 if the cluster is not whole."
+    })
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private Remote remote;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      Status status = cluster.status();
+      remote.show(status, terminal -> draw(status, terminal));
+      return Exit.yesIf(status.whole());
+    }
+  }
+
+  private static void draw(Status status, Terminal terminal) {
+    drawHeadline(status, terminal);
+    terminal.print("");
+    terminal.table(nodes(status));
+    for (Status.Generation generation : status.generations()) {
+      terminal.print("");
+      terminal.print(headline(generation));
+      terminal.table(stages(generation));
+    }
+    // Last, because on a large cluster the top has scrolled away.
+    terminal.print("");
+    status.warnings().forEach(warning -> terminal.print("! " + warning));
+    if (status.warnings().isEmpty()) {
+      terminal.print(status.whole() ? "Nothing needs doing." : "The cluster is not whole yet.");
+    }
+  }
+
+  private static void drawHeadline(Status status, Terminal terminal) {
+    terminal.print(
+        "%s, as node %d sees it: %d of %s up."
+            .formatted(
+                status.whole() ? "Whole" : "NOT WHOLE",
+                status.node(),
+                status.nodes().stream().filter(Status.Node::up).count(),
+                Text.count(status.nodes().size(), "node")));
+    terminal.print(
+        "Watermark %s; %s ever saved, %s waiting for the ring%s."
+            .formatted(
+                Text.number(status.watermark()),
+                Text.count(status.linksSaved(), "link"),
+                Text.number(status.lagLinks()),
+                status.throttled() ? "; senders are being slowed" : ""));
+  }
+
+  private static List<List<String>> nodes(Status status) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(List.of("NODE", "URL", "STATE", "DISK", "SHARDS", "CONTROL"));
+    for (Status.Node node : status.nodes()) {
+      String state = node.caughtUp() ? "up" : "catching up";
+      String role = Objects.equals(status.controlLeader(), node.id()) ? "leader" : "member";
+      rows.add(
+          List.of(
+              Integer.toString(node.id()),
+              node.url(),
+              node.up() ? state : "DOWN",
+              Text.percent(node.diskFill()),
+              shards(status.shards(), node.id()),
+              node.control() ? role : ""));
+    }
+    return rows;
+  }
+
+  private static String shards(List<Status.Shard> shards, int node) {
+    long held = shards.stream().filter(shard -> shard.members().contains(node)).count();
+    long led = shards.stream().filter(shard -> Objects.equals(shard.leader(), node)).count();
+    return "holds " + held + ", leads " + led;
+  }
+
+  private static String headline(Status.Generation generation) {
+    return "Generation %d (%s): %s, %s full, at watermark %s."
+        .formatted(
+            generation.id(),
+            generation.serving() ? "answering" : "being built",
+            Text.word(generation.state()),
+            Text.percent(generation.fill()),
+            Text.number(generation.watermark()));
+  }
+
+  private static List<List<String>> stages(Status.Generation generation) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(List.of("STAGE", "ROLE", "NODE", "COPIES ON", "FILL"));
+    for (Status.Stage stage : generation.stages()) {
+      rows.add(
+          List.of(
+              Integer.toString(stage.index()),
+              stage.sealed() ? "sealed" : "builder",
+              Integer.toString(stage.host()),
+              stage.keepers().stream().map(String::valueOf).collect(Collectors.joining(", ")),
+              Text.bar((double) stage.blocks() / Math.max(1, stage.capacity()))));
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,87 @@
+package io.ringstream.cli.order;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.ringstream.api.Order;
+import io.ringstream.cli.terminal.Text;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Orders, in words. */
+final class OrderText {
+  private OrderText() {}
+
+  /** Such as "The cut week-52". */
+  static String name(Order order) {
+    String kind = order.kind() == Order.Kind.UNMUTE ? "lifting of" : Text.word(order.kind());
+    return "The " + kind + " " + order.id();
+  }
+
+  static String sentence(Order order) {
+    return name(order)
+        + switch (order.state()) {
+          case QUEUED -> " is queued.";
+          case RUNNING -> " is running: " + progress(order);
+          case DONE -> " took effect at watermark " + effect(order) + ".";
+          case CANCELLED -> " was cancelled, and changed nothing.";
+          case FAILED -> " failed, and changed nothing. " + requireNonNullElse(order.reason(), "");
+        };
+  }
+
+  static String progress(Order order) {
+    return Text.bar(requireNonNullElse(order.progress(), 0.0))
+        + (order.secondsLeft() == null ? "" : ", " + Text.number(order.secondsLeft()) + " s left");
+  }
+
+  static List<List<String>> details(Order order) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(List.of("links", links(order)));
+    rows.add(List.of("ordered", Text.time(order.orderedAt()) + " by " + order.orderedBy()));
+    rows.add(List.of("scope", "watermark " + Text.number(order.scope())));
+    if (order.kind() == Order.Kind.CUT && order.state() == Order.State.DONE) {
+      rows.add(List.of("purged", order.purged() ? "yes, from every disk" : "not yet"));
+    }
+    return rows;
+  }
+
+  static List<List<String>> listing(List<Order> orders) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(List.of("ID", "STATE", "ORDERED", "BY", "LINKS"));
+    for (Order order : orders) {
+      rows.add(
+          List.of(
+              order.id(),
+              state(order),
+              Text.time(order.orderedAt()),
+              order.orderedBy(),
+              links(order)));
+    }
+    return rows;
+  }
+
+  private static String state(Order order) {
+    String state = (order.kind() == Order.Kind.UNMUTE ? "lifting " : "") + Text.word(order.state());
+    if (order.state() == Order.State.RUNNING && order.progress() != null) {
+      return state + ", " + Text.percent(order.progress());
+    }
+    return order.kind() == Order.Kind.CUT && order.dropped() != null
+        ? state + ", dropped " + Text.number(order.dropped())
+        : state;
+  }
+
+  private static String links(Order order) {
+    return order.predicate() + (order.tag() == null ? "" : "  -> " + order.tag());
+  }
+
+  private static String effect(Order order) {
+    String watermark = Text.number(requireNonNullElse(order.watermark(), order.scope()));
+    if (order.kind() != Order.Kind.CUT || order.dropped() == null) {
+      return watermark;
+    }
+    return watermark
+        + ": "
+        + Text.count(order.dropped(), "link")
+        + " dropped"
+        + (order.kept() == null ? "" : ", " + Text.number(order.kept()) + " kept");
+  }
+}

@@ -1,0 +1,33 @@
+package io.ringstream.cli.order;
+
+import io.ringstream.api.Order;
+import io.ringstream.cli.terminal.Text;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options for placing any order. */
+final class Placing {
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description =
+          "A name for it; ordering it again then changes nothing. Default: from the time.")
+  private @Nullable String id;
+
+  @Option(names = "--no-wait", description = "Return once it is ordered, not once it is done.")
+  boolean noWait;
+
+  String id(Order.Kind kind) {
+    if (id != null) {
+      return id;
+    }
+    String time =
+        ZonedDateTime.now(ZoneOffset.UTC).format(DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss"));
+    return "%s-%s-%04x"
+        .formatted(Text.word(kind), time, ThreadLocalRandom.current().nextInt(1 << 16));
+  }
+}

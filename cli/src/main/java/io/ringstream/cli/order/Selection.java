@@ -1,0 +1,89 @@
+package io.ringstream.cli.order;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.terminal.Text;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which links an order is about. A link must meet every option that is given. */
+final class Selection {
+  @Option(
+      names = "--older-than",
+      paramLabel = "TIME",
+      description = "Links whose time is further back than this, such as 30d or 12h.")
+  private @Nullable Duration olderThan;
+
+  @Option(
+      names = "--entity",
+      paramLabel = "NAME",
+      description = "Links with this entity at either end. May be repeated.")
+  private List<String> entities = new ArrayList<>();
+
+  @Option(
+      names = "--where",
+      paramLabel = "CEL",
+      description = "Links that match this expression over time, now, src, dst, sensor and tags.")
+  private @Nullable String where;
+
+  @Option(
+      names = "--except-tag",
+      paramLabel = "TAG",
+      description = "But not links with this tag. May be repeated.")
+  private List<String> exceptTags = new ArrayList<>();
+
+  String predicate() {
+    var terms = new ArrayList<String>();
+    if (olderThan != null) {
+      terms.add("time < now - duration(" + quote(celDuration(olderThan)) + ")");
+    }
+    if (!entities.isEmpty()) {
+      String names = entities.stream().map(Selection::quote).collect(Collectors.joining(", "));
+      terms.add("(src in [" + names + "] || dst in [" + names + "])");
+    }
+    if (where != null) {
+      terms.add(terms.isEmpty() && exceptTags.isEmpty() ? where : "(" + where + ")");
+    }
+    if (terms.isEmpty()) {
+      throw new Failure("Say which links: give --older-than, --entity or --where.");
+    }
+    exceptTags.forEach(tag -> terms.add("!(" + quote(tag) + " in tags)"));
+    return String.join(" && ", terms);
+  }
+
+  /** Hands the predicate to the cluster, and points at the fault in it if the cluster finds one. */
+  <T> T submit(Terminal terminal, Function<String, T> request) {
+    String predicate = predicate();
+    try {
+      return request.apply(predicate);
+    } catch (Refusal refusal) {
+      if (refusal.code() == Code.INVALID_PREDICATE
+          && refusal.where().get("line") instanceof Integer line
+          && refusal.where().get("column") instanceof Integer column) {
+        terminal.note("  " + predicate.lines().skip(line - 1L).findFirst().orElse(""));
+        terminal.note(" ".repeat(column + 1) + "^");
+      }
+      throw refusal;
+    }
+  }
+
+  /** CEL knows no days. */
+  private static String celDuration(Duration age) {
+    return age.equals(Duration.ofHours(age.toHours()))
+        ? age.toHours() + "h"
+        : age.toMillis() % 1000 == 0 ? Text.period(age) : age.toMillis() + "ms";
+  }
+
+  /** A name may have been chosen by an attacker, and must not be able to widen a cut. */
+  private static String quote(String text) {
+    String escaped = text.replace("\\", "\\\\").replace("\"", "\\\"");
+    return '"' + escaped.replace("\n", "\\n").replace("\r", "\\r") + '"';
+  }
+}

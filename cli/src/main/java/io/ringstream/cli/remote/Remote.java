@@ -1,0 +1,122 @@
+package io.ringstream.cli.remote;
+
+import static picocli.CommandLine.ScopeType.INHERIT;
+
+import io.ringstream.cli.local.Manifest;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options of every command that talks to a cluster. */
+public final class Remote {
+  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(10);
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      scope = INHERIT,
+      description =
+          "Nodes of the cluster. Default: $RINGSTREAM_URL, or else the running demo."
+              + " A token is taken from $RINGSTREAM_TOKEN.")
+  private List<String> urls = new ArrayList<>();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      scope = INHERIT,
+      description = "The folder of a cluster on this machine, in place of --url.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      scope = INHERIT,
+      description = "How long to go on trying a request. Default: 10s, and 2m for a batch.")
+  private @Nullable Duration patience;
+
+  @Option(names = "--json", scope = INHERIT, description = "Print JSON, for scripts.")
+  private boolean json;
+
+  /** Where {@code ringstream demo} keeps its cluster, unless it is told otherwise. */
+  public static Path demoDir() {
+    return Path.of(System.getProperty("user.home"), ".ringstream", "demo");
+  }
+
+  public Ringstream connect() throws IOException {
+    return locate(USUAL_PATIENCE).connect();
+  }
+
+  public Ringstream.Builder locate(Duration usualPatience) throws IOException {
+    return locate().patience(Objects.requireNonNullElse(patience, usualPatience));
+  }
+
+  public Terminal terminal() {
+    return new Terminal(command.commandLine());
+  }
+
+  public boolean wantsJson() {
+    return json;
+  }
+
+  /** Prints a result in the form that was asked for. */
+  public void show(Object result, Consumer<Terminal> readably) {
+    if (json) {
+      terminal().json(result);
+    } else {
+      readably.accept(terminal());
+    }
+  }
+
+  private Ringstream.Builder locate() throws IOException {
+    if (dir != null && !urls.isEmpty()) {
+      throw new Failure("Both --dir and --url name a cluster: give only one.");
+    }
+    if (dir != null) {
+      return local(dir);
+    }
+    String inEnvironment = environment("RINGSTREAM_URL");
+    List<String> named =
+        urls.isEmpty() && inEnvironment != null ? List.of(inEnvironment.split(",")) : urls;
+    if (!named.isEmpty()) {
+      return Ringstream.at(named.stream().map(Remote::url).toList())
+          .token(environment("RINGSTREAM_TOKEN"));
+    }
+    if (!Manifest.isIn(demoDir())) {
+      throw new Failure("Say which cluster: give --url or --dir, or set RINGSTREAM_URL.");
+    }
+    return local(demoDir());
+  }
+
+  private static Ringstream.Builder local(Path dir) throws IOException {
+    Manifest manifest = Manifest.read(dir);
+    return Ringstream.at(manifest.urls()).token(manifest.token());
+  }
+
+  private static URI url(String text) {
+    if (!text.strip().matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
+      throw new Failure(text + " is no node's URL: write one such as http://127.0.0.1:7400.");
+    }
+    return URI.create(text.strip());
+  }
+
+  private static @Nullable String environment(String name) {
+    String value = System.getenv(name);
+    return value == null || value.isBlank() ? null : value.strip();
+  }
+}

@@ -1,0 +1,48 @@
+package io.ringstream.cli.send;
+
+/** Follows JSON just closely enough to tell where one record ends, however it is laid out. */
+final class JsonNesting {
+  private int depth;
+  private boolean inString;
+  private boolean escaped;
+  private byte previous;
+  private byte lastMark;
+
+  /** Returns the byte to send. An array around the records becomes spaces, so it can be split. */
+  byte pass(byte next) {
+    byte sent = next;
+    if (next == '\n') {
+      inString = false;
+      escaped = false;
+    } else if (inString) {
+      inString = escaped || next != '"';
+      escaped = !escaped && next == '\\';
+    } else if (depth == 0 && (next == '[' || next == ']' || next == ',')) {
+      sent = ' ';
+    } else if (next > ' ') {
+      follow(next);
+    }
+    previous = next;
+    return sent;
+  }
+
+  boolean isBetweenRecords() {
+    return depth == 0 && !inString && (previous == '}' || previous == '\n');
+  }
+
+  private void follow(byte mark) {
+    switch (mark) {
+      case '"' -> inString = true;
+      case '{' -> depth = isFreshStart() ? 1 : depth + 1;
+      case '[' -> depth++;
+      case '}', ']' -> depth = Math.max(0, depth - 1);
+      default -> {}
+    }
+    lastMark = mark;
+  }
+
+  /** A line that was cut short must not swallow those after it. */
+  private boolean isFreshStart() {
+    return previous == '\n' && lastMark != ':' && lastMark != ',' && lastMark != '[';
+  }
+}

@@ -1,0 +1,163 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.CtrlC;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.terminal.Text;
+import io.ringstream.client.BodyOptions;
+import io.ringstream.client.Ringstream;
+import io.ringstream.format.Format;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ringstream send}. */
+@Command(
+    name = "send",
+    description = {
+      "Send links or logs from files, folders or standard input.",
+      "A batch that has to be tried again counts once; a file that is sent again counts twice.%n",
+      "  ringstream send --tag incident-7 conn.log.gz dns.log.gz",
+      "  ringstream send --follow /var/log/suricata/eve.json%n"
+    })
+public final class SendCommand implements Callable<Integer> {
+  /** Long enough to sit out the loss of a node, which nobody should have to send again for. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Plain, gzip or zstd. With none, or with -, standard input.")
+  private List<Path> paths = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "links, zeek, suricata, ocsf, ecs, csv or edges. Default: what each file looks like.")
+  private @Nullable Format format;
+
+  @Option(names = "--tag", paramLabel = "TAG", description = "For every link. May be repeated.")
+  private List<String> tags = new ArrayList<>();
+
+  @Option(names = "--sensor", paramLabel = "NAME", description = "For every link.")
+  private @Nullable String sensor;
+
+  @Option(
+      names = "--extra",
+      paramLabel = "KIND",
+      description =
+          "Further links to take from logs: name-to-address, client-to-server or"
+              + " account-to-server. May be repeated.")
+  private List<String> extras = new ArrayList<>();
+
+  @Option(
+      names = "--skip-errors",
+      description = "Skip bad records in the links format too, as is always done in the others.")
+  private boolean skipErrors;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Send one file from its start, and go on as it grows and is rotated.")
+  private boolean follow;
+
+  @Mixin private Remote remote;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Input> inputs = Input.find(paths);
+    if (follow && (paths.size() != 1 || !Files.isRegularFile(paths.getFirst()))) {
+      throw new Failure("--follow takes one file: name exactly one.");
+    }
+    var tally = new Tally();
+    try (Ringstream cluster = remote.locate(PATIENCE).onRetry(tally::retrying).connect()) {
+      requireReachable();
+      var sender =
+          new Sender(cluster.producer("send"), tally, remote.terminal(), format, this::options);
+      if (!follow) {
+        sendAll(inputs, sender);
+        return report(tally, sender);
+      }
+      try (var _ = CtrlC.calls(sender::stop)) {
+        follow(inputs.getFirst(), sender);
+        return report(tally, sender);
+      }
+    }
+  }
+
+  /** A wrong address should be heard of now, and not after a batch's long patience. */
+  private void requireReachable() throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      cluster.status();
+    } catch (Refusal refusal) {
+      // A token that may only send is refused here, which shows just as well that a node is there.
+      if (refusal.code() != Code.FORBIDDEN) {
+        throw refusal;
+      }
+    }
+  }
+
+  private static void sendAll(List<Input> inputs, Sender sender) {
+    try (sender) {
+      inputs.stream()
+          .takeWhile(_ -> !sender.isOver())
+          .forEach(input -> sender.send(input, input::open));
+    }
+  }
+
+  private static void follow(Input input, Sender sender) {
+    try (sender) {
+      while (!sender.isOver()) {
+        sender.send(input, () -> new GrowingFile(input.path(), sender::isOver));
+      }
+    }
+  }
+
+  private BodyOptions options(Format recognised) {
+    return new BodyOptions(Text.word(recognised), sensor, tags, extras, skipErrors);
+  }
+
+  private int report(Tally tally, Sender sender) {
+    if (tally.hasFailed() && !sender.lastSent().isEmpty()) {
+      tally.fail("Nothing after " + sender.lastSent() + " was sent.", Exit.INVALID);
+    }
+    Tally.Report report = tally.report();
+    remote.show(report, terminal -> draw(report, terminal));
+    report.errors().forEach(remote.terminal()::note);
+    return tally.exitCode();
+  }
+
+  private static void draw(Tally.Report report, Terminal terminal) {
+    terminal.print(
+        String.format(
+            Locale.ROOT,
+            "Saved %s in %.1f s%s.",
+            Text.count(report.links(), "link"),
+            report.seconds(),
+            report.links() == 0 ? "" : ", up to watermark " + report.watermark()));
+    report
+        .skipped()
+        .forEach(
+            (reason, count) ->
+                terminal.print(
+                    "Skipped "
+                        + Text.count(count, "record")
+                        + ": "
+                        + reason.replace('_', ' ')
+                        + "."));
+    report.problems().forEach(terminal::note);
+  }
+}

@@ -1,0 +1,178 @@
+package io.ringstream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.BodyOptions;
+import io.ringstream.client.Producer;
+import io.ringstream.format.Format;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes inputs, one after another, to a producer, until all are sent or something goes wrong. */
+final class Sender implements AutoCloseable {
+  private static final int PIECE_BYTES = 512 << 10;
+  private static final int READ_BYTES = 64 << 10;
+  private static final long TICK_MILLIS = 200;
+  private static final Set<Format> PLAIN_TEXT = Set.of(Format.CSV, Format.EDGES);
+
+  private final Producer producer;
+  private final Tally tally;
+  private final Terminal terminal;
+  private final @Nullable Format givenFormat;
+  private final Function<Format, BodyOptions> options;
+
+  /** One thread for the progress line, as the other may be held up by backpressure. */
+  private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(2);
+
+  private volatile boolean stopped;
+  private volatile String lastSent = "";
+
+  interface Opener {
+    InputStream open() throws IOException;
+  }
+
+  Sender(
+      Producer producer,
+      Tally tally,
+      Terminal terminal,
+      @Nullable Format givenFormat,
+      Function<Format, BodyOptions> options) {
+    this.producer = producer;
+    this.tally = tally;
+    this.terminal = terminal;
+    this.givenFormat = givenFormat;
+    this.options = options;
+    everyTick(() -> terminal.progress(tally.progress()));
+  }
+
+  void send(Input input, Opener opener) {
+    try (InputStream raw = opener.open();
+        InputStream in = Input.decompressed(raw)) {
+      byte[] head = readHead(in);
+      Optional<Format> format = formatOf(input, head);
+      if (format.isPresent()) {
+        split(input, in, head, format.get());
+      }
+    } catch (IOException | Failure broken) {
+      tally.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
+    }
+  }
+
+  /** Any thread may call this. What has been read is still sent. */
+  void stop() {
+    stopped = true;
+  }
+
+  boolean isOver() {
+    return stopped || tally.hasFailed();
+  }
+
+  /** Such as "line 7 of conn.log", or "" if nothing was sent. */
+  String lastSent() {
+    return lastSent;
+  }
+
+  /** Waits for every reply. */
+  @Override
+  public void close() {
+    producer.flush();
+    ticker.close();
+    terminal.endProgress();
+  }
+
+  private void split(Input input, InputStream in, byte[] head, Format format) throws IOException {
+    BodyOptions reading = options.apply(format);
+    var splitter = new Splitter(format, head, PIECE_BYTES, piece -> post(input, piece, reading));
+    var trickle = everyTick(splitter::flush);
+    try {
+      splitter.feed(head, head.length);
+      byte[] bytes = new byte[READ_BYTES];
+      for (int count = in.read(bytes); count >= 0 && !isOver(); count = in.read(bytes)) {
+        splitter.feed(bytes, count);
+      }
+      if (!isOver()) {
+        splitter.finish();
+      }
+    } finally {
+      trickle.cancel(false);
+      splitter.flush();
+    }
+  }
+
+  private void post(Input input, Piece piece, BodyOptions reading) {
+    if (tally.hasFailed()) {
+      return;
+    }
+    lastSent = "line " + piece.lastLine() + " of " + input.name();
+    boolean skips = reading.skipErrors() || !reading.format().equals("links");
+    producer
+        .send(piece.body(), reading)
+        .whenComplete(
+            (receipt, failure) -> {
+              switch (failure) {
+                case null -> tally.saved(input, piece, receipt);
+                case Refusal refusal when skips && refusal.code() == Code.INVALID_LINK ->
+                    tally.unreadable(input, piece, refusal);
+                case Refusal refusal -> tally.refused(input, piece, refusal);
+                default -> tally.fail(failure.toString(), Exit.BUG);
+              }
+            });
+  }
+
+  /** Reads no more than it must, as the rest may be a long time coming. */
+  private byte[] readHead(InputStream in) throws IOException {
+    var head = new ByteArrayOutputStream();
+    byte[] bytes = new byte[READ_BYTES];
+    for (int count = in.read(bytes); count >= 0; count = in.read(bytes)) {
+      head.write(bytes, 0, count);
+      boolean endsWhole = count > 0 && (bytes[count - 1] == '\n' || bytes[count - 1] == '}');
+      if (head.size() >= READ_BYTES || (endsWhole && showsEnough(head.toByteArray()))) {
+        break;
+      }
+    }
+    return head.toByteArray();
+  }
+
+  private boolean showsEnough(byte[] head) {
+    return givenFormat == null ? Format.recognise(head).isPresent() : !isBlank(head);
+  }
+
+  private Optional<Format> formatOf(Input input, byte[] head) {
+    Optional<Format> format = Optional.ofNullable(givenFormat).or(() -> Format.recognise(head));
+    if (isBlank(head) && head.length < READ_BYTES) {
+      return Optional.empty();
+    }
+    // Prose can pass for these two, and a README must not end up in the graph.
+    boolean isGuess = givenFormat == null && format.filter(PLAIN_TEXT::contains).isPresent();
+    if (!input.named() && (format.isEmpty() || isGuess)) {
+      terminal.note("Left out " + input.name() + ": to send it, name it or its --format.");
+      return Optional.empty();
+    }
+    if (format.isEmpty()) {
+      throw new Failure("its format was not recognised, so name it with --format.");
+    }
+    return format;
+  }
+
+  private static boolean isBlank(byte[] head) {
+    return new String(head, UTF_8).isBlank();
+  }
+
+  private Future<?> everyTick(Runnable task) {
+    return ticker.scheduleWithFixedDelay(task, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+  }
+}

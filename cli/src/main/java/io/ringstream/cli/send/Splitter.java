@@ -1,0 +1,126 @@
+package io.ringstream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.format.Format;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits one input into pieces, between its records. Any thread may call it.
+ *
+ * <pre>
+ * buffer:  whole records | the record being read | free
+ *                        whole                   length
+ * </pre>
+ */
+final class Splitter {
+  /** Well past what a node takes, so that the node is the one to skip or refuse a long record. */
+  private static final int MAX_RECORD_BYTES = 8 << 20;
+
+  private final int pieceBytes;
+  private final Consumer<Piece> sink;
+  private final Header header;
+  private final @Nullable JsonNesting json;
+  private final byte[] buffer;
+  private int whole;
+  private int length;
+  private int records;
+  private long line = 1;
+  private long recordLine;
+  private long firstLine;
+  private long lastLine;
+  private boolean inRecord;
+
+  /** {@code head} is how the input begins, which tells Zeek's JSON from its TSV. */
+  Splitter(Format format, byte[] head, int pieceBytes, Consumer<Piece> sink) {
+    this.pieceBytes = pieceBytes;
+    this.sink = sink;
+    this.header = new Header(format);
+    this.json = isJson(format, head) ? new JsonNesting() : null;
+    this.buffer = new byte[pieceBytes + MAX_RECORD_BYTES];
+  }
+
+  synchronized void feed(byte[] bytes, int count) {
+    for (int at = 0; at < count; at++) {
+      accept(json == null ? bytes[at] : json.pass(bytes[at]));
+    }
+  }
+
+  /** Hands over the whole records that are waiting. */
+  synchronized void flush() {
+    if (records > 0) {
+      byte[] prefix = header.bytes();
+      byte[] body = Arrays.copyOf(prefix, prefix.length + whole);
+      System.arraycopy(buffer, 0, body, prefix.length, whole);
+      sink.accept(new Piece(body, header.lineCount(), firstLine, lastLine, records));
+    }
+    System.arraycopy(buffer, whole, buffer, 0, length - whole);
+    length -= whole;
+    whole = 0;
+    records = 0;
+  }
+
+  /** The input has ended, so what is left is its last record. */
+  synchronized void finish() {
+    if (inRecord) {
+      endRecord();
+    }
+    flush();
+  }
+
+  private void accept(byte next) {
+    if (!inRecord && !isSpace(next)) {
+      beginRecord();
+    }
+    if (length == buffer.length) {
+      throw new Failure("Line " + line + " has a record of over 8 MiB: is --format right?");
+    }
+    buffer[length++] = next;
+    if (inRecord && (json == null ? next == '\n' : json.isBetweenRecords())) {
+      endRecord();
+    } else if (!inRecord && next == '\n') {
+      whole = length;
+    }
+    line += next == '\n' ? 1 : 0;
+    if (whole >= pieceBytes) {
+      flush();
+    }
+  }
+
+  private void beginRecord() {
+    if (records == 0) {
+      flush(); // Drops blank lines, so that a piece begins on the line of its first record.
+    }
+    inRecord = true;
+    recordLine = line;
+  }
+
+  private void endRecord() {
+    inRecord = false;
+    if (header.claims(buffer, whole, length)) {
+      flush();
+      header.add(buffer, 0, length);
+      length = 0;
+      return;
+    }
+    firstLine = records == 0 ? recordLine : firstLine;
+    lastLine = line;
+    whole = length;
+    records++;
+  }
+
+  private static boolean isSpace(byte next) {
+    return next == ' ' || next == '\n' || next == '\r' || next == '\t';
+  }
+
+  private static boolean isJson(Format format, byte[] head) {
+    return switch (format) {
+      case LINKS, SURICATA, OCSF, ECS -> true;
+      case CSV, EDGES -> false;
+      case ZEEK -> new String(head, UTF_8).matches("(?s)[\\s\ufeff]*[{\\[].*");
+    };
+  }
+}

@@ -1,0 +1,128 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What became of all that was sent. Any thread may call it. */
+final class Tally {
+  private static final int PROBLEMS_SHOWN = 10;
+  private static final String UNREADABLE = "unreadable";
+
+  private final long startNanos = System.nanoTime();
+  private final Map<String, Long> skipped = new TreeMap<>();
+  private final List<String> problems = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
+  private long links;
+  private long watermark;
+  private int exitCode = Exit.OK;
+  private @Nullable String holdUp;
+
+  /**
+   * @param problems the first few records that were skipped as unreadable
+   * @param errors why sending stopped, and which lines are not saved; it is empty if all are
+   */
+  record Report(
+      long links,
+      long watermark,
+      double seconds,
+      Map<String, Long> skipped,
+      List<String> problems,
+      List<String> errors) {}
+
+  synchronized void saved(Input input, Piece piece, Receipt receipt) {
+    links += receipt.links();
+    watermark = Math.max(watermark, receipt.watermark());
+    holdUp = null;
+    receipt.skipped().forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
+    for (Receipt.Problem problem : receipt.problems()) {
+      addProblem(at(input, piece.lineInInput(problem.line())) + problem.detail());
+    }
+  }
+
+  /** A node refuses a batch with nothing readable, but in a log that is only a bad stretch. */
+  synchronized void unreadable(Input input, Piece piece, Refusal refusal) {
+    skipped.merge(UNREADABLE, (long) piece.records(), Long::sum);
+    addProblem(explain(input, piece, refusal));
+  }
+
+  /** Errors are as few as the batches under way, because the first one stops the sending. */
+  synchronized void refused(Input input, Piece piece, Refusal refusal) {
+    fail(explain(input, piece, refusal), Exit.after(refusal));
+    errors.add(
+        "Lines %d to %d of %s %s."
+            .formatted(
+                piece.firstLine(),
+                piece.lastLine(),
+                input.name(),
+                refusal.code().isTemporary() ? "may or may not be saved" : "were not saved"));
+  }
+
+  synchronized void fail(String sentence, int code) {
+    if (!errors.contains(sentence)) {
+      errors.add(sentence);
+    }
+    exitCode = Math.max(exitCode, code);
+  }
+
+  synchronized void retrying(Refusal refusal) {
+    holdUp = refusal.code() == Code.BACKPRESSURE ? "slowed by the cluster" : refusal.detail();
+  }
+
+  synchronized boolean hasFailed() {
+    return !errors.isEmpty();
+  }
+
+  synchronized int exitCode() {
+    boolean nothingReadable = links == 0 && skipped.keySet().equals(Set.of(UNREADABLE));
+    return Math.max(exitCode, nothingReadable ? Exit.INVALID : Exit.OK);
+  }
+
+  synchronized String progress() {
+    return "%s saved, %s/s%s"
+        .formatted(
+            Text.count(links, "link"),
+            Text.number(Math.round(links / seconds())),
+            holdUp == null ? "" : "; " + holdUp);
+  }
+
+  synchronized Report report() {
+    return new Report(
+        links,
+        watermark,
+        Math.round(1000 * seconds()) / 1000.0,
+        new TreeMap<>(skipped),
+        List.copyOf(problems),
+        List.copyOf(errors));
+  }
+
+  private void addProblem(String problem) {
+    if (problems.size() < PROBLEMS_SHOWN) {
+      problems.add(problem);
+    }
+  }
+
+  private double seconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  /** The node counts lines within its batch, which would mislead, so its count is taken out. */
+  private static String explain(Input input, Piece piece, Refusal refusal) {
+    return refusal.where().get("line") instanceof Integer line
+        ? at(input, piece.lineInInput(line))
+            + refusal.detail().replaceFirst(".*?[Ll]ine \\d+: ", "")
+        : refusal.detail();
+  }
+
+  private static String at(Input input, long line) {
+    return input.name() + ":" + line + ": ";
+  }
+}

@@ -1,0 +1,23 @@
+package io.ringstream.cli.terminal;
+
+import io.ringstream.api.Refusal;
+
+/** The exit codes. Scripts may rely on them. */
+public final class Exit {
+  public static final int OK = 0;
+  public static final int NO = 1;
+  public static final int INVALID = 2;
+  public static final int UNAVAILABLE = 3;
+  public static final int BUG = 70;
+  public static final int INTERRUPTED = 130;
+
+  private Exit() {}
+
+  public static int after(Refusal refusal) {
+    return refusal.code().isTemporary() ? UNAVAILABLE : INVALID;
+  }
+
+  public static int yesIf(boolean answer) {
+    return answer ? OK : NO;
+  }
+}

@@ -1,0 +1,117 @@
+package io.ringstream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.ringstream.api.Json;
+import io.ringstream.format.Format;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import net.jqwik.api.constraints.StringLength;
+
+class SplitterTest {
+  enum Layout {
+    LINES,
+    BACK_TO_BACK,
+    ARRAY,
+    INDENTED_ARRAY
+  }
+
+  @Property(tries = 200)
+  void everyJsonRecordArrivesWholeAndOnce(
+      @ForAll @Size(max = 20)
+          List<
+                  @Chars({'{', '}', '[', ']', '"', '\\', ',', '\n', 'é'}) @StringLength(max = 6)
+                  String>
+              names,
+      @ForAll Layout layout,
+      @ForAll @IntRange(min = 1, max = 200) int pieceBytes)
+      throws IOException {
+    List<Object> records =
+        names.stream().<Object>map(name -> Map.of("a", List.of(Map.of("b", name)))).toList();
+    var arrived = new ArrayList<>();
+    for (Piece piece : split(Format.LINKS, spell(records, layout), pieceBytes)) {
+      var objects = Json.MAPPER.readerFor(Object.class).readValues(piece.body()).readAll();
+      assertThat(objects).hasSize(piece.records());
+      arrived.addAll(objects);
+    }
+    assertThat(arrived).isEqualTo(records);
+  }
+
+  @Example
+  void lineThatIsCutShortDoesNotSwallowTheRest() {
+    assertThat(split(Format.SURICATA, "{\"a\":{\"b\":\"x\n{\"c\":1}\n{\"d\":2}\n", 1))
+        .extracting(SplitterTest::text)
+        .containsExactly("{\"a\":{\"b\":\"x\n{\"c\":1}", "{\"d\":2}");
+  }
+
+  @Example
+  void everyPieceOfZeeksTableHasTheHeaderInForceAndKnowsItsLine() {
+    String log = "#separator ,\n#path,a\n#fields,x\n1\n\n2\n#close,now\n#separator ,\n#fields,y\n3";
+    assertThat(split(Format.ZEEK, log, 1))
+        .extracting(SplitterTest::text, piece -> piece.lineInInput(piece.headerLines() + 1))
+        .containsExactly(
+            tuple("#separator ,\n#path,a\n#fields,x\n1\n", 4L),
+            tuple("#separator ,\n#path,a\n#fields,x\n2\n", 6L),
+            tuple("#separator ,\n#fields,y\n3", 10L));
+  }
+
+  @Example
+  void firstRowOfCsvIsRepeatedOnlyIfItIsAHeader() {
+    assertThat(split(Format.CSV, "dst,src\r\na,b\r\nc,d\r\n", 1))
+        .extracting(SplitterTest::text)
+        .containsExactly("dst,src\na,b\r\n", "dst,src\nc,d\r\n");
+    assertThat(split(Format.CSV, "a,b\nc,d\n", 1))
+        .extracting(SplitterTest::text)
+        .containsExactly("a,b\n", "c,d\n");
+  }
+
+  @Example
+  void halfWrittenLineWaitsForItsEnd() {
+    var pieces = new ArrayList<Piece>();
+    var splitter = new Splitter(Format.EDGES, new byte[0], 1000, pieces::add);
+    splitter.feed("a b\nc d".getBytes(UTF_8), 7);
+    splitter.flush();
+    splitter.feed("e\n".getBytes(UTF_8), 2);
+    splitter.flush();
+    assertThat(pieces)
+        .extracting(SplitterTest::text, Piece::firstLine)
+        .containsExactly(tuple("a b\n", 1L), tuple("c de\n", 2L));
+  }
+
+  private static String spell(List<Object> records, Layout layout) throws IOException {
+    var objects = new ArrayList<String>();
+    for (Object record : records) {
+      objects.add(Json.MAPPER.writeValueAsString(record));
+    }
+    return switch (layout) {
+      case LINES -> String.join("\n", objects);
+      case BACK_TO_BACK -> String.join("", objects);
+      case ARRAY -> Json.MAPPER.writeValueAsString(records);
+      case INDENTED_ARRAY ->
+          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(records);
+    };
+  }
+
+  private static List<Piece> split(Format format, String input, int pieceBytes) {
+    byte[] bytes = input.getBytes(UTF_8);
+    var pieces = new ArrayList<Piece>();
+    var splitter = new Splitter(format, bytes, pieceBytes, pieces::add);
+    splitter.feed(bytes, bytes.length);
+    splitter.finish();
+    return pieces;
+  }
+
+  private static String text(Piece piece) {
+    return new String(piece.body(), UTF_8);
+  }
+}
