@@ -39,7 +39,7 @@
             <RINGSTREAM_LIB>${project.parent.basedir}/cli/target/lib</RINGSTREAM_LIB>
           </environmentVariables>
           <systemPropertyVariables>
-            <ringstream.home>${project.parent.basedir}</ringstream.home>
+            <ringstream.home>${project.basedir}/..</ringstream.home>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
         </configuration>
