@@ -122,7 +122,7 @@ final class Window {
     return allBits >= 0;
   }
 
-  // Jackson lets overlong forms through, which would give one name several spellings.
+  // Checked here for every format: decoding bad bytes to U+FFFD would make two names into one.
   private static void requireUtf8(ByteBuffer record) throws Unreadable {
     try {
       UTF_8.newDecoder().decode(record);
