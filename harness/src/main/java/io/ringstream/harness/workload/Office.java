@@ -36,6 +36,7 @@ final class Office implements Workload {
   private final int offices;
   private final int people;
   private final int firstStranger;
+  private final int linksPerVisit;
 
   Office(long seed, long links, Senders senders) {
     this.seed = seed;
@@ -44,6 +45,7 @@ final class Office implements Workload {
     this.offices = Math.clamp(links / 20_000, 8, MAX_OFFICES);
     this.people = 16 * Math.toIntExact(Math.ceilDiv(links, 1_600L * offices));
     this.firstStranger = HUBS + 4 * people * offices;
+    this.linksPerVisit = Math.toIntExact(4 * links / offices + 1);
   }
 
   @Override
@@ -113,7 +115,7 @@ final class Office implements Workload {
     if (serial % LINKS_PER_STRANGER == 0) {
       return firstStranger + (int) (serial / LINKS_PER_STRANGER);
     }
-    if (dice.oneIn(80_000)) {
+    if (dice.oneIn(linksPerVisit)) {
       return host(dice.below(offices), 0);
     }
     if (roll < 25) {

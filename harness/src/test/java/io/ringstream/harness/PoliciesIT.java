@@ -1,0 +1,85 @@
+package io.ringstream.harness;
+
+import static io.ringstream.harness.Handmade.line;
+import static io.ringstream.harness.workload.Workload.day;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Tag("long")
+class PoliciesIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final int BATCH_LINKS = 2_000;
+
+  @Test
+  void aScheduleCutsAgainAndAgainAndOutlastsARestart() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    Client client = cluster.client();
+    assertThat(policies(client.send(Request.get("/v1/policies")))).isEmpty();
+    client.save(line("hub", "quiet", day(0), "tap") + line("hub", "first", day(0), "noisy"));
+
+    set(client, "tidy", new Policy.Schedule("sensor == 'noisy'", 2));
+    awaitGone(client, "first");
+    cluster.restart(0);
+    client.save(line("hub", "second", day(0), "noisy"));
+    awaitGone(client, "second");
+
+    assertThat(client.connected("hub", "quiet")).isTrue();
+    assertThat(client.cuts()).filteredOn(cut -> Long.valueOf(1).equals(cut.dropped())).hasSize(2);
+    assertThat(policies(client.send(Request.delete("/v1/policies/tidy")))).isEmpty();
+  }
+
+  @Test
+  void agingDropsTheOldestLinksOfAFillingForestAndSparesTaggedOnes() {
+    Client client = clusters.start(Ring.withTinyStages(3)).client();
+    client.save(line("hub", "evidence", day(0), "tap", "incident-7"));
+    int links = 0;
+    while (Ring.serving(client.status()).fill() < 0.85) {
+      int first = links;
+      client.save(Handmade.lines(BATCH_LINKS, i -> nth(first + i)));
+      links += BATCH_LINKS;
+      assertThat(client.summary().links()).isEqualTo(links + 1);
+    }
+    assertThat(client.cuts()).as("cuts before any policy is set").isEmpty();
+
+    set(client, "aging", new Policy.Aging(0.8, 0.4, List.of("incident-7")));
+    awaitGone(client, "host:0");
+
+    Order cut = client.cuts().getFirst();
+    long dropped = client.awaitCut(cut.id(), Client::hasEnded).dropped();
+    assertThat((double) dropped / links).isBetween(0.5, 0.7);
+    assertThat(client.connected("hub", "host:" + (dropped - 1))).isFalse();
+    assertThat(client.connected("hub", "host:" + dropped)).isTrue();
+    assertThat(client.connected("hub", "evidence")).isTrue();
+  }
+
+  private static String nth(int link) {
+    return line("hub", "host:" + link, day(1).plusSeconds(link), "tap");
+  }
+
+  private static void set(Client client, String id, Policy policy) {
+    assertThat(policies(client.send(Request.put("/v1/policies/" + id, policy))))
+        .containsExactly(id);
+  }
+
+  private static List<String> policies(Reply reply) {
+    assertThat(reply.isSuccess()).as("%s", reply).isTrue();
+    return reply.json().get("policies").propertyStream().map(entry -> entry.getKey()).toList();
+  }
+
+  private static void awaitGone(Client client, String entity) {
+    Await.until(entity + " to be cut", () -> client.group(entity), group -> group.size() == 0);
+  }
+}
