@@ -139,16 +139,19 @@ final class Sender implements AutoCloseable {
     byte[] bytes = new byte[READ_BYTES];
     for (int count = in.read(bytes); count >= 0; count = in.read(bytes)) {
       head.write(bytes, 0, count);
-      boolean endsWhole = count > 0 && (bytes[count - 1] == '\n' || bytes[count - 1] == '}');
-      if (head.size() >= READ_BYTES || (endsWhole && showsEnough(head.toByteArray()))) {
+      if (head.size() >= READ_BYTES || showsEnough(head.toByteArray())) {
         break;
       }
     }
     return head.toByteArray();
   }
 
+  /** Half a line can look like another format than its own, so only whole ones are judged. */
   private boolean showsEnough(byte[] head) {
-    return givenFormat == null ? Format.recognise(head).isPresent() : !isBlank(head);
+    String text = new String(head, UTF_8);
+    String whole = text.endsWith("}") ? text : text.substring(0, text.lastIndexOf('\n') + 1);
+    return !whole.isBlank()
+        && (givenFormat != null || Format.recognise(whole.getBytes(UTF_8)).isPresent());
   }
 
   private Optional<Format> formatOf(Input input, byte[] head) {
