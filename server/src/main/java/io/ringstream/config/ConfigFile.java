@@ -82,6 +82,8 @@ public final class ConfigFile {
             required(Setting.MEMORY, Units::bytes),
             optional(Setting.FOREST_MEMORY, Units::bytes, Long.MAX_VALUE)),
         required(Setting.REPLACE_AFTER, Units::duration),
+        required(Setting.SCRUB_EVERY, Units::duration),
+        optional(Setting.DISK_LIMIT, Units::bytes, Long.MAX_VALUE),
         required(Setting.TRUST_DISK, ConfigFile::flag));
   }
 

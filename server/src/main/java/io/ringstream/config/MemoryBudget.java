@@ -9,8 +9,8 @@ import java.util.List;
  *             1g     2g
  * JVM        240    240   code, classes, stacks, native libraries, and slack
  * direct      64     64   socket and log buffers
- * heap       320    448   requests, queues, producers, parcels
- * forest     400   1296   two stages, so that there is always room for a second generation
+ * heap       373    459   requests, queues, producers, parcels
+ * forest     347   1285   two stages, so that there is always room for a second generation
  * </pre>
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
@@ -29,7 +29,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     if (forestLimitBytes < MIN_FOREST_BYTES) {
       throw new StartFailure("The forest needs at least 4m: raise the forest-memory setting.");
     }
-    long heapBytes = Math.min(192 * MIB + totalBytes / 8, 1024 * MIB);
+    long heapBytes = Math.min(288 * MIB + totalBytes / 12, 1024 * MIB);
     long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes;
     return new MemoryBudget(totalBytes, heapBytes, Math.min(rest, forestLimitBytes));
   }
@@ -40,12 +40,17 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
 
   /** For request bodies and the batches made of them, from their first byte to their reply. */
   public long gatewayBytes() {
+    return heapBytes * 2 / 9;
+  }
+
+  /** For what this node's copies of shards remember of producers. */
+  public long producerBytes() {
     return heapBytes / 4;
   }
 
   /** For batches that wait at the shards that this node leads. */
   public long intakeBytes() {
-    return heapBytes / 5;
+    return heapBytes / 6;
   }
 
   /** What a node's JVM must be started with, to stay inside this budget. */

@@ -11,6 +11,8 @@ import java.util.List;
  * @param members this node, and the others that it knows of; at the first start, the founders
  * @param listen the address to bind
  * @param replaceAfter how long a member may stay away before its copies are made again elsewhere
+ * @param scrubEvery how often all files are read, to find damage before they are needed
+ * @param diskLimitBytes the most that the data folder may take, if that is less than its disk
  * @param trustDisk the operator vouches that this disk is not an old copy, so the node may vote
  *     although some of its peers are gone
  */
@@ -22,6 +24,8 @@ public record NodeConfig(
     Path data,
     MemoryBudget budget,
     Duration replaceAfter,
+    Duration scrubEvery,
+    long diskLimitBytes,
     boolean trustDisk) {
 
   public Member self() {

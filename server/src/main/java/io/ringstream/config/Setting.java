@@ -14,6 +14,8 @@ public enum Setting {
   MEMORY("2g", "All that the process may hold resident: 1g or more."),
   FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),
   REPLACE_AFTER("2m", "How long a member may stay away before its copies are made elsewhere."),
+  SCRUB_EVERY("6h", "How often all files are read, to find damage before they are needed."),
+  DISK_LIMIT("", "The most that the data folder may take. By default, all of its disk."),
   TRUST_DISK("false", "Vouches that this disk is no old copy, so it may vote with peers gone.");
 
   final String fallback;

@@ -84,6 +84,16 @@ public final class Durably {
     syncDirectory(parentOf(root));
   }
 
+  /** Syncs a directory, its parent, and every directory below it. */
+  public static void syncTree(Path root) {
+    try (Stream<Path> tree = Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isDirectory())) {
+      tree.forEach(Durably::syncDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot sync " + root, e);
+    }
+    syncDirectory(parentOf(root));
+  }
+
   private static Path parentOf(Path path) {
     return requireNonNull(path.toAbsolutePath().getParent());
   }

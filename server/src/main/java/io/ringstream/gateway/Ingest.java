@@ -8,6 +8,7 @@ import io.ringstream.format.BodyReader;
 import io.ringstream.format.Format;
 import io.ringstream.format.Reading;
 import io.ringstream.link.Batch;
+import io.ringstream.service.Cluster;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
+import io.ringstream.service.Cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;

@@ -5,6 +5,7 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Order.Kind;
 import io.ringstream.api.Policy;
+import io.ringstream.service.Cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,12 @@
 package io.ringstream.gateway;
 
-import static io.ringstream.gateway.Cluster.Questions.MAX_CHAIN;
-import static io.ringstream.gateway.Cluster.Questions.MAX_LOOKUP;
-import static io.ringstream.gateway.Cluster.Questions.MAX_PAGE;
+import static io.ringstream.service.Cluster.Questions.MAX_CHAIN;
+import static io.ringstream.service.Cluster.Questions.MAX_LOOKUP;
+import static io.ringstream.service.Cluster.Questions.MAX_PAGE;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
+import io.ringstream.service.Cluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

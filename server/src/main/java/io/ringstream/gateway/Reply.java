@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
+import io.ringstream.net.PeerFailure;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -41,6 +42,11 @@ record Reply(int status, Map<String, String> headers, byte[] body) {
     }
     if (failure instanceof Refusal refusal) {
       return refusal(refusal);
+    }
+    if (failure instanceof PeerFailure peer) {
+      return refusal(
+          Refusal.unavailable(
+              "No sure answer now (" + peer.getMessage() + "). Send it again, to any node."));
     }
     LOG.error("A request failed unexpectedly", failure);
     return refusal(Refusal.unavailable("This node failed to serve the request; its log says why."));

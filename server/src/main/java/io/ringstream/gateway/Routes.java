@@ -12,6 +12,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Order.Kind;
 import io.ringstream.api.Refusal;
+import io.ringstream.service.Cluster;
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 /**
  * The HTTP edge: it admits requests, checks them, and hands them to the {@link
- * io.ringstream.gateway.Cluster}.
+ * io.ringstream.service.Cluster}.
  *
  * <p>A request goes from its {@code Connection} to an {@code Exchange}, which finds its route in
  * {@code Routes}, claims room from {@code Admission}, collects the body and writes the reply. All

@@ -8,6 +8,7 @@ import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.link.Batch;
+import io.ringstream.service.Cluster;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;

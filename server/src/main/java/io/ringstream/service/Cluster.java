@@ -1,4 +1,4 @@
-package io.ringstream.gateway;
+package io.ringstream.service;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.DryRun;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that the gateway asks of the rest of the cluster. Any thread may call it and nothing blocks.
- * Every future completes within about four seconds; a failed one holds a {@link Refusal}.
+ * Every future completes within about four seconds; a failed one holds a {@link Refusal}, or a
+ * {@code PeerFailure} if another node gave no answer.
  */
 public interface Cluster {
   Links links();

@@ -1,0 +1,51 @@
+package io.ringstream.consensus;
+
+import java.nio.ByteBuffer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/**
+ * What stands in a log entry.
+ *
+ * <pre>
+ * 'D' | the machine's bytes
+ * 'N' | nonce i64             ends the probation of the member that chose the nonce
+ * 'F' | zeros                 fills a log file, since Ratis deletes only full ones
+ * </pre>
+ */
+final class Entries {
+  static final byte DATA = 'D';
+  static final byte NONCE = 'N';
+  static final byte FILLER = 'F';
+  private static final int FILLER_BYTES = 1 << 20;
+
+  private Entries() {}
+
+  static ByteString data(byte[] bytes) {
+    return wrap(ByteBuffer.allocate(1 + bytes.length).put(DATA).put(bytes));
+  }
+
+  static ByteString nonce(long nonce) {
+    return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(NONCE).putLong(nonce));
+  }
+
+  static ByteString filler() {
+    return wrap(ByteBuffer.allocate(FILLER_BYTES).put(FILLER));
+  }
+
+  static byte kindOf(ByteString entry) {
+    return entry.byteAt(0);
+  }
+
+  static byte[] dataOf(ByteString entry) {
+    return entry.substring(1).toByteArray();
+  }
+
+  static long nonceOf(ByteString entry) {
+    return ByteBuffer.wrap(dataOf(entry)).getLong();
+  }
+
+  private static ByteString wrap(ByteBuffer buffer) {
+    return UnsafeByteOperations.unsafeWrap(buffer.array());
+  }
+}

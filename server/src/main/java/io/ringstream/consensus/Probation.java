@@ -1,0 +1,104 @@
+package io.ringstream.consensus;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps a member that may have forgotten things from doing harm.
+ *
+ * <p>Raft assumes that a disk keeps what was synced. A wiped disk, or one restored from a copy,
+ * breaks that, and its node cannot tell. So every start is on probation, with three rules:
+ *
+ * <ol>
+ *   <li>It follows no leader until it has learned the newest term from enough of the others that
+ *       the rest, with itself, are no majority. Else it could help a deposed leader to commit.
+ *   <li>Its vote, for another or for itself, counts only in a unanimous election. Else it could
+ *       vote twice in a term, or elect a peer that lacks what it once acknowledged.
+ *   <li>Probation ends when it has applied an entry that was written after it started.
+ * </ol>
+ *
+ * Unanimity is what lets a group start again after all its members were down at once.
+ */
+final class Probation {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final int self;
+  private final long nonce;
+  private final Map<Integer, Standing> heard = new HashMap<>();
+  private volatile long floorTerm = UNKNOWN;
+  private volatile boolean over;
+
+  /**
+   * What a member knows of its group.
+   *
+   * @param electorates the members; both the old and the new while they change
+   */
+  record Standing(long term, long membersIndex, List<Set<Integer>> electorates) {}
+
+  Probation(int self, long nonce) {
+    this.self = self;
+    this.nonce = nonce;
+  }
+
+  /** For a member that is alone, or whose disk the operator vouches for. */
+  void waive() {
+    floorTerm = 0;
+    over = true;
+  }
+
+  long nonce() {
+    return nonce;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  boolean knowsTerm() {
+    return floorTerm != UNKNOWN;
+  }
+
+  boolean mayFollow(long leaderTerm) {
+    return leaderTerm >= floorTerm;
+  }
+
+  /** Whether its vote in that term counts like anyone's. */
+  boolean votesFreely(long term) {
+    return over && term > floorTerm;
+  }
+
+  synchronized void heard(int member, Standing standing) {
+    heard.put(member, standing);
+  }
+
+  /** Whom it has yet to hear from. Once that is nobody, it knows the term. */
+  synchronized Set<Integer> review(Standing own) {
+    Standing newest = own;
+    for (Standing standing : heard.values()) {
+      newest = standing.membersIndex() > newest.membersIndex() ? standing : newest;
+    }
+    var missing = new TreeSet<Integer>();
+    boolean enough = true;
+    for (Set<Integer> electorate : newest.electorates()) {
+      List<Integer> unheard =
+          electorate.stream().filter(member -> !heard.containsKey(member)).toList();
+      enough &= 2 * unheard.size() <= electorate.size();
+      missing.addAll(unheard);
+    }
+    missing.remove(self);
+    if (!enough && !missing.isEmpty()) {
+      return missing;
+    }
+    floorTerm = heard.values().stream().mapToLong(Standing::term).reduce(own.term(), Math::max);
+    return Set.of();
+  }
+
+  void applied(long entryNonce) {
+    if (entryNonce == nonce) {
+      over = true;
+    }
+  }
+}

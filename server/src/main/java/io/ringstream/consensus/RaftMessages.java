@@ -1,0 +1,29 @@
+package io.ringstream.consensus;
+
+import io.ringstream.net.Request;
+
+/** What the members of a group send each other. Ratis's own messages travel as their bytes. */
+final class RaftMessages {
+  private RaftMessages() {}
+
+  enum Verb {
+    APPEND,
+    INSTALL_SNAPSHOT,
+    STAND_FOR_ELECTION
+  }
+
+  record RaftCall(int group, Verb verb, byte[] proto) implements Request<RaftReply> {}
+
+  record RaftReply(byte[] proto) {}
+
+  record AskVote(int group, byte[] proto) implements Request<Vote> {}
+
+  /** {@code free} is false if the vote counts only in a unanimous election. */
+  record Vote(byte[] proto, boolean free) {}
+
+  record AskStanding(int group) implements Request<Probation.Standing> {}
+
+  record AppendNonce(int group, long nonce) implements Request<Request.Done> {}
+
+  record AppendFiller(int group) implements Request<Request.Done> {}
+}

@@ -1,0 +1,337 @@
+package io.ringstream.consensus;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.consensus.RaftMessages.AppendFiller;
+import io.ringstream.consensus.RaftMessages.AppendNonce;
+import io.ringstream.consensus.RaftMessages.AskStanding;
+import io.ringstream.consensus.RaftMessages.AskVote;
+import io.ringstream.consensus.RaftMessages.RaftCall;
+import io.ringstream.consensus.RaftMessages.RaftReply;
+import io.ringstream.consensus.RaftMessages.Vote;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Request;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of one group, with a Ratis server of its own, so that it can fail and close alone. */
+final class RatisLog<R> implements ReplicatedLog<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final long RETRY_MILLIS = 100;
+  private static final long CALL_MILLIS = 2_000;
+  private static final long HAND_OVER_EVERY_MILLIS = 10_000;
+
+  private final int group;
+  private final Endpoint endpoint;
+  private final List<Integer> hint;
+  private final Probation probation;
+  private final RatisMachine<R> machine;
+  private final RaftGroupId groupId;
+  private final RaftServer server;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final AtomicBoolean steering = new AtomicBoolean();
+  private volatile RaftServer.@Nullable Division division;
+  private volatile long nextHandOverMillis = Long.MIN_VALUE;
+
+  RatisLog(
+      int group,
+      Path folder,
+      List<Integer> hint,
+      long snapshotBytes,
+      Machine<R> machine,
+      Endpoint endpoint)
+      throws IOException {
+    this.group = group;
+    this.endpoint = endpoint;
+    this.hint = hint;
+    this.probation = new Probation(endpoint.self(), new SecureRandom().nextLong());
+    this.machine = new RatisMachine<>(machine, probation, snapshotBytes);
+    this.groupId = RaftGroupId.valueOf(new UUID(1, Integer.toUnsignedLong(group)));
+    // Ratis shuts a member down that stands for election and is not among the members it was given.
+    List<RaftPeer> members = hint.contains(endpoint.self()) ? peers(hint) : List.of();
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(RatisTransport.peerId(endpoint.self()))
+            .setGroup(RaftGroup.valueOf(groupId, members))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.forFolder(folder))
+            .setParameters(
+                new RatisTransport(group, endpoint.peers(), probation, this::standing)
+                    .asParameters())
+            .setStateMachine(this.machine)
+            .build();
+  }
+
+  void start(boolean trustDisk) throws IOException {
+    division = server.getDivision(groupId);
+    server.start();
+    if (trustDisk && division().getRaftLog().getNextIndex() > 0) {
+      probation.waive();
+    }
+    endpoint.loop().execute(this::serveProbation);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The machine wraps each of its results in an Outcome<R>.
+  public CompletableFuture<R> append(byte[] entry) {
+    return submit(Entries.data(entry))
+        .thenApply(message -> ((RatisMachine.Outcome<R>) message).result());
+  }
+
+  @Override
+  public boolean isLeader() {
+    return division().getInfo().isLeaderReady();
+  }
+
+  @Override
+  public int leader() {
+    RaftPeerId leader = division().getInfo().getLeaderId();
+    return leader == null ? PeerFailure.NOBODY : RatisTransport.node(leader);
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    return probation.isOver() && leader() != PeerFailure.NOBODY;
+  }
+
+  @Override
+  public Set<Integer> members() {
+    Probation.Standing standing = standing();
+    boolean settled =
+        standing.electorates().size() == 1
+            && standing.membersIndex() <= division().getRaftLog().getLastCommittedIndex();
+    return settled ? standing.electorates().getFirst() : Set.of();
+  }
+
+  @Override
+  public void steer(List<Integer> wanted, boolean firstIsReady) {
+    Set<Integer> members = members();
+    if (!isLeader() || members.isEmpty() || !steering.compareAndSet(false, true)) {
+      return;
+    }
+    CompletableFuture<?> change = completedFuture(true);
+    RaftPeerId self = server.getId();
+    try {
+      if (!members.equals(Set.copyOf(wanted))) {
+        change =
+            server.setConfigurationAsync(
+                new SetConfigurationRequest(
+                    client, self, groupId, calls.incrementAndGet(), peers(wanted)));
+      } else if (firstIsReady
+          && wanted.getFirst() != endpoint.self()
+          && endpoint.loop().nowMillis() >= nextHandOverMillis) {
+        nextHandOverMillis = endpoint.loop().nowMillis() + HAND_OVER_EVERY_MILLIS;
+        change =
+            server.transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    client,
+                    self,
+                    groupId,
+                    calls.incrementAndGet(),
+                    RatisTransport.peerId(wanted.getFirst()),
+                    1_000));
+      }
+    } catch (IOException notNow) {
+      LOG.debug("Group {} cannot change now", group, notNow);
+    }
+    change.whenComplete((_, _) -> steering.set(false));
+  }
+
+  @Override
+  public CompletableFuture<Request.Done> erase() {
+    var erased = new CompletableFuture<Request.Done>();
+    // The machine shows an entry's effect a moment before Ratis counts it as applied.
+    long through = division().getRaftLog().getLastCommittedIndex();
+    machine.erasing(true);
+    erased.whenComplete((_, _) -> machine.erasing(false));
+    endpoint.loop().execute(() -> fillUntilErased(through, erased));
+    return erased;
+  }
+
+  @Override
+  public boolean isAlive() {
+    return division().getInfo().isAlive();
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.close();
+    } catch (IOException | RuntimeException failure) {
+      LOG.warn("Group {} did not close cleanly", group, failure);
+    }
+  }
+
+  Probation.Standing standing() {
+    RaftConfiguration conf = division().getRaftConf();
+    List<Set<Integer>> electorates =
+        Stream.of(
+                conf.getCurrentPeers(RaftPeerRole.FOLLOWER),
+                conf.getPreviousPeers(RaftPeerRole.FOLLOWER))
+            .filter(peers -> !peers.isEmpty())
+            .map(
+                peers ->
+                    peers.stream()
+                        .map(peer -> RatisTransport.node(peer.getId()))
+                        .collect(Collectors.toSet()))
+            .toList();
+    long term = division().getInfo().getCurrentTerm();
+    return electorates.isEmpty()
+        ? new Probation.Standing(term, -1, List.of(Set.copyOf(hint)))
+        : new Probation.Standing(term, conf.getLogEntryIndex(), electorates);
+  }
+
+  Vote vote(AskVote ask) throws IOException {
+    var request = RequestVoteRequestProto.parseFrom(ask.proto());
+    boolean free = probation.votesFreely(RatisTransport.electionTerm(request));
+    byte[] reply = server.requestVote(request).toByteArray();
+    machine.syncLogFolder();
+    return new Vote(reply, free);
+  }
+
+  RaftReply handle(RaftCall call) throws IOException {
+    MessageLite reply =
+        switch (call.verb()) {
+          case APPEND -> {
+            var request = AppendEntriesRequestProto.parseFrom(call.proto());
+            requireMayFollow(request.getLeaderTerm());
+            yield server.appendEntries(request);
+          }
+          case INSTALL_SNAPSHOT -> {
+            var request = InstallSnapshotRequestProto.parseFrom(call.proto());
+            requireMayFollow(request.getLeaderTerm());
+            yield server.installSnapshot(request);
+          }
+          case STAND_FOR_ELECTION ->
+              server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
+        };
+    machine.syncLogFolder();
+    return new RaftReply(reply.toByteArray());
+  }
+
+  CompletableFuture<Message> submit(ByteString entry) {
+    if (!isLeader()) {
+      return failedFuture(PeerFailure.notLeader(leader()));
+    }
+    var request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(groupId)
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(entry))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      return server.submitClientRequestAsync(request).handle(RatisLog::messageOf);
+    } catch (IOException failure) {
+      return failedFuture(PeerFailure.unknown(failure.toString()));
+    }
+  }
+
+  /**
+   * Whatever Ratis says, an entry that failed may be in the log, and the next leader may keep it.
+   */
+  private static Message messageOf(@Nullable RaftClientReply reply, @Nullable Throwable failure) {
+    if (reply == null || !reply.isSuccess()) {
+      throw PeerFailure.unknown(
+          "the entry was not confirmed: " + (reply == null ? failure : reply.getException()));
+    }
+    return reply.getMessage();
+  }
+
+  private void requireMayFollow(long leaderTerm) throws IOException {
+    if (!probation.mayFollow(leaderTerm)) {
+      throw new IOException("on probation, and not sure that this leader is the newest");
+    }
+  }
+
+  private void serveProbation() {
+    if (probation.isOver() || !isAlive()) {
+      return;
+    }
+    var asked = new ArrayList<CompletableFuture<?>>();
+    if (!probation.knowsTerm()) {
+      for (int member : probation.review(standing())) {
+        asked.add(
+            endpoint
+                .call(member, new AskStanding(group), CALL_MILLIS)
+                .thenAccept(standing -> probation.heard(member, standing)));
+      }
+    } else {
+      // A leader that takes us for up to date sends nothing new, so we may not know who it is.
+      for (int member : leader() == PeerFailure.NOBODY ? hint : List.of(leader())) {
+        asked.add(endpoint.call(member, new AppendNonce(group, probation.nonce()), CALL_MILLIS));
+      }
+    }
+    CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .whenComplete((_, _) -> endpoint.loop().after(RETRY_MILLIS, this::serveProbation));
+  }
+
+  private void fillUntilErased(long through, CompletableFuture<Request.Done> erased) {
+    if (!isAlive()) {
+      erased.completeExceptionally(PeerFailure.declined("the log is closed"));
+    } else if (division().getRaftLog().getStartIndex() > through) {
+      // Files are deleted in the order of the log's other work, so one more entry sees them gone.
+      endpoint
+          .loop()
+          .when(
+              endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS),
+              erased::complete,
+              erased::completeExceptionally);
+    } else {
+      endpoint
+          .call(leader(), new AppendFiller(group), CALL_MILLIS)
+          .whenComplete(
+              (_, _) ->
+                  endpoint.loop().after(2 * RETRY_MILLIS, () -> fillUntilErased(through, erased)));
+    }
+  }
+
+  private RaftServer.Division division() {
+    return requireNonNull(division);
+  }
+
+  private static List<RaftPeer> peers(List<Integer> nodes) {
+    return nodes.stream()
+        .map(node -> RaftPeer.newBuilder().setId(RatisTransport.peerId(node)).build())
+        .toList();
+  }
+}

@@ -1,0 +1,119 @@
+package io.ringstream.consensus;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Throwables;
+import io.ringstream.consensus.RaftMessages.AppendFiller;
+import io.ringstream.consensus.RaftMessages.AppendNonce;
+import io.ringstream.consensus.RaftMessages.AskStanding;
+import io.ringstream.consensus.RaftMessages.AskVote;
+import io.ringstream.consensus.RaftMessages.RaftCall;
+import io.ringstream.disk.Durably;
+import io.ringstream.disk.NewerFormat;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Peers;
+import io.ringstream.net.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens this node's logs, and hands each the messages of its group. */
+public final class RatisLogs implements ReplicatedLog.Factory {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLogs.class);
+
+  private final Endpoint endpoint;
+  private final boolean trustDisk;
+  private final Map<Integer, RatisLog<?>> logs = new ConcurrentHashMap<>();
+
+  // Ratis blocks while it syncs. Each peer has one call a group under way, which bounds the
+  // threads.
+  private final Executor blocking =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-", 0).factory());
+
+  private interface Step<R> {
+    R on(RatisLog<?> log) throws IOException;
+  }
+
+  public RatisLogs(Endpoint endpoint, boolean trustDisk) {
+    this.endpoint = endpoint;
+    this.trustDisk = trustDisk;
+    Peers peers = endpoint.peers();
+    peers.serve(RaftCall.class, call -> run(call.group(), log -> log.handle(call)));
+    peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.vote(ask)));
+    peers.serve(AskStanding.class, ask -> run(ask.group(), RatisLog::standing));
+    peers.serve(
+        AppendNonce.class,
+        ask -> done(run(ask.group(), log -> log.submit(Entries.nonce(ask.nonce())))));
+    peers.serve(
+        AppendFiller.class, ask -> done(run(ask.group(), log -> log.submit(Entries.filler()))));
+  }
+
+  /** A log that cannot be read is set aside and comes back from the others, as after a wipe. */
+  @Override
+  public <R> ReplicatedLog<R> open(
+      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine) {
+    try {
+      try {
+        return start(group, folder, members, snapshotBytes, machine);
+      } catch (IOException | RuntimeException damage) {
+        if (members.size() == 1
+            || Throwables.getCausalChain(damage).stream().anyMatch(NewerFormat.class::isInstance)) {
+          throw new IOException("the log in " + folder + " cannot be read", damage);
+        }
+        LOG.warn(
+            "The log in {} cannot be read, and will be copied from the other members: {}",
+            folder,
+            damage.toString());
+        Seat.setAside(folder);
+        return start(group, folder, members, snapshotBytes, machine);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private <R> RatisLog<R> start(
+      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine)
+      throws IOException {
+    Durably.createDirectories(folder);
+    var log = new RatisLog<>(group, folder, members, snapshotBytes, machine, endpoint);
+    try {
+      log.start(trustDisk);
+    } catch (IOException | RuntimeException failure) {
+      log.close();
+      throw failure;
+    }
+    logs.put(group, log);
+    return log;
+  }
+
+  private <R> CompletableFuture<R> run(int group, Step<R> step) {
+    RatisLog<?> log = logs.get(group);
+    if (log == null || !log.isAlive()) {
+      return failedFuture(PeerFailure.declined("not a member of group " + group));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return step.on(log);
+          } catch (IOException failure) {
+            throw PeerFailure.unknown(failure.toString());
+          }
+        },
+        blocking);
+  }
+
+  private static <T> CompletableFuture<Request.Done> done(
+      CompletableFuture<CompletableFuture<T>> submitted) {
+    return submitted.thenCompose(appended -> appended).thenApply(_ -> Request.Done.DONE);
+  }
+}

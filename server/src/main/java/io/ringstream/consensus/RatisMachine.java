@@ -1,0 +1,186 @@
+package io.ringstream.consensus;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.disk.CheckedFile;
+import io.ringstream.disk.Durably;
+import io.ringstream.net.Halt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Machine} under Ratis, and decides when to take snapshots and trim the log. */
+final class RatisMachine<R> extends BaseStateMachine {
+  static final int SNAPSHOT_MAGIC = 0x52535350; // RSSP
+  private static final long ENTRY_OVERHEAD_BYTES = 256;
+
+  private final Machine<R> machine;
+  private final Probation probation;
+  private final long snapshotBytes;
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private @Nullable Path logFolder;
+  private @Nullable RaftServer server;
+  private long bytesSinceSnapshot;
+  private long syncedFolderMillis;
+  private volatile boolean erasing;
+
+  /** The result of an entry. It goes only to the member that appended it, so it needs no bytes. */
+  record Outcome<R>(R result) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  RatisMachine(Machine<R> machine, Probation probation, long snapshotBytes) {
+    this.machine = machine;
+    this.probation = probation;
+    this.snapshotBytes = snapshotBytes;
+  }
+
+  /** While set, each filler brings a snapshot, and the log is trimmed right up to it. */
+  void erasing(boolean wanted) {
+    erasing = wanted;
+  }
+
+  @Override
+  public void initialize(RaftServer raft, RaftGroupId group, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(raft, group, raftStorage);
+    server = raft;
+    logFolder = raftStorage.getStorageDir().getCurrentDir().toPath();
+    storage.init(raftStorage);
+    // Nothing writes here yet, and from now on only the log's own folder changes.
+    Durably.syncTree(raftStorage.getStorageDir().getRoot().toPath());
+    SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
+    machine.open(latest == null ? null : read(latest));
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    ByteString entry = logged.getStateMachineLogEntry().getLogData();
+    try {
+      syncLogFolder();
+      Message outcome = apply(entry);
+      updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+      bytesSinceSnapshot += entry.size() + ENTRY_OVERHEAD_BYTES;
+      boolean erase = erasing && Entries.kindOf(entry) == Entries.FILLER;
+      if ((erase || bytesSinceSnapshot >= snapshotBytes) && machine.canSnapshot()) {
+        snapshot(TermIndex.valueOf(logged), erase);
+      }
+      return completedFuture(outcome);
+    } catch (IOException | RuntimeException failure) {
+      throw Halt.because("a committed entry could not be applied", failure);
+    }
+  }
+
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  /** Ratis has put the leader's snapshot in place, without syncing it. */
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo installed = storage.loadLatestSnapshot();
+    byte[] snapshot = read(installed);
+    CheckedFile.write(installed.getFile().getPath(), SNAPSHOT_MAGIC, snapshot);
+    machine.jumpTo(snapshot);
+    bytesSinceSnapshot = 0;
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    throw Halt.because("the log could not be written", cause);
+  }
+
+  /**
+   * Ratis syncs its files but never their folder, so a new log file or a vote could vanish with the
+   * power. This runs before anything is acknowledged, and syncs if the folder may have changed.
+   */
+  synchronized void syncLogFolder() {
+    try {
+      long changedMillis = Files.getLastModifiedTime(requireNonNull(logFolder)).toMillis();
+      if (changedMillis != syncedFolderMillis) {
+        // File times are coarse: a second change within the same tick would look like this one.
+        boolean settled = Math.abs(System.currentTimeMillis() - changedMillis) > 50;
+        Durably.syncDirectory(logFolder);
+        syncedFolderMillis = settled ? changedMillis : 0;
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      throw Halt.because("the log's folder could not be synced", failure);
+    }
+  }
+
+  private Message apply(ByteString entry) {
+    switch (Entries.kindOf(entry)) {
+      case Entries.DATA -> {
+        return new Outcome<>(machine.apply(Entries.dataOf(entry)));
+      }
+      case Entries.NONCE -> probation.applied(Entries.nonceOf(entry));
+      case Entries.FILLER -> {}
+      default -> throw new IllegalStateException("the log holds an entry of a newer version");
+    }
+    return Message.EMPTY;
+  }
+
+  private byte[] read(SingleFileSnapshotInfo snapshot) throws IOException {
+    byte[] bytes = CheckedFile.read(snapshot.getFile().getPath(), SNAPSHOT_MAGIC);
+    setLastAppliedTermIndex(snapshot.getTermIndex());
+    return bytes;
+  }
+
+  private void snapshot(TermIndex at, boolean erase) throws IOException {
+    SingleFileSnapshotInfo previous = storage.getLatestSnapshot();
+    Path file = storage.getSnapshotFile(at.getTerm(), at.getIndex()).toPath();
+    CheckedFile.write(file, SNAPSHOT_MAGIC, machine.snapshot());
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), at));
+    storage.cleanupOldSnapshots(
+        new SnapshotRetentionPolicy() {
+          @Override
+          public int getNumSnapshotsRetained() {
+            return 1;
+          }
+        });
+    bytesSinceSnapshot = 0;
+    // The log normally reaches back one snapshot further, so that a short absence needs no more.
+    RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();
+    if (erase) {
+      log.purge(at.getIndex());
+    } else if (previous != null) {
+      log.purge(previous.getIndex());
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package io.ringstream.consensus;
+
+import io.ringstream.consensus.RaftMessages.AskVote;
+import io.ringstream.consensus.RaftMessages.RaftCall;
+import io.ringstream.consensus.RaftMessages.Verb;
+import io.ringstream.consensus.RaftMessages.Vote;
+import io.ringstream.net.Peers;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Carries one group's outgoing Ratis messages over {@link Peers}. Ratis calls it and waits. */
+final class RatisTransport implements RaftServerRpc, ServerFactory {
+  private static final String PARAMETER = "ringstream.transport";
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  private final int group;
+  private final Peers peers;
+  private final Probation probation;
+  private final Supplier<Probation.Standing> standing;
+
+  /** Ratis makes this from its name, and it finds the transport among the parameters. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.get(PARAMETER, RatisTransport.class);
+    }
+  }
+
+  RatisTransport(
+      int group, Peers peers, Probation probation, Supplier<Probation.Standing> standing) {
+    this.group = group;
+    this.peers = peers;
+    this.probation = probation;
+    this.standing = standing;
+  }
+
+  static RaftPeerId peerId(int node) {
+    return RaftPeerId.valueOf(Integer.toString(node));
+  }
+
+  static int node(RaftPeerId id) {
+    return Integer.parseInt(id.toString());
+  }
+
+  /** A trial vote names the candidate's present term, though the election would be in the next. */
+  static long electionTerm(RequestVoteRequestProto request) {
+    return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+  }
+
+  Parameters asParameters() {
+    var parameters = new Parameters();
+    parameters.put(PARAMETER, this, RatisTransport.class);
+    return parameters;
+  }
+
+  /**
+   * If either side is on probation, Ratis learns of a vote only once all others have given theirs.
+   */
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    int voter = addressee(request.getServerRequest());
+    Vote vote = askVote(voter, request);
+    var reply = RequestVoteReplyProto.parseFrom(vote.proto());
+    if (!reply.getServerReply().getSuccess()
+        || (vote.free() && probation.votesFreely(electionTerm(request)))) {
+      return reply;
+    }
+    for (Set<Integer> electorate : standing.get().electorates()) {
+      for (int other : electorate) {
+        if (other != voter
+            && other != peers.self()
+            && !RequestVoteReplyProto.parseFrom(askVote(other, request).proto())
+                .getServerReply()
+                .getSuccess()) {
+          throw new IOException(
+              "the election must be unanimous, and node " + other + " is against");
+        }
+      }
+    }
+    return reply;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        call(Verb.APPEND, request.getServerRequest(), request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          call(Verb.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    } catch (IOException failure) {
+      // Ratis tries again at once, and would spin for as long as the follower is down.
+      await(new CompletableFuture<>().completeOnTimeout(true, 200, TimeUnit.MILLISECONDS));
+      throw failure;
+    }
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(Verb.STAND_FOR_ELECTION, request.getServerRequest(), request));
+  }
+
+  private Vote askVote(int voter, RequestVoteRequestProto request) throws IOException {
+    var addressed = request.toBuilder();
+    addressed.getServerRequestBuilder().setReplyId(peerId(voter).toByteString());
+    return await(
+        peers.call(voter, new AskVote(group, addressed.build().toByteArray()), TIMEOUT_MILLIS));
+  }
+
+  private byte[] call(Verb verb, RaftRpcRequestProto header, MessageLite request)
+      throws IOException {
+    return await(
+            peers.call(
+                addressee(header),
+                new RaftCall(group, verb, request.toByteArray()),
+                TIMEOUT_MILLIS))
+        .proto();
+  }
+
+  private static int addressee(RaftRpcRequestProto header) {
+    return node(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
+  private static <R> R await(CompletableFuture<R> reply) throws IOException {
+    try {
+      return reply.get();
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    }
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  // Peers owns the sockets and the addresses, so the rest of Ratis's transport has nothing to do.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+}

@@ -1,0 +1,49 @@
+package io.ringstream.consensus;
+
+import io.ringstream.net.Request;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** One member's view of a log that a group keeps together. */
+public interface ReplicatedLog<R> {
+  int MAX_ENTRY_BYTES = 2 << 20;
+
+  /** Completes once the entry is synced on a majority and applied here. Only for the leader. */
+  CompletableFuture<R> append(byte[] entry);
+
+  boolean isLeader();
+
+  /** The member taken for the leader, or {@link PeerFailure#NOBODY}. */
+  int leader();
+
+  /** Whether this member has proved, since it started, that it lacks nothing. */
+  boolean isCaughtUp();
+
+  /** The members by the last committed change; empty while one is under way. */
+  Set<Integer> members();
+
+  /** Has the leader move towards these members, and towards being led by the first of them. */
+  void steer(List<Integer> wanted, boolean firstIsReady);
+
+  /** Completes when no entry that this member has applied by now is left in its log files. */
+  CompletableFuture<Request.Done> erase();
+
+  /** False once it has stopped by itself, and has to be opened again. */
+  boolean isAlive();
+
+  void close();
+
+  /** Opens logs. */
+  interface Factory {
+    /**
+     * Blocks while it reads the disk.
+     *
+     * @param members whom to ask about the group, if the disk does not say
+     * @param snapshotBytes how much may be logged between snapshots
+     */
+    <R> ReplicatedLog<R> open(
+        int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine);
+  }
+}

@@ -1,0 +1,112 @@
+package io.ringstream.consensus;
+
+import io.ringstream.disk.Durably;
+import io.ringstream.net.Loop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's membership of one group, which comes and goes with the plan. Opening and closing a log
+ * block, so they happen on the upkeep loop; one other loop asks for them, as often as it likes.
+ */
+public final class Seat<R, M extends Machine<R>> {
+  /**
+   * Where, in a seat's folder, files go that may be damaged, until good copies have replaced them.
+   */
+  public static final String ASIDE = "aside";
+
+  private final int group;
+  private final Path folder;
+  private final long snapshotBytes;
+  private final ReplicatedLog.Factory logs;
+  private final Loop upkeep;
+  private final Supplier<M> newMachine;
+  private volatile @Nullable Taken<R, M> taken;
+  private volatile boolean changing;
+  private boolean vacated;
+
+  public record Taken<R, M>(ReplicatedLog<R> log, M machine) {}
+
+  public Seat(
+      int group,
+      Path folder,
+      long snapshotBytes,
+      ReplicatedLog.Factory logs,
+      Loop upkeep,
+      Supplier<M> newMachine) {
+    this.group = group;
+    this.folder = folder;
+    this.snapshotBytes = snapshotBytes;
+    this.logs = logs;
+    this.upkeep = upkeep;
+    this.newMachine = newMachine;
+  }
+
+  /**
+   * Moves a folder out of the way. If every copy were damaged at once, it would be all there is.
+   */
+  public static void setAside(Path damaged) {
+    Path aside = damaged.resolveSibling(ASIDE);
+    Durably.createDirectories(aside);
+    try (Stream<Path> earlier = Files.list(aside)) {
+      Files.move(damaged, aside.resolve(earlier.count() + "-" + damaged.getFileName()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  public Optional<Taken<R, M>> taken() {
+    return Optional.ofNullable(taken);
+  }
+
+  /** Whether it has been left, and its folder is gone. */
+  public boolean isVacated() {
+    return vacated && !changing;
+  }
+
+  /** Opens the log, or opens it again if it has stopped. */
+  public void take(List<Integer> members) {
+    Taken<R, M> now = taken;
+    if (!changing && (now == null || !now.log().isAlive())) {
+      vacated = false;
+      change(
+          () -> {
+            M machine = newMachine.get();
+            taken =
+                new Taken<>(
+                    logs.open(group, folder.resolve("log"), members, snapshotBytes, machine),
+                    machine);
+          });
+    }
+  }
+
+  /** Closes the log, and deletes all of this copy. */
+  public void leave() {
+    if (!changing && !vacated) {
+      vacated = true;
+      change(() -> Durably.deleteTree(folder));
+    }
+  }
+
+  private void change(Runnable afterClosing) {
+    Taken<R, M> old = taken;
+    taken = null;
+    changing = true;
+    upkeep.execute(
+        () -> {
+          if (old != null) {
+            old.log().close();
+            old.machine().close();
+          }
+          afterClosing.run();
+          changing = false;
+        });
+  }
+}

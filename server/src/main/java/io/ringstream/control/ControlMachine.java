@@ -1,0 +1,63 @@
+package io.ringstream.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.consensus.Machine;
+import io.ringstream.net.Wire;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Control's replicated state. The leader decides, and an entry is simply the outcome; so followers
+ * run no logic, and cannot come to differ from it.
+ */
+public final class ControlMachine implements Machine<Boolean> {
+  private volatile @Nullable ControlState state;
+
+  /** It counts only if it follows straight on the state that it was drafted from. */
+  record Round(long round, @Nullable Revision revision, ControlState.Ledger ledger) {}
+
+  private record Snapshot(@Nullable ControlState state) {}
+
+  @Nullable ControlState state() {
+    return state;
+  }
+
+  @Override
+  public Boolean apply(byte[] entry) {
+    Round next = Wire.decode(entry, Round.class);
+    ControlState before = state;
+    if (next.round() != (before == null ? 0 : before.round()) + 1) {
+      return false;
+    }
+    Plan plan = before == null ? null : before.plan();
+    Revision revision = next.revision();
+    state =
+        new ControlState(
+            next.round(),
+            revision == null ? requireNonNull(plan) : revision.applyTo(plan),
+            next.ledger());
+    return true;
+  }
+
+  @Override
+  public boolean canSnapshot() {
+    return true;
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return Wire.encode(new Snapshot(state));
+  }
+
+  @Override
+  public void open(byte @Nullable [] snapshot) {
+    state = snapshot == null ? null : Wire.decode(snapshot, Snapshot.class).state();
+  }
+
+  @Override
+  public void jumpTo(byte[] snapshot) {
+    open(snapshot);
+  }
+}

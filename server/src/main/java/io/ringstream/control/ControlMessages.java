@@ -1,0 +1,106 @@
+package io.ringstream.control;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Status;
+import io.ringstream.net.Request;
+import io.ringstream.net.Request.Done;
+import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.LayoutId;
+import io.ringstream.plan.Revision;
+import io.ringstream.plan.StandingPolicy;
+import io.ringstream.plan.Terms;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** All that can be asked of control's leader. Each request is harmless to repeat. */
+public final class ControlMessages {
+  private ControlMessages() {}
+
+  /** From every node. The reply waits a moment, unless the plan is newer than the node's. */
+  public record Heartbeat(int node, int settledOrders, Vitals vitals) implements Request<News> {}
+
+  public record News(@Nullable Revision revision, Set<Integer> ready) {}
+
+  /** To any node, from one that has no plan: is there a cluster already? */
+  public record AskPlan() implements Request<News> {}
+
+  /** From a shard's leader. The reply comes once a watermark covers {@code end}. */
+  public record Reached(int node, int shard, long end, long stampedThrough)
+      implements Request<Covered> {}
+
+  /**
+   * The watermarks that a shard has yet to store, and leave to go on.
+   *
+   * @param end how far watermarks cover the shard
+   * @param creditLinks how many more it may take before it reports again
+   */
+  public record Covered(long end, List<Stamp> stamps, long creditLinks, boolean diskFull) {}
+
+  /**
+   * From a head. If {@code fresh}, the reply is at least as new as anything decided before the
+   * request arrived; otherwise it waits a moment for a watermark beyond {@code known}.
+   *
+   * @param progress the last point that has been round, if any has
+   * @param stoodAt the last such point that was a watermark
+   */
+  public record Poll(
+      LayoutId layout, @Nullable Checkpoint progress, long stoodAt, long known, boolean fresh)
+      implements Request<Horizon> {}
+
+  /**
+   * The newest watermark, and what the generation that asked is at that watermark.
+   *
+   * @param leaders for each shard, a node that surely has its links
+   */
+  public record Horizon(
+      long watermark, long[] positions, int[] leaders, Role role, long floor, long planVersion) {}
+
+  public enum Role {
+    SERVING,
+    BUILDING,
+    SUPERSEDED
+  }
+
+  /** From a builder that has sealed: open the stage after it. */
+  public record Extend(LayoutId layout, int stage) implements Request<Extended> {}
+
+  public record Extended(boolean hasRoom) {}
+
+  /** A parcel was lost, perhaps by the fault of {@code suspect}. */
+  public record Broken(LayoutId layout, int suspect) implements Request<Done> {}
+
+  /** No copy of a stage is left. */
+  public record Lost(LayoutId layout) implements Request<Done> {}
+
+  /** From a head whose ring has no more room: where it last stood at a watermark, and at all. */
+  public record Overflowed(LayoutId layout, Checkpoint lastExact, Checkpoint last)
+      implements Request<Done> {}
+
+  public record Place(Terms terms) implements Request<Orders> {}
+
+  public record Withdraw(Order.Kind kind, String id, String by, long atMillis)
+      implements Request<Orders> {}
+
+  /** One order, or without an id all of that kind. */
+  public record Find(Order.Kind kind, @Nullable String id) implements Request<Orders> {}
+
+  /** Orders, with how far the running one has got. */
+  public record Orders(List<Directive> orders, double progress, @Nullable Long secondsLeft) {}
+
+  /** Sets a policy, or removes it, or without an id only reads them. */
+  public record SetPolicy(@Nullable String id, @Nullable StandingPolicy policy)
+      implements Request<Policies> {}
+
+  public record Policies(Map<String, StandingPolicy> policies) {}
+
+  /** A fresh read of the newest watermark. */
+  public record Read() implements Request<Present> {}
+
+  public record Present(long watermark, long[] positions, long planVersion) {}
+
+  /** The status, which is whole only if control has heard from this very run of the asking node. */
+  public record AskStatus(int node, long incarnation) implements Request<Status> {}
+}

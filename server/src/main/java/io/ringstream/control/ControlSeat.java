@@ -1,0 +1,199 @@
+package io.ringstream.control;
+
+import io.ringstream.config.NodeConfig;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.consensus.Seat;
+import io.ringstream.control.ControlMessages.AskPlan;
+import io.ringstream.control.ControlMessages.AskStatus;
+import io.ringstream.control.ControlMessages.Broken;
+import io.ringstream.control.ControlMessages.Extend;
+import io.ringstream.control.ControlMessages.Find;
+import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.Lost;
+import io.ringstream.control.ControlMessages.News;
+import io.ringstream.control.ControlMessages.Overflowed;
+import io.ringstream.control.ControlMessages.Place;
+import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.control.ControlMessages.Reached;
+import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.control.ControlMessages.SetPolicy;
+import io.ringstream.control.ControlMessages.Withdraw;
+import io.ringstream.forest.Label;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Wire;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Placement;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's place in the control group, if it has one: it keeps the log, and reigns when elected.
+ */
+public final class ControlSeat {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlSeat.class);
+  private static final long SNAPSHOT_BYTES = 4 << 20;
+  private static final long CHECK_EVERY_MILLIS = 200;
+
+  private final NodeConfig config;
+  private final Endpoint endpoint;
+  private final Briefing briefing;
+  private final ControlClient client;
+  private final Supplier<Label> newKey;
+  private final Seat<Boolean, ControlMachine> seat;
+  private @Nullable Reign reign;
+  private boolean mayFound;
+  private boolean asking;
+
+  public ControlSeat(
+      NodeConfig config,
+      Endpoint endpoint,
+      Loop upkeep,
+      ReplicatedLog.Factory logs,
+      Briefing briefing,
+      ControlClient client,
+      Supplier<Label> newKey) {
+    this.config = config;
+    this.endpoint = endpoint;
+    this.briefing = briefing;
+    this.client = client;
+    this.newKey = newKey;
+    this.seat =
+        new Seat<>(
+            Plan.CONTROL_GROUP,
+            config.data().resolve("control"),
+            SNAPSHOT_BYTES,
+            logs,
+            upkeep,
+            ControlMachine::new);
+    endpoint.answer(
+        AskPlan.class,
+        _ ->
+            new News(
+                Optional.ofNullable(briefing.latest())
+                    .map(plan -> Revision.of(plan, 0))
+                    .orElse(null),
+                Set.of()));
+    endpoint.serve(Heartbeat.class, request -> reign().heartbeat(request));
+    endpoint.serve(Reached.class, request -> reign().reached(request));
+    endpoint.serve(Poll.class, request -> reign().poll(request));
+    endpoint.serve(Extend.class, request -> reign().extend(request));
+    endpoint.serve(Broken.class, request -> reign().broken(request));
+    endpoint.serve(Lost.class, request -> reign().lost(request));
+    endpoint.serve(Overflowed.class, request -> reign().overflowed(request));
+    endpoint.serve(Place.class, request -> reign().place(request));
+    endpoint.serve(Withdraw.class, request -> reign().withdraw(request));
+    endpoint.serve(Find.class, request -> reign().find(request));
+    endpoint.serve(SetPolicy.class, request -> reign().setPolicy(request));
+    endpoint.serve(Read.class, _ -> reign().read());
+    endpoint.serve(AskStatus.class, request -> reign().status(request));
+    endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
+  }
+
+  public boolean reigns() {
+    return reign != null && !reign.hasEnded();
+  }
+
+  public Optional<Vitals.Copy> vitals() {
+    return seat.taken()
+        .map(
+            taken ->
+                new Vitals.Copy(
+                    Plan.CONTROL_GROUP,
+                    taken.log().isCaughtUp(),
+                    taken.log().isLeader(),
+                    taken.log().members()));
+  }
+
+  private void check() {
+    Plan plan = briefing.latest();
+    if (plan == null) {
+      lookForCluster();
+    } else if (plan.control().holders().contains(config.id())) {
+      seat.take(plan.control().members());
+      seat.taken().ifPresent(taken -> taken.log().steer(plan.control().target(), false));
+    } else {
+      seat.leave();
+    }
+    succeed();
+  }
+
+  /** A node with an empty disk founds a cluster only if no member at all knows of one. */
+  private void lookForCluster() {
+    Placement founders = Plan.foundingPlacement(config.members(), 0);
+    if (mayFound && founders.members().contains(config.id())) {
+      seat.take(founders.members());
+    }
+    if (asking || !founders.members().contains(config.id())) {
+      return;
+    }
+    asking = true;
+    List<CompletableFuture<News>> replies =
+        config.members().stream()
+            .map(member -> endpoint.call(member.id(), new AskPlan(), 2_000))
+            .toList();
+    replies.forEach(
+        reply ->
+            endpoint
+                .loop()
+                .when(
+                    reply,
+                    news -> Optional.ofNullable(news.revision()).ifPresent(briefing::adopt),
+                    _ -> {}));
+    endpoint
+        .loop()
+        .when(
+            CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new)),
+            _ -> {
+              asking = false;
+              mayFound = replies.stream().allMatch(reply -> reply.join().revision() == null);
+              seat.taken()
+                  .filter(
+                      taken ->
+                          mayFound && taken.log().isLeader() && taken.machine().state() == null)
+                  .ifPresent(taken -> found(taken.log()));
+            },
+            _ -> asking = false);
+  }
+
+  private void found(ReplicatedLog<Boolean> log) {
+    Plan plan = Plan.founding(config.members(), newKey.get());
+    LOG.info("Founding the cluster {} with {} nodes", config.cluster(), plan.members().size());
+    log.append(
+        Wire.encode(
+            new ControlMachine.Round(
+                1, Revision.of(plan, 0), ControlState.Ledger.empty(plan.shards().size()))));
+  }
+
+  /** Begins or ends the reign, as the log's leadership comes and goes. */
+  private void succeed() {
+    var leading =
+        seat.taken().filter(taken -> taken.log().isLeader() && taken.machine().state() != null);
+    if (reign != null && (leading.isEmpty() || reign.hasEnded())) {
+      reign.end();
+      reign = null;
+    }
+    if (reign == null && leading.isPresent()) {
+      reign =
+          new Reign(endpoint, leading.get().log(), leading.get().machine(), config.replaceAfter());
+    }
+  }
+
+  private Reign reign() {
+    succeed();
+    if (reign == null) {
+      int leader = seat.taken().map(taken -> taken.log().leader()).orElse(client.leader());
+      throw PeerFailure.notLeader(leader == config.id() ? PeerFailure.NOBODY : leader);
+    }
+    return reign;
+  }
+}

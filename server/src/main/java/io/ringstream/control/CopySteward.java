@@ -1,0 +1,124 @@
+package io.ringstream.control;
+
+import io.ringstream.plan.Placement;
+import io.ringstream.plan.Plan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps three copies of control and of every shard, spread evenly. It only names the target; each
+ * group's leader moves towards it, and a copy is given up once its replacement is complete.
+ */
+final class CopySteward {
+  private static final Logger LOG = LoggerFactory.getLogger(CopySteward.class);
+
+  private final Roster roster;
+  private final long replaceAfterMillis;
+
+  CopySteward(Roster roster, Duration replaceAfter) {
+    this.roster = roster;
+    this.replaceAfterMillis = replaceAfter.toMillis();
+  }
+
+  void tend(Draft draft) {
+    for (int group : draft.plan().groups()) {
+      Plan plan = draft.plan();
+      Placement placement = plan.placement(group);
+      if (!placement.isAtRest() && hasArrived(plan, group)) {
+        draft.revise(plan.withPlacement(group, Placement.at(placement.target())));
+      } else if (roster.leaderOf(plan, group).isPresent()) {
+        mended(plan, placement).ifPresent(target -> move(draft, group, target));
+      }
+    }
+    Plan plan = draft.plan();
+    if (plan.groups().stream().allMatch(group -> plan.placement(group).isAtRest())
+        && plan.workers().stream().allMatch(roster::isReady)) {
+      balance(draft);
+    }
+  }
+
+  private boolean hasArrived(Plan plan, int group) {
+    List<Integer> target = plan.placement(group).target();
+    return target.stream().allMatch(node -> roster.hasCompleteCopy(node, group))
+        && roster
+            .leaderOf(plan, group)
+            .flatMap(leader -> roster.copy(leader, group))
+            .filter(copy -> copy.members().equals(Set.copyOf(target)))
+            .isPresent();
+  }
+
+  /** A better target, if a member must go or there are too few. It differs by one node. */
+  private Optional<List<Integer>> mended(Plan plan, Placement placement) {
+    var target = new ArrayList<>(placement.target());
+    int leaver =
+        IntStream.range(0, target.size())
+            .filter(
+                i ->
+                    !plan.workers().contains(target.get(i))
+                        || roster.silentMillis(target.get(i)) >= replaceAfterMillis)
+            .findFirst()
+            .orElse(-1);
+    if (leaver < 0 && (target.size() >= Plan.COPIES || !placement.isAtRest())) {
+      return Optional.empty();
+    }
+    return plan.workers().stream()
+        .filter(node -> roster.isUp(node) && !target.contains(node))
+        .min(Comparator.comparing(node -> load(plan, node)))
+        .map(
+            joiner -> {
+              if (leaver < 0) {
+                target.add(joiner);
+              } else {
+                target.set(leaver, joiner);
+              }
+              return List.copyOf(target);
+            });
+  }
+
+  /** Moves one copy from the fullest node to the emptiest, best one that the fullest also leads. */
+  private void balance(Draft draft) {
+    Plan plan = draft.plan();
+    int fullest = Collections.max(plan.workers(), Comparator.comparing(node -> load(plan, node)));
+    int emptiest = Collections.min(plan.workers(), Comparator.comparing(node -> load(plan, node)));
+    if (load(plan, fullest) - load(plan, emptiest) < 2) {
+      return;
+    }
+    IntStream.range(0, plan.shards().size())
+        .boxed()
+        .filter(
+            shard ->
+                plan.placement(shard).target().contains(fullest)
+                    && !plan.placement(shard).target().contains(emptiest))
+        .min(Comparator.comparing(shard -> plan.placement(shard).target().indexOf(fullest)))
+        .ifPresent(
+            shard ->
+                move(
+                    draft,
+                    shard,
+                    plan.placement(shard).target().stream()
+                        .map(node -> node == fullest ? emptiest : node)
+                        .toList()));
+  }
+
+  private static void move(Draft draft, int group, List<Integer> target) {
+    Placement placement = draft.plan().placement(group);
+    LOG.info(
+        "{} moves from nodes {} to {}",
+        group == Plan.CONTROL_GROUP ? "Control" : "Shard " + group,
+        placement.target(),
+        target);
+    draft.revise(draft.plan().withPlacement(group, placement.towards(target)));
+  }
+
+  private static long load(Plan plan, int node) {
+    return plan.shards().stream().filter(placement -> placement.target().contains(node)).count();
+  }
+}

@@ -1,0 +1,227 @@
+package io.ringstream.control;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
+import io.ringstream.forest.Tally;
+import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Directive.Cancelled;
+import io.ringstream.plan.Directive.Done;
+import io.ringstream.plan.Directive.Failed;
+import io.ringstream.plan.Directive.Queued;
+import io.ringstream.plan.Directive.Running;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.StandingPolicy;
+import io.ringstream.plan.Terms;
+import io.ringstream.predicate.LinkPredicate;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * Takes orders, and sees them through one at a time: a new generation is built beside the serving
+ * one, and a single committed round switches to it. Until then nothing has happened.
+ */
+final class OrderSteward {
+  private static final int MAX_WAITING = 64;
+  private static final int MAX_POLICIES = 16;
+
+  private final Roster roster;
+  private final RingWatch watch;
+
+  OrderSteward(Roster roster, RingWatch watch) {
+    this.roster = roster;
+    this.watch = watch;
+  }
+
+  /** The newest order with that id; for a mute, that may be its lifting. */
+  static Optional<Directive> find(Plan plan, Order.Kind kind, String id) {
+    return list(plan, kind).reversed().stream()
+        .filter(order -> order.terms().id().equals(id))
+        .findFirst();
+  }
+
+  static List<Directive> list(Plan plan, Order.Kind kind) {
+    return plan.orders().stream()
+        .filter(
+            order ->
+                order.kind() == kind
+                    || (kind == Order.Kind.MUTE && order.kind() == Order.Kind.UNMUTE))
+        .toList();
+  }
+
+  static Refusal unknown(Order.Kind kind, String id) {
+    return new Refusal(
+        Code.NOT_FOUND, "There is no " + kind.name().toLowerCase(Locale.ROOT) + " " + id + ".");
+  }
+
+  void place(Draft draft, Terms terms) {
+    Directive known = find(draft.plan(), terms.kind(), terms.id()).orElse(null);
+    if (known == null || (known.kind() == Order.Kind.UNMUTE && known.state() instanceof Done)) {
+      enqueue(draft, terms);
+    } else if (!known.terms().predicate().equals(terms.predicate())
+        || !Objects.equals(known.terms().tag(), terms.tag())) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The id " + terms.id() + " is taken by an order with other terms: choose another.");
+    }
+  }
+
+  void withdraw(Draft draft, ControlMessages.Withdraw request) {
+    Directive order =
+        find(draft.plan(), request.kind(), request.id())
+            .orElseThrow(() -> unknown(request.kind(), request.id()));
+    Terms terms = order.terms();
+    boolean inForce =
+        order.kind() == Order.Kind.UNMUTE
+            ? order.state() instanceof Failed
+            : order.state() instanceof Done;
+    if (inForce && request.kind() == Order.Kind.MUTE) {
+      enqueue(
+          draft,
+          new Terms(
+              Order.Kind.UNMUTE,
+              terms.id(),
+              terms.predicate(),
+              terms.formula(),
+              null,
+              request.by(),
+              request.atMillis()));
+    } else if (inForce) {
+      throw new Refusal(Code.CONFLICT, "It has taken effect, and is final.");
+    } else if (!order.hasEnded() && order.kind() != Order.Kind.UNMUTE) {
+      end(draft, order, new Cancelled());
+    }
+  }
+
+  static void setPolicy(Draft draft, ControlMessages.SetPolicy request) {
+    var policies = new TreeMap<>(draft.plan().policies());
+    StandingPolicy wanted = request.policy();
+    if (request.id() == null) {
+      return;
+    }
+    StandingPolicy known = policies.remove(request.id());
+    if (wanted != null && policies.size() >= MAX_POLICIES) {
+      throw new Refusal(
+          Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
+    }
+    if (wanted != null) {
+      policies.put(
+          request.id(), known != null && known.policy().equals(wanted.policy()) ? known : wanted);
+    }
+    if (!policies.equals(draft.plan().policies())) {
+      draft.revise(draft.plan().withPolicies(policies));
+    }
+  }
+
+  /** The building generation has no room for what the running order leaves. */
+  void overflowed(Draft draft, Checkpoint last) {
+    Plan plan = draft.plan();
+    long saved = LongStream.of(draft.positions()).sum();
+    double share = Math.max(1, last.fed()) / (double) Math.max(1, saved);
+    long room = roster.room(plan);
+    long needed =
+        Math.max(
+            room + 1, Math.round(last.stages().stream().mapToLong(Tally::blocks).sum() / share));
+    end(
+        draft,
+        plan.orders().get(plan.endedOrders()),
+        new Failed(
+            String.format(
+                Locale.ROOT,
+                "What would be left does not fit the ring: it was full after %.0f%% of the links, with room for %,d entities,"
+                    + " and about %,d more would be needed. Nothing was changed. Drop more, or add nodes.",
+                100 * share,
+                room,
+                needed - room)));
+  }
+
+  void tend(Draft draft) {
+    markPurged(draft);
+    Plan plan = draft.plan();
+    if (plan.endedOrders() < plan.orders().size()) {
+      Directive next = plan.orders().get(plan.endedOrders());
+      Generation building = plan.building();
+      if (building == null) {
+        start(draft, next);
+      } else if (draft.checkpoint(building).hasReached(next.positions())
+          && watch.hasCaughtUp(building, draft.watermark())) {
+        takeEffect(draft, next, building);
+      }
+    }
+  }
+
+  private static void enqueue(Draft draft, Terms terms) {
+    Plan plan = draft.plan();
+    if (plan.orders().size() - plan.endedOrders() >= MAX_WAITING) {
+      throw new Refusal(Code.BACKPRESSURE, MAX_WAITING + " orders are waiting already.");
+    }
+    draft.revise(
+        plan.with(
+            new Directive(
+                plan.orders().size() + 1,
+                terms,
+                draft.nextWatermark(),
+                draft.positions(),
+                new Queued())));
+  }
+
+  private static void start(Draft draft, Directive order) {
+    Plan plan = draft.plan();
+    boolean changesGroups =
+        order.kind() != Order.Kind.TAGGING
+            || plan.mutes(order.number() - 1).stream()
+                .anyMatch(mute -> LinkPredicate.of(mute.terms().formula()).readsTags());
+    if (changesGroups) {
+      var building = Generation.empty(order.number() + 1L, order.number(), plan.shards().size());
+      draft.revise(plan.with(order.in(new Running())).withGenerations(plan.serving(), building));
+    } else {
+      // Tags are added as links are read, so there is nothing to wait for.
+      end(draft, order, new Done(draft.nextWatermark(), 0, 0, false));
+    }
+  }
+
+  private void takeEffect(Draft draft, Directive order, Generation building) {
+    long watermark = draft.nextWatermark();
+    Checkpoint reached = watch.progress(building).orElseThrow();
+    var done = new Done(watermark, draft.checkpoint(building).dropped(), reached.links(), false);
+    draft.revise(
+        draft.plan().with(order.in(done)).withGenerations(building.withFloor(watermark), null));
+  }
+
+  private static void end(Draft draft, Directive order, Directive.State outcome) {
+    Plan plan = draft.plan().with(order.in(outcome));
+    draft.revise(
+        order.state() instanceof Running ? plan.withGenerations(plan.serving(), null) : plan);
+  }
+
+  private void markPurged(Draft draft) {
+    Plan plan = draft.plan();
+    // A node with an older plan may be about to be given a copy that it does not know of yet.
+    int purgedThrough =
+        plan.memberIds().stream()
+            .mapToInt(
+                node ->
+                    roster
+                        .vitals(node)
+                        .filter(vitals -> vitals.planVersion() == plan.version())
+                        .map(Vitals::purgedThrough)
+                        .orElse(0))
+            .min()
+            .orElse(0);
+    for (Directive order :
+        plan.orders().subList(Math.min(plan.settledOrders(), purgedThrough), purgedThrough)) {
+      if (order.awaitsPurge() && order.state() instanceof Done done) {
+        draft.revise(
+            draft
+                .plan()
+                .with(order.in(new Done(done.watermark(), done.dropped(), done.kept(), true))));
+      }
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.ringstream.control;
+
+import io.ringstream.api.Status;
+import io.ringstream.config.Member;
+import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Post;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Describes the cluster to an operator. Touches nothing. */
+record Overview(ControlState state, Roster roster, RingWatch watch, Throttle throttle) {
+  private static final double WARN_AT_FILL = 0.7;
+  private static final double WARN_AT_DISK_FILL = 0.9;
+
+  Status describe(int leader, ControlMessages.AskStatus asker) {
+    Plan plan = state.plan();
+    List<Status.Node> nodes = plan.members().stream().map(this::node).toList();
+    List<Status.Shard> shards =
+        IntStream.range(0, plan.shards().size()).mapToObj(this::shard).toList();
+    List<Status.Generation> generations =
+        plan.generations().stream().map(this::generation).toList();
+    boolean whole =
+        roster
+                .vitals(asker.node())
+                .filter(vitals -> vitals.incarnation() == asker.incarnation())
+                .isPresent()
+            && nodes.stream().allMatch(Status.Node::caughtUp)
+            && plan.groups().stream()
+                .allMatch(
+                    group ->
+                        plan.placement(group).isAtRest()
+                            && roster.leaderOf(plan, group).isPresent())
+            && generations.getFirst().state() != Status.RingState.RECOVERING
+            && hasAllCopies(plan.serving());
+    long saved = state.ledger().saved();
+    return new Status(
+        whole,
+        asker.node(),
+        leader,
+        state.ledger().watermark(),
+        saved,
+        Math.max(0, saved - reached(plan.serving()).fed()),
+        throttle.credit() == 0,
+        warnings(nodes, shards, generations.getFirst()),
+        nodes,
+        shards,
+        generations);
+  }
+
+  private Status.Node node(Member member) {
+    Plan plan = state.plan();
+    int id = member.id();
+    boolean caughtUp =
+        roster.isReady(id)
+            && plan.groups().stream()
+                .allMatch(
+                    group ->
+                        !plan.placement(group).target().contains(id)
+                            || roster.hasCompleteCopy(id, group));
+    return new Status.Node(
+        id,
+        "http://" + member.host() + ":" + member.httpPort(),
+        roster.isUp(id),
+        caughtUp,
+        plan.control().target().contains(id),
+        roster.lastVitals(id).map(vitals -> vitals.disk().fill()).orElse(0.0));
+  }
+
+  private Status.Shard shard(int shard) {
+    List<Integer> members = state.plan().placement(shard).target();
+    int copies = (int) members.stream().filter(node -> roster.hasCompleteCopy(node, shard)).count();
+    return new Status.Shard(
+        shard, members, roster.leaderOf(state.plan(), shard).orElse(null), copies);
+  }
+
+  private Status.Generation generation(Generation generation) {
+    Checkpoint reached = reached(generation);
+    var stages = new ArrayList<Status.Stage>();
+    for (Post post : generation.posts()) {
+      int index = stages.size();
+      long blocks = index < reached.stages().size() ? reached.stages().get(index).blocks() : 0;
+      long capacity = roster.lastVitals(post.host()).map(Vitals::stageCapacity).orElse(0);
+      stages.add(
+          new Status.Stage(
+              index,
+              post.host(),
+              post.keepers(),
+              index < generation.posts().size() - 1,
+              blocks,
+              capacity));
+    }
+    boolean serving = generation.id() == state.plan().serving().id();
+    boolean running =
+        watch.progress(generation).isPresent()
+            && (!serving || watch.stoodAt(generation) >= generation.floor());
+    double fill =
+        Math.min(
+            1,
+            stages.stream().mapToLong(Status.Stage::blocks).sum()
+                / (double) roster.room(state.plan()));
+    return new Status.Generation(
+        generation.id(),
+        serving,
+        generation.layout(),
+        generation.isFull()
+            ? Status.RingState.FULL
+            : running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
+        Math.max(0, Math.max(watch.stoodAt(generation), generation.base().watermark())),
+        generation.isFull() ? 1 : fill,
+        stages);
+  }
+
+  private Checkpoint reached(Generation generation) {
+    return watch.progress(generation).orElse(state.checkpoint(generation));
+  }
+
+  private boolean hasAllCopies(Generation generation) {
+    Checkpoint saved = state.checkpoint(generation);
+    return IntStream.range(0, generation.posts().size())
+        .allMatch(
+            stage -> {
+              List<Integer> holders = generation.posts().get(stage).holders();
+              return holders.size() >= Math.min(Plan.COPIES, state.plan().workers().size())
+                  && holders.stream()
+                      .allMatch(
+                          node ->
+                              roster.keeps(
+                                  node, generation.layoutId(), stage, saved.extent(stage)));
+            });
+  }
+
+  private List<String> warnings(
+      List<Status.Node> nodes, List<Status.Shard> shards, Status.Generation ring) {
+    var warnings = new ArrayList<String>();
+    if (ring.state() == Status.RingState.FULL) {
+      warnings.add(
+          "The ring is full, and stands at watermark "
+              + ring.watermark()
+              + ". Links are still saved, but fresh questions are refused: order a cut, or add nodes.");
+    } else if (ring.fill() >= WARN_AT_FILL) {
+      warnings.add(
+          "The ring is "
+              + percent(ring.fill())
+              + " full: order a cut, or add nodes, before it fills.");
+    }
+    if (ring.state() == Status.RingState.RECOVERING) {
+      warnings.add(
+          "The ring is recovering. Links are still saved, and answers will be back by themselves.");
+    }
+    for (Status.Node node : nodes) {
+      if (!node.up()) {
+        warnings.add(
+            "Node "
+                + node.id()
+                + " is down: start it again. If it stays away, its copies are made elsewhere.");
+      } else if (roster.vitals(node.id()).filter(vitals -> vitals.disk().full()).isPresent()) {
+        warnings.add(
+            "The disk of node "
+                + node.id()
+                + " is full, so its shards take no links: order a cut, or free some space.");
+      } else if (node.diskFill() >= WARN_AT_DISK_FILL) {
+        warnings.add(
+            "The disk of node "
+                + node.id()
+                + " is "
+                + percent(node.diskFill())
+                + " full: order a cut, or free some space.");
+      }
+    }
+    for (Status.Shard shard : shards) {
+      if (shard.leader() == null && 2 * shard.copies() <= shard.members().size()) {
+        warnings.add(
+            "Shard "
+                + shard.id()
+                + " has lost its majority and takes no links: bring back nodes "
+                + shard.members()
+                + ". If one is gone for good and the others have restarted, see the trust-disk setting.");
+      }
+    }
+    return warnings;
+  }
+
+  private static String percent(double share) {
+    return Math.round(100 * share) + "%";
+  }
+}

@@ -1,0 +1,80 @@
+package io.ringstream.control;
+
+import io.ringstream.config.MemoryBudget;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Post;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses nodes for stages and for the copies of their journals. Touches nothing. */
+final class Posts {
+  private Posts() {}
+
+  /**
+   * A host for one stage of {@code generation}, which must be the plan's. A keeper is best, as it
+   * has the journal already; but not if that would leave the whole forest on one node.
+   */
+  static Optional<Post> host(Plan plan, Roster roster, Generation generation, int stage) {
+    Post old = stage < generation.posts().size() ? generation.posts().get(stage) : null;
+    List<Integer> holders = old == null ? List.of() : old.holders();
+    Comparator<Integer> preference =
+        Comparator.<Integer, Boolean>comparing(roster::isSuspect)
+            .thenComparing(node -> old == null || node != old.host())
+            .thenComparing(
+                node ->
+                    hosted(List.of(generation), node, old)
+                        >= Math.max(1, generation.posts().size() - 1))
+            .thenComparing(node -> !holders.contains(node))
+            .thenComparing(node -> hosted(List.of(generation), node, old))
+            .thenComparing(node -> hosted(plan.generations(), node, old))
+            .thenComparing(node -> plan.control().target().contains(node));
+    return plan.workers().stream()
+        .filter(
+            node ->
+                roster.isUp(node)
+                    && hosted(plan.generations(), node, old) < MemoryBudget.STAGES_PER_NODE)
+        .min(preference)
+        .map(
+            host -> {
+              // A keeper that becomes host leaves its place to the old host, whose copy is as good.
+              List<Integer> keepers = holders.stream().filter(node -> !node.equals(host)).toList();
+              keepers =
+                  keepers.subList(Math.max(0, keepers.size() - (Plan.COPIES - 1)), keepers.size());
+              return withAllKeepers(
+                  plan,
+                  roster,
+                  new Post(host, roster.vitals(host).orElseThrow().incarnation(), keepers));
+            });
+  }
+
+  /** Tops a stage's keepers up from the living nodes that hold the fewest journals. */
+  static Post withAllKeepers(Plan plan, Roster roster, Post post) {
+    if (post.holders().size() >= Plan.COPIES) {
+      return post;
+    }
+    Stream<Integer> more =
+        plan.workers().stream()
+            .filter(node -> roster.isUp(node) && !post.holders().contains(node))
+            .sorted(
+                Comparator.comparing(
+                    node ->
+                        posts(plan.generations())
+                            .filter(other -> other.holders().contains(node))
+                            .count()))
+            .limit(Plan.COPIES - post.holders().size());
+    return new Post(
+        post.host(), post.incarnation(), Stream.concat(post.keepers().stream(), more).toList());
+  }
+
+  private static long hosted(List<Generation> generations, int node, @Nullable Post except) {
+    return posts(generations).filter(post -> post != except && post.host() == node).count();
+  }
+
+  private static Stream<Post> posts(List<Generation> generations) {
+    return generations.stream().flatMap(generation -> generation.posts().stream());
+  }
+}

@@ -1,0 +1,300 @@
+package io.ringstream.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Status;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.control.ControlMessages.AskStatus;
+import io.ringstream.control.ControlMessages.Broken;
+import io.ringstream.control.ControlMessages.Covered;
+import io.ringstream.control.ControlMessages.Extend;
+import io.ringstream.control.ControlMessages.Extended;
+import io.ringstream.control.ControlMessages.Find;
+import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.Horizon;
+import io.ringstream.control.ControlMessages.Lost;
+import io.ringstream.control.ControlMessages.News;
+import io.ringstream.control.ControlMessages.Orders;
+import io.ringstream.control.ControlMessages.Overflowed;
+import io.ringstream.control.ControlMessages.Place;
+import io.ringstream.control.ControlMessages.Policies;
+import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.control.ControlMessages.Present;
+import io.ringstream.control.ControlMessages.Reached;
+import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.control.ControlMessages.SetPolicy;
+import io.ringstream.control.ControlMessages.Withdraw;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Request.Done;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Control's leader, for as long as it leads without a break. It puts each request to a round. */
+final class Reign implements Rounds.Listener {
+  private static final long HOLD_MILLIS = 250;
+  private static final long TEND_EVERY_MILLIS = 80;
+  private static final long MAX_CREDIT_LINKS = 500_000;
+
+  private final int self;
+  private final Loop loop;
+  private final Rounds rounds;
+  private final Roster roster;
+  private final RingWatch watch;
+  private final Throttle throttle = new Throttle();
+  private final RingSteward ring;
+  private final CopySteward copies;
+  private final OrderSteward orders;
+  private final long[] reached;
+  private final long[] stampedThrough;
+  private final int[] leaders;
+  private final Set<Held<?>> held = new LinkedHashSet<>();
+  private Set<Integer> ready = Set.of();
+  private long nextTendMillis = Long.MIN_VALUE;
+
+  /** A reply that waits for something new to say. */
+  private record Held<R>(
+      Predicate<ControlState> isDue, Function<ControlState, R> answer, CompletableFuture<R> reply) {
+    void send(ControlState state) {
+      reply.complete(answer.apply(state));
+    }
+  }
+
+  Reign(
+      Endpoint endpoint,
+      ReplicatedLog<Boolean> log,
+      ControlMachine machine,
+      Duration replaceAfter) {
+    int shards = requireNonNull(machine.state()).plan().shards().size();
+    this.self = endpoint.self();
+    this.loop = endpoint.loop();
+    this.roster = new Roster(loop::nowMillis);
+    this.watch = new RingWatch(loop::nowMillis);
+    this.ring = new RingSteward(roster, watch);
+    this.copies = new CopySteward(roster, replaceAfter);
+    this.orders = new OrderSteward(roster, watch);
+    this.reached = new long[shards];
+    this.stampedThrough = new long[shards];
+    this.leaders = new int[shards];
+    Arrays.fill(leaders, PeerFailure.NOBODY);
+    this.rounds = new Rounds(log, machine, loop, Pace.millis(shards), this);
+  }
+
+  boolean hasEnded() {
+    return rounds.hasEnded();
+  }
+
+  void end() {
+    rounds.end();
+  }
+
+  CompletableFuture<News> heartbeat(Heartbeat beat) {
+    if (rounds.state().plan().memberIds().contains(beat.node())) {
+      roster.heard(beat.node(), beat.vitals());
+    }
+    Predicate<ControlState> isNewer = state -> state.plan().version() > beat.vitals().planVersion();
+    return hold(
+        isNewer,
+        state ->
+            new News(
+                isNewer.test(state) ? Revision.of(state.plan(), beat.settledOrders()) : null,
+                ready));
+  }
+
+  CompletableFuture<Covered> reached(Reached report) {
+    int shard = report.shard();
+    if (report.end() >= reached[shard]) {
+      reached[shard] = report.end();
+      leaders[shard] = report.node();
+    }
+    stampedThrough[shard] = Math.max(stampedThrough[shard], report.stampedThrough());
+    return rounds.read(
+        state -> {
+          boolean diskFull =
+              state.plan().placement(shard).target().stream()
+                  .anyMatch(
+                      node ->
+                          roster.vitals(node).filter(vitals -> vitals.disk().full()).isPresent());
+          long credit = Math.min(MAX_CREDIT_LINKS, Math.ceilDiv(throttle.credit(), reached.length));
+          return new Covered(
+              state.ledger().positions()[shard],
+              state.ledger().stamps().get(shard),
+              credit,
+              diskFull);
+        });
+  }
+
+  CompletableFuture<Horizon> poll(Poll poll) {
+    if (poll.progress() != null && rounds.state().plan().generation(poll.layout()).isPresent()) {
+      watch.heard(poll.layout(), poll.progress(), poll.stoodAt());
+    }
+    Function<ControlState, Horizon> answer =
+        state -> {
+          Generation generation = state.plan().generation(poll.layout()).orElse(null);
+          Role role =
+              generation == null
+                  ? Role.SUPERSEDED
+                  : generation == state.plan().serving() ? Role.SERVING : Role.BUILDING;
+          return new Horizon(
+              state.ledger().watermark(),
+              state.ledger().positions(),
+              leaders.clone(),
+              role,
+              generation == null ? 0 : generation.floor(),
+              state.plan().version());
+        };
+    return poll.fresh()
+        ? rounds.read(answer)
+        : hold(state -> state.ledger().watermark() > poll.known(), answer);
+  }
+
+  CompletableFuture<Extended> extend(Extend request) {
+    return rounds.petition(
+        draft -> ring.extend(draft, request.layout(), request.stage()),
+        state ->
+            new Extended(
+                state
+                    .plan()
+                    .generation(request.layout())
+                    .map(ring -> request.stage() < ring.posts().size())
+                    .orElse(true)));
+  }
+
+  CompletableFuture<Done> broken(Broken report) {
+    return rounds.petition(
+        draft -> ring.broken(draft, report.layout(), report.suspect()), _ -> Done.DONE);
+  }
+
+  CompletableFuture<Done> lost(Lost report) {
+    return rounds.petition(draft -> ring.lost(draft, report.layout()), _ -> Done.DONE);
+  }
+
+  CompletableFuture<Done> overflowed(Overflowed report) {
+    return rounds.petition(
+        draft -> {
+          if (draft.plan().serving().layoutId().equals(report.layout())) {
+            ring.full(draft, report.lastExact());
+          } else if (draft.plan().generation(report.layout()).isPresent()) {
+            orders.overflowed(draft, report.last());
+          }
+        },
+        _ -> Done.DONE);
+  }
+
+  CompletableFuture<Orders> place(Place request) {
+    return rounds.petition(
+        draft -> orders.place(draft, request.terms()),
+        state -> find(state, request.terms().kind(), request.terms().id()));
+  }
+
+  CompletableFuture<Orders> withdraw(Withdraw request) {
+    return rounds.petition(
+        draft -> orders.withdraw(draft, request),
+        state -> find(state, request.kind(), request.id()));
+  }
+
+  CompletableFuture<Orders> find(Find request) {
+    return rounds.read(state -> find(state, request.kind(), request.id()));
+  }
+
+  CompletableFuture<Policies> setPolicy(SetPolicy request) {
+    return rounds.petition(
+        draft -> OrderSteward.setPolicy(draft, request),
+        state -> new Policies(state.plan().policies()));
+  }
+
+  CompletableFuture<Present> read() {
+    return rounds.read(
+        state ->
+            new Present(
+                state.ledger().watermark(), state.ledger().positions(), state.plan().version()));
+  }
+
+  CompletableFuture<Status> status(AskStatus asker) {
+    return rounds.read(state -> new Overview(state, roster, watch, throttle).describe(self, asker));
+  }
+
+  @Override
+  public void beforePetitions(Draft draft) {
+    draft.advance(reached, stampedThrough);
+  }
+
+  @Override
+  public void afterPetitions(Draft draft) {
+    if (loop.nowMillis() >= nextTendMillis) {
+      nextTendMillis = loop.nowMillis() + TEND_EVERY_MILLIS;
+      orders.tend(draft);
+      ring.tend(draft);
+      copies.tend(draft);
+      ready =
+          draft.plan().memberIds().stream()
+              .filter(roster::isReady)
+              .collect(Collectors.toUnmodifiableSet());
+    }
+  }
+
+  @Override
+  public void committed(ControlState state) {
+    watch.committed(state);
+    Generation serving = state.plan().serving();
+    watch
+        .progress(serving)
+        .filter(_ -> !serving.isFull())
+        .ifPresentOrElse(
+            progress ->
+                throttle.ringMoves(progress.fed(), state.ledger().saved(), loop.nowMillis()),
+            throttle::ringStands);
+    List<Held<?>> due = held.stream().filter(reply -> reply.isDue().test(state)).toList();
+    due.forEach(this::release);
+  }
+
+  private Orders find(ControlState state, Order.Kind kind, @Nullable String id) {
+    Plan plan = state.plan();
+    List<Directive> found =
+        id == null
+            ? OrderSteward.list(plan, kind)
+            : List.of(
+                OrderSteward.find(plan, kind, id)
+                    .orElseThrow(() -> OrderSteward.unknown(kind, id)));
+    Generation building = plan.building();
+    if (building == null) {
+      return new Orders(found, 0, null);
+    }
+    long saved = state.ledger().saved();
+    long fed = watch.progress(building).orElse(state.checkpoint(building)).fed();
+    return new Orders(
+        found, Math.min(1, fed / (double) Math.max(1, saved)), watch.secondsLeft(building, saved));
+  }
+
+  private <R> CompletableFuture<R> hold(
+      Predicate<ControlState> isDue, Function<ControlState, R> answer) {
+    var waiting = new Held<>(isDue, answer, new CompletableFuture<>());
+    if (isDue.test(rounds.state())) {
+      waiting.send(rounds.state());
+    } else {
+      held.add(waiting);
+      loop.after(HOLD_MILLIS, () -> release(waiting));
+    }
+    return waiting.reply();
+  }
+
+  private void release(Held<?> waiting) {
+    if (held.remove(waiting)) {
+      waiting.send(rounds.state());
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.ringstream.control;
+
+import io.ringstream.forest.Extent;
+import io.ringstream.plan.LayoutId;
+import io.ringstream.plan.Plan;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** What control's leader has heard from the nodes. A new leader starts again from nothing. */
+final class Roster {
+  static final long SILENCE_MILLIS = 2_000;
+  private static final long SUSPICION_MILLIS = 5_000;
+
+  private final LongSupplier clock;
+  private final long sinceMillis;
+  private final Map<Integer, Heard> heard = new HashMap<>();
+  private final Map<Integer, Long> suspectedAt = new HashMap<>();
+
+  private record Heard(Vitals vitals, long atMillis) {}
+
+  Roster(LongSupplier clock) {
+    this.clock = clock;
+    this.sinceMillis = clock.getAsLong();
+  }
+
+  void heard(int node, Vitals vitals) {
+    heard.put(node, new Heard(vitals, clock.getAsLong()));
+  }
+
+  /** Another node cannot reach it, though control may. */
+  void suspect(int node) {
+    suspectedAt.put(node, clock.getAsLong());
+  }
+
+  boolean isSuspect(int node) {
+    Long at = suspectedAt.get(node);
+    return at != null && clock.getAsLong() - at < SUSPICION_MILLIS;
+  }
+
+  long silentMillis(int node) {
+    Heard last = heard.get(node);
+    return clock.getAsLong() - (last == null ? sinceMillis : last.atMillis());
+  }
+
+  /** Neither this nor {@link #isUp} holds for a node that a new leader has yet to hear from. */
+  boolean isDown(int node) {
+    return silentMillis(node) >= SILENCE_MILLIS;
+  }
+
+  boolean isUp(int node) {
+    return vitals(node).isPresent();
+  }
+
+  /** Empty unless the node is up. */
+  Optional<Vitals> vitals(int node) {
+    return isDown(node) ? Optional.empty() : lastVitals(node);
+  }
+
+  Optional<Vitals> lastVitals(int node) {
+    return Optional.ofNullable(heard.get(node)).map(Heard::vitals);
+  }
+
+  Optional<Vitals.Copy> copy(int node, int group) {
+    return vitals(node).flatMap(vitals -> vitals.copy(group));
+  }
+
+  boolean hasCompleteCopy(int node, int group) {
+    return copy(node, group).filter(Vitals.Copy::complete).isPresent();
+  }
+
+  Optional<Integer> leaderOf(Plan plan, int group) {
+    return plan.placement(group).holders().stream()
+        .filter(node -> copy(node, group).filter(Vitals.Copy::leads).isPresent())
+        .findFirst();
+  }
+
+  /** Up, with every copy that it has opened complete. */
+  boolean isReady(int node) {
+    return vitals(node)
+        .filter(
+            vitals ->
+                vitals.planVersion() > 0
+                    && vitals.copies().stream().allMatch(Vitals.Copy::complete))
+        .isPresent();
+  }
+
+  boolean keeps(int node, LayoutId layout, int stage, Extent extent) {
+    return vitals(node).filter(vitals -> vitals.keeps(layout, stage, extent)).isPresent();
+  }
+
+  /** The blocks that one generation may have, if every stage were as small as the smallest. */
+  long room(Plan plan) {
+    long smallest =
+        plan.workers().stream()
+            .flatMap(node -> lastVitals(node).stream())
+            .mapToLong(Vitals::stageCapacity)
+            .min()
+            .orElse(1);
+    return smallest * plan.maxStages();
+  }
+
+  boolean hasHeardFromAll(Plan plan) {
+    return plan.workers().stream().allMatch(node -> isUp(node) || isDown(node));
+  }
+}

@@ -1,0 +1,215 @@
+package io.ringstream.cut;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
+import io.ringstream.net.Loop;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.StandingPolicy;
+import io.ringstream.shard.ShardMessages.Surveyed;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders the cuts that standing policies call for. It runs beside control's leader, as one more
+ * client; a cut's id follows from the plan, so two nodes that both think they lead order it once.
+ */
+public final class PolicyRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
+  private static final long CHECK_EVERY_MILLIS = 1_000;
+
+  /**
+   * Aging waits for this share of new links, or a fill that links did not cause would eat them all.
+   */
+  private static final double MIN_GROWTH = 0.1;
+
+  private final Loop loop;
+  private final Briefing briefing;
+  private final OrderDesk desk;
+  private final Supplier<CompletableFuture<Status>> status;
+  private final InstantSource calendar;
+  private final BooleanSupplier leads;
+
+  public PolicyRunner(
+      Loop loop,
+      Briefing briefing,
+      OrderDesk desk,
+      Supplier<CompletableFuture<Status>> status,
+      InstantSource calendar,
+      BooleanSupplier leads) {
+    this.loop = loop;
+    this.briefing = briefing;
+    this.desk = desk;
+    this.status = status;
+    this.calendar = calendar;
+    this.leads = leads;
+    loop.execute(this::check);
+  }
+
+  /**
+   * Refuses a policy that makes no sense; otherwise returns a predicate of it, for the compiler.
+   */
+  static String validate(Policy policy) {
+    return switch (policy) {
+      case Policy.Schedule schedule
+          when schedule.everySeconds() >= 1 && schedule.everySeconds() < Integer.MAX_VALUE ->
+          schedule.drop();
+      case Policy.Aging aging
+          when isShare(aging.threshold()) && isShare(aging.keep()) && aging.keep() < 1 ->
+          unspared(aging);
+      case Policy.Schedule _ ->
+          throw new Refusal(
+              Code.INVALID_REQUEST, "every_seconds must be at least 1, and less than a lifetime.");
+      case Policy.Aging _ ->
+          throw new Refusal(
+              Code.INVALID_REQUEST, "threshold and keep are shares, between 0 and 1.");
+    };
+  }
+
+  /**
+   * The time before which {@code share} of all links are unspared, going by each shard's sample.
+   */
+  static OptionalLong threshold(List<Surveyed> shards, double share) {
+    var weightByTime = new TreeMap<Long, Double>();
+    double toDrop = 0;
+    for (Surveyed shard : shards) {
+      toDrop += share * (shard.matching() + shard.others());
+      for (long time : shard.matchingTimes()) {
+        weightByTime.merge(
+            time, (double) shard.matching() / shard.matchingTimes().length, Double::sum);
+      }
+    }
+    for (Map.Entry<Long, Double> entry : weightByTime.entrySet()) {
+      toDrop -= entry.getValue();
+      if (toDrop <= 0) {
+        return OptionalLong.of(entry.getKey());
+      }
+    }
+    return weightByTime.isEmpty() ? OptionalLong.empty() : OptionalLong.of(weightByTime.lastKey());
+  }
+
+  private void check() {
+    Plan plan = briefing.latest();
+    CompletableFuture<?> work = completedFuture(true);
+    if (plan != null && leads.getAsBoolean() && plan.endedOrders() == plan.orders().size()) {
+      for (var policy : plan.policies().entrySet()) {
+        work = work.thenCompose(_ -> run(plan, policy.getKey(), policy.getValue()));
+      }
+    }
+    loop.when(
+        work,
+        _ -> loop.after(CHECK_EVERY_MILLIS, this::check),
+        failure -> {
+          LOG.info("A policy will be tried again: {}", failure.getMessage());
+          loop.after(CHECK_EVERY_MILLIS, this::check);
+        });
+  }
+
+  private CompletableFuture<?> run(Plan plan, String name, StandingPolicy standing) {
+    String by = "policy " + name;
+    List<Directive> earlier =
+        plan.orders().stream().filter(order -> order.terms().by().equals(by)).toList();
+    String id = freeId(plan, name, earlier.size() + 1);
+    return switch (standing.policy()) {
+      case Policy.Schedule schedule -> {
+        long periodMillis = schedule.everySeconds() * 1_000;
+        long lastMillis = earlier.isEmpty() ? 0 : earlier.getLast().terms().atMillis();
+        long lastPeriod = Math.max(0, lastMillis - standing.sinceMillis()) / periodMillis;
+        boolean due = (calendar.millis() - standing.sinceMillis()) / periodMillis > lastPeriod;
+        yield due
+            ? desk.place(Order.Kind.CUT, id, schedule.drop(), null, by)
+            : completedFuture(false);
+      }
+      case Policy.Aging aging ->
+          status
+              .get()
+              .thenCompose(
+                  now ->
+                      isDue(aging, earlier, now)
+                          ? age(aging, earlier, id, by)
+                          : completedFuture(false));
+    };
+  }
+
+  private static boolean isDue(Policy.Aging aging, List<Directive> earlier, Status status) {
+    boolean forestFills =
+        !status.generations().isEmpty()
+            && status.generations().getFirst().fill() >= aging.threshold();
+    boolean diskFills =
+        status.nodes().stream().anyMatch(node -> node.diskFill() >= aging.threshold());
+    if (earlier.isEmpty() || failuresInARow(earlier) > 0) {
+      return (forestFills || diskFills) && failuresInARow(earlier) < 4;
+    }
+    Directive last = earlier.getLast();
+    long kept = last.state() instanceof Directive.Done done ? done.kept() : 0;
+    boolean hasGrown =
+        status.linksSaved() - LongStream.of(last.positions()).sum() > MIN_GROWTH * kept;
+    return hasGrown && (forestFills || (diskFills && last.isSettled()));
+  }
+
+  /** If what was left did not fit, the next try keeps that share of it again. */
+  private CompletableFuture<Boolean> age(
+      Policy.Aging aging, List<Directive> earlier, String id, String by) {
+    double keep = Math.pow(aging.keep(), 1 + failuresInARow(earlier));
+    return desk.survey(unspared(aging))
+        .thenCompose(
+            findings -> {
+              OptionalLong last = threshold(findings.shards(), 1 - keep);
+              return last.isEmpty()
+                  ? completedFuture(false)
+                  : desk.place(
+                          Order.Kind.CUT,
+                          id,
+                          "time <= timestamp(\""
+                              + Instant.ofEpochMilli(last.getAsLong())
+                              + "\") && "
+                              + unspared(aging),
+                          null,
+                          by)
+                      .thenApply(_ -> true);
+            });
+  }
+
+  private static int failuresInARow(List<Directive> cuts) {
+    return (int)
+        cuts.reversed().stream().takeWhile(cut -> cut.state() instanceof Directive.Failed).count();
+  }
+
+  private static String freeId(Plan plan, String name, int count) {
+    String id = name.substring(0, Math.min(name.length(), 100)) + "." + count;
+    return plan.orders().stream().anyMatch(order -> order.terms().id().equals(id))
+        ? freeId(plan, name, count + 1)
+        : id;
+  }
+
+  private static String unspared(Policy.Aging aging) {
+    List<String> tags = Objects.requireNonNullElse(aging.exceptTags(), List.of());
+    return tags.isEmpty()
+        ? "true"
+        : tags.stream()
+            .map(tag -> "!(\"" + tag.replace("\\", "\\\\").replace("\"", "\\\"") + "\" in tags)")
+            .collect(Collectors.joining(" && "));
+  }
+
+  private static boolean isShare(double value) {
+    return value > 0 && value <= 1;
+  }
+}

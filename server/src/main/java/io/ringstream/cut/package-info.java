@@ -1,0 +1,5 @@
+/**
+ * Where cuts and other orders come from: an analyst's request, or a standing policy. Control's
+ * {@code OrderSteward} sees them through, and the shards' {@code Rules} apply them.
+ */
+package io.ringstream.cut;

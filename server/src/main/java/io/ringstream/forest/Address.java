@@ -1,0 +1,38 @@
+package io.ringstream.forest;
+
+/**
+ * Where a link is stored, for good, as one long. The forest keeps addresses in place of names.
+ *
+ * <pre>
+ * 0 (2 bits) | end (1) | shard (11) | position (50)
+ * </pre>
+ *
+ * The end is set only where the address stands for an entity: 0 for the source, 1 for the other.
+ */
+public final class Address {
+  public static final int MAX_SHARDS = 1 << 11;
+  private static final int POSITION_BITS = 50;
+  private static final long DST = 1L << 61;
+
+  private Address() {}
+
+  public static long of(int shard, long position) {
+    return (long) shard << POSITION_BITS | position;
+  }
+
+  public static int shard(long address) {
+    return (int) (address >>> POSITION_BITS) & (MAX_SHARDS - 1);
+  }
+
+  public static long position(long address) {
+    return address & ((1L << POSITION_BITS) - 1);
+  }
+
+  static long dstOf(long link) {
+    return link | DST;
+  }
+
+  public static boolean isDst(long address) {
+    return (address & DST) != 0;
+  }
+}

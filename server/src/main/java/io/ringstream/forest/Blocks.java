@@ -1,0 +1,244 @@
+package io.ringstream.forest;
+
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A union-find over labels, in a fixed 31 bytes a block. Blocks are numbered as they are added.
+ *
+ * <pre>
+ * index   5 bytes a block: slots of i32, at most 80% full: some bits of the label | block + 1
+ * block  26 bytes: label (128) | 80 bits, which are
+ *                    for a root:  1 | size (37) | first (26) | unused (16)
+ *                    otherwise:   0 | 0 | neighbour's high bits (10) | join (26) | parent (26) | neighbour's low bits (16)
+ * </pre>
+ *
+ * The root of a set is its block with the smallest label. Labels are random, so this balances the
+ * trees as well as joining by size would, and the root's label is the set's.
+ *
+ * <p>Three structures share those bits. <i>Parents</i> find the root quickly. <i>Neighbours</i>
+ * follow the real tree links towards the root, for paths. And each set is a list from its
+ * <i>first</i> block to its root, for members; the rest of that list is in the journal, in the
+ * record of the <i>join</i> by which a block stopped being a root.
+ */
+final class Blocks implements AutoCloseable {
+  static final int NONE = -1;
+  private static final int BLOCK_BYTES = 26;
+  private static final int INDEX_BYTES = 5;
+  private static final int NUMBER_BITS = 26;
+  private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+  private static final long SIZE_MASK = (1L << 37) - 1;
+  private static final long ROOT = Long.MIN_VALUE;
+  private static final int WARM_AHEAD = 128;
+
+  private final int capacity;
+  private final long slots;
+  private final int blockMask;
+  private final OffHeap memory;
+  private final MemorySegment index;
+  private final MemorySegment blocks;
+  private int count;
+
+  // Only there so that the compiler keeps the reads that warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
+  Blocks(int capacity) {
+    this.capacity = capacity;
+    this.slots = (long) capacity * INDEX_BYTES / Integer.BYTES + 1;
+    this.blockMask = 2 * Integer.highestOneBit(capacity) - 1;
+    this.memory = new OffHeap(slots * Integer.BYTES + (long) capacity * BLOCK_BYTES);
+    this.index = memory.segment().asSlice(0, slots * Integer.BYTES);
+    this.blocks = memory.segment().asSlice(slots * Integer.BYTES);
+  }
+
+  static int capacityOf(long bytes) {
+    return (int) Math.min((bytes - Integer.BYTES) / (BLOCK_BYTES + INDEX_BYTES), NUMBER_MASK);
+  }
+
+  int capacity() {
+    return capacity;
+  }
+
+  int count() {
+    return count;
+  }
+
+  int find(long high, long low) {
+    int tag = tag(low);
+    for (long slot = home(low); ; slot = after(slot)) {
+      int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
+      if (entry == 0) {
+        return NONE;
+      }
+      int block = (entry & blockMask) - 1;
+      if ((entry & ~blockMask) == tag && low(block) == low && high(block) == high) {
+        return block;
+      }
+    }
+  }
+
+  /**
+   * Finds many labels. One lookup would wait for memory twice; touching the slots and then the
+   * blocks of a whole run first lets the processor wait for many at once.
+   */
+  int[] findAll(long[] labels, int labelCount) {
+    int[] found = new int[labelCount];
+    for (int from = 0; from < labelCount; from += WARM_AHEAD) {
+      int to = Math.min(labelCount, from + WARM_AHEAD);
+      for (int i = from; i < to; i++) {
+        found[i] = index.getAtIndex(JAVA_INT_UNALIGNED, home(labels[2 * i + 1]));
+      }
+      for (int i = from; i < to; i++) {
+        found[i] = likely(labels[2 * i + 1]);
+      }
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        int block = Math.max(found[i], 0);
+        sum += high(block) + word(block);
+      }
+      warmed = sum;
+      for (int i = from; i < to; i++) {
+        if (found[i] != NONE
+            && (high(found[i]) != labels[2 * i] || low(found[i]) != labels[2 * i + 1])) {
+          found[i] = find(labels[2 * i], labels[2 * i + 1]);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Adds a label that is not here yet, as a set of {@code size} entities. There must be room. */
+  int add(long high, long low, long size) {
+    int block = count++;
+    blocks.set(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES, high);
+    blocks.set(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES + 8, low);
+    makeRoot(block, size, block);
+    long slot = home(low);
+    while (index.getAtIndex(JAVA_INT_UNALIGNED, slot) != 0) {
+      slot = after(slot);
+    }
+    index.setAtIndex(JAVA_INT_UNALIGNED, slot, tag(low) | (block + 1));
+    return block;
+  }
+
+  int root(int block) {
+    int root = block;
+    while (!isRoot(root)) {
+      root = (int) word(root) & NUMBER_MASK;
+    }
+    for (int at = block; at != root; ) {
+      long word = word(at);
+      int parent = (int) word & NUMBER_MASK;
+      if (parent != root) {
+        setWord(at, (word & ~NUMBER_MASK) | root);
+      }
+      at = parent;
+    }
+    return root;
+  }
+
+  /** Of two roots, the one that stays a root when they are joined. */
+  int smaller(int a, int b) {
+    int order = high(a) != high(b) ? Long.compare(high(a), high(b)) : Long.compare(low(a), low(b));
+    return order < 0 ? a : b;
+  }
+
+  /**
+   * Joins the set of root {@code absorbed} into that of {@code root}, by a tree link between the
+   * block {@code inner} of the one and the block {@code outer} of the other.
+   */
+  void join(int root, int outer, int absorbed, int inner, int joinNumber) {
+    makeRoot(root, size(root) + size(absorbed), first(absorbed));
+    setWord(absorbed, (long) joinNumber << NUMBER_BITS | root);
+    // The absorbed tree now hangs from the new link, so the way to its old root is turned round.
+    int towardsRoot = outer;
+    for (int at = inner; towardsRoot != absorbed; ) {
+      int next = neighbour(at);
+      setNeighbour(at, towardsRoot);
+      towardsRoot = at;
+      at = next;
+    }
+  }
+
+  boolean isRoot(int block) {
+    return word(block) < 0;
+  }
+
+  long high(int block) {
+    return blocks.get(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES);
+  }
+
+  long low(int block) {
+    return blocks.get(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES + 8);
+  }
+
+  long size(int root) {
+    return (word(root) >>> NUMBER_BITS) & SIZE_MASK;
+  }
+
+  int first(int root) {
+    return (int) word(root) & NUMBER_MASK;
+  }
+
+  /** The join by which a block stopped being a root; for a root, later than any. */
+  int joinNumber(int block) {
+    return isRoot(block) ? Integer.MAX_VALUE : (int) (word(block) >>> NUMBER_BITS) & NUMBER_MASK;
+  }
+
+  int neighbour(int block) {
+    int high = (int) (word(block) >>> (2 * NUMBER_BITS)) & (NUMBER_MASK >>> Character.SIZE);
+    return high << Character.SIZE
+        | blocks.get(JAVA_CHAR_UNALIGNED, (long) block * BLOCK_BYTES + 24);
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  /** The first block whose slot matches the label, which is nearly always the right one. */
+  private int likely(long low) {
+    int tag = tag(low);
+    for (long slot = home(low); ; slot = after(slot)) {
+      int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
+      if (entry == 0 || (entry & ~blockMask) == tag) {
+        return (entry & blockMask) - 1;
+      }
+    }
+  }
+
+  // Both come from the low half: the high half of a set's label is a minimum, and far from uniform.
+  private long home(long low) {
+    return Math.unsignedMultiplyHigh(low, slots);
+  }
+
+  private int tag(long low) {
+    return (int) low & ~blockMask;
+  }
+
+  private long after(long slot) {
+    return slot + 1 == slots ? 0 : slot + 1;
+  }
+
+  private void makeRoot(int block, long size, int first) {
+    setWord(block, ROOT | size << NUMBER_BITS | first);
+  }
+
+  private void setNeighbour(int block, int neighbour) {
+    long others = word(block) & ((1L << (2 * NUMBER_BITS)) - 1);
+    setWord(block, others | (long) (neighbour >>> Character.SIZE) << (2 * NUMBER_BITS));
+    blocks.set(JAVA_CHAR_UNALIGNED, (long) block * BLOCK_BYTES + 24, (char) neighbour);
+  }
+
+  private long word(int block) {
+    return blocks.get(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES + 16);
+  }
+
+  private void setWord(int block, long word) {
+    blocks.set(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES + 16, word);
+  }
+}

@@ -1,0 +1,133 @@
+package io.ringstream.forest;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/**
+ * Links on their way round the ring. Each distinct label stands once in a table, and links point
+ * into it, so a stage looks up a hub once however many links it has. A stage changes it in place.
+ *
+ * <pre>
+ * labels i32 | links i32 | first address i64 | sized u8
+ * | 2 i64 a label | if sized, a varint size a label | 2 u16 a link | i32 a link: its address, less the first
+ * </pre>
+ */
+public final class Bundle {
+  public static final int MAX_LABELS = 1 << 16;
+  private static final int HEADER_BYTES = 17;
+
+  final long[] labels;
+
+  /** The number of entities behind each label; 0 for an entity that no stage has known yet. */
+  final long[] sizes;
+
+  /** The source and then the destination of each link, as numbers of labels. */
+  final char[] ends;
+
+  final int[] offsets;
+  final long firstAddress;
+  int labelCount;
+  int linkCount;
+
+  Bundle(int maxLabels, int maxLinks, long firstAddress) {
+    this.labels = new long[2 * maxLabels];
+    this.sizes = new long[maxLabels];
+    this.ends = new char[2 * maxLinks];
+    this.offsets = new int[maxLinks];
+    this.firstAddress = firstAddress;
+  }
+
+  public int links() {
+    return linkCount;
+  }
+
+  public byte[] encode() {
+    int sizeBytes = 0;
+    boolean sized = false;
+    for (int label = 0; label < labelCount; label++) {
+      sizeBytes += Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(sizes[label] | 1), 7);
+      sized |= sizes[label] != 0;
+    }
+    var out =
+        ByteBuffer.allocate(
+                HEADER_BYTES + 16 * labelCount + (sized ? sizeBytes : 0) + 8 * linkCount)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    out.putInt(labelCount).putInt(linkCount).putLong(firstAddress).put((byte) (sized ? 1 : 0));
+    take(out, 16 * labelCount).asLongBuffer().put(labels, 0, 2 * labelCount);
+    for (int label = 0; sized && label < labelCount; label++) {
+      long size = sizes[label];
+      for (; size >= 0x80; size >>>= 7) {
+        out.put((byte) (size | 0x80));
+      }
+      out.put((byte) size);
+    }
+    take(out, 4 * linkCount).asCharBuffer().put(ends, 0, 2 * linkCount);
+    take(out, 4 * linkCount).asIntBuffer().put(offsets, 0, linkCount);
+    return out.array();
+  }
+
+  public static Bundle decode(byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int labelCount = Objects.checkIndex(in.getInt(), MAX_LABELS + 1);
+    int linkCount = Objects.checkIndex(in.getInt(), bytes.length / 8);
+    var bundle = new Bundle(labelCount, linkCount, in.getLong());
+    bundle.labelCount = labelCount;
+    bundle.linkCount = linkCount;
+    boolean sized = in.get() != 0;
+    take(in, 16 * labelCount).asLongBuffer().get(bundle.labels);
+    for (int label = 0; sized && label < labelCount; label++) {
+      byte part = -1;
+      for (int shift = 0; part < 0; shift += 7) {
+        part = in.get();
+        bundle.sizes[label] |= (part & 0x7fL) << shift;
+      }
+    }
+    take(in, 4 * linkCount).asCharBuffer().get(bundle.ends);
+    take(in, 4 * linkCount).asIntBuffer().get(bundle.offsets);
+    return bundle;
+  }
+
+  /**
+   * Lets the links leave that are before {@code firstLink}, or whose ends are now one known set,
+   * and with them the labels that nothing needs any more.
+   *
+   * @param sameAs for each label, the first with the same value
+   */
+  void shed(int firstLink, int[] sameAs) {
+    int[] renumbered = new int[labelCount];
+    int kept = 0;
+    for (int link = firstLink; link < linkCount; link++) {
+      int src = sameAs[ends[2 * link]];
+      int dst = sameAs[ends[2 * link + 1]];
+      // A link from an unknown entity to itself still has to create it.
+      if (src != dst || sizes[src] == 0) {
+        renumbered[src] = 1;
+        renumbered[dst] = 1;
+        ends[2 * kept] = (char) src;
+        ends[2 * kept + 1] = (char) dst;
+        offsets[kept++] = offsets[link];
+      }
+    }
+    linkCount = kept;
+    int needed = 0;
+    for (int label = 0; label < labelCount; label++) {
+      if (renumbered[label] != 0) {
+        labels[2 * needed] = labels[2 * label];
+        labels[2 * needed + 1] = labels[2 * label + 1];
+        sizes[needed] = sizes[label];
+        renumbered[label] = needed++;
+      }
+    }
+    labelCount = needed;
+    for (int end = 0; end < 2 * linkCount; end++) {
+      ends[end] = (char) renumbered[ends[end]];
+    }
+  }
+
+  private static ByteBuffer take(ByteBuffer buffer, int bytes) {
+    ByteBuffer part = buffer.slice(buffer.position(), bytes).order(buffer.order());
+    buffer.position(buffer.position() + bytes);
+    return part;
+  }
+}

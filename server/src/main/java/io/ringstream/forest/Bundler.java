@@ -1,0 +1,85 @@
+package io.ringstream.forest;
+
+import io.ringstream.link.Chunk;
+import io.ringstream.link.Dictionary;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+
+/**
+ * Makes a bundle of stored links. It keeps only a spanning forest of them, which joins exactly what
+ * they all would; repeats and cycles within the bundle never enter the ring.
+ */
+public final class Bundler {
+  private final Fingerprints fingerprints;
+  private final Bundle bundle;
+  private final int[] slots;
+  private final char[] parents;
+
+  /** For at most {@code maxLinks} links, whose addresses are all near {@code firstAddress}. */
+  public Bundler(Label key, long firstAddress, int maxLinks) {
+    int maxLabels = Objects.checkIndex(2 * maxLinks, Bundle.MAX_LABELS + 1);
+    this.fingerprints = new Fingerprints(key);
+    this.bundle = new Bundle(maxLabels, maxLinks, firstAddress);
+    this.slots = new int[Integer.highestOneBit(maxLabels | 1) * 4];
+    this.parents = new char[maxLabels];
+  }
+
+  /** Adds the given rows of a chunk, whose links are stored at {@code positions}. */
+  public void add(Chunk chunk, BitSet rows, long[] positions) {
+    int[] labelOfName = new int[chunk.names().size()];
+    Arrays.fill(labelOfName, -1);
+    long firstPosition = Address.position(bundle.firstAddress);
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      int labelsBefore = bundle.labelCount;
+      int src = label(chunk.names(), chunk.src()[row], labelOfName);
+      int dst = label(chunk.names(), chunk.dst()[row], labelOfName);
+      int srcRoot = root(src);
+      int dstRoot = root(dst);
+      if (srcRoot != dstRoot || bundle.labelCount > labelsBefore) {
+        parents[Math.max(srcRoot, dstRoot)] = (char) Math.min(srcRoot, dstRoot);
+        bundle.ends[2 * bundle.linkCount] = (char) src;
+        bundle.ends[2 * bundle.linkCount + 1] = (char) dst;
+        bundle.offsets[bundle.linkCount++] = Math.toIntExact(positions[row] - firstPosition);
+      }
+    }
+  }
+
+  public Bundle bundle() {
+    return bundle;
+  }
+
+  private int label(Dictionary names, int name, int[] labelOfName) {
+    if (labelOfName[name] < 0) {
+      labelOfName[name] = intern(names, name);
+    }
+    return labelOfName[name];
+  }
+
+  private int intern(Dictionary names, int name) {
+    int fresh = bundle.labelCount;
+    long[] labels = bundle.labels;
+    fingerprints.write(names.bytes(), names.start(name), names.end(name), labels, 2 * fresh);
+    int mask = slots.length - 1;
+    int slot = (int) labels[2 * fresh + 1] & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int known = slots[slot] - 1;
+      if (labels[2 * known] == labels[2 * fresh]
+          && labels[2 * known + 1] == labels[2 * fresh + 1]) {
+        return known;
+      }
+    }
+    parents[fresh] = (char) fresh;
+    slots[slot] = ++bundle.labelCount;
+    return fresh;
+  }
+
+  private int root(int label) {
+    int at = label;
+    while (parents[at] != at) {
+      parents[at] = parents[parents[at]];
+      at = parents[at];
+    }
+    return at;
+  }
+}

@@ -1,0 +1,24 @@
+package io.ringstream.forest;
+
+/**
+ * Some of a group's members, while they are being worked out stage by stage, from the last back.
+ */
+public sealed interface Portion {
+  long size();
+
+  /** One member, by the end of a link that names it. */
+  record Entity(long address) implements Portion {
+    @Override
+    public long size() {
+      return 1;
+    }
+  }
+
+  /** A whole set, made by an earlier stage. */
+  record Inherited(Label label, long size) implements Portion {}
+
+  /**
+   * The {@code size} members in a stage's list from {@code block} on. Later joins never split it.
+   */
+  record Run(int stage, int block, long size) implements Portion {}
+}

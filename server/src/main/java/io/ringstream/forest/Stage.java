@@ -1,0 +1,197 @@
+package io.ringstream.forest;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One stage of the ring. As the builder it joins the links that reach it. Once it is full it is
+ * sealed, never changes again, and only relabels what passes through to the next.
+ */
+public final class Stage implements AutoCloseable {
+  private final int index;
+  private final Blocks blocks;
+  private final Journal journal;
+  private final History history;
+  private boolean sealed;
+  private long entities;
+  private int joins;
+  private long largest;
+
+  /** An empty stage. If the journal is not empty, {@link #replay} must be given all of it. */
+  public Stage(int index, int capacity, Journal journal) {
+    this.index = index;
+    this.blocks = new Blocks(capacity);
+    this.journal = journal;
+    this.history = new History(journal);
+  }
+
+  /** How many blocks fit in that much memory. */
+  public static int capacityOf(long bytes) {
+    return Blocks.capacityOf(bytes);
+  }
+
+  /** Does again what the next frames of the journal record. False if the stage is too small. */
+  public boolean replay(Journal.Frames frames) {
+    var replay =
+        new History.Replay() {
+          boolean fits = true;
+
+          @Override
+          public void block(long high, long low, long origin) {
+            fits &= blocks.count() < blocks.capacity();
+            if (fits) {
+              addBlock(high, low, origin);
+            }
+          }
+
+          @Override
+          public void join(int src, int dst) {
+            if (fits) {
+              joinSets(src, blocks.root(src), dst, blocks.root(dst));
+            }
+          }
+        };
+    history.replay(frames, replay);
+    return replay.fits;
+  }
+
+  /** For a stage that was loaded or set back: whether there is one after it. */
+  public void setSealed(boolean hasSuccessor) {
+    sealed = hasSuccessor;
+  }
+
+  public boolean isSealed() {
+    return sealed;
+  }
+
+  /** Takes what it can of the bundle. What is left in it is for the next stage. */
+  public void pass(Bundle bundle) {
+    int[] found = blocks.findAll(bundle.labels, bundle.labelCount);
+    int taken = 0;
+    while (!sealed && taken < bundle.linkCount) {
+      if (take(bundle, taken, found)) {
+        taken++;
+      } else {
+        sealed = true;
+      }
+    }
+    if (taken == bundle.linkCount) {
+      bundle.linkCount = 0;
+      bundle.labelCount = 0;
+    } else {
+      bundle.shed(taken, relabel(bundle, found));
+    }
+  }
+
+  public Sighting pass(Sighting sighting) {
+    int block = blocks.find(sighting.label().high(), sighting.label().low());
+    if (block == Blocks.NONE) {
+      return sighting;
+    }
+    int root = blocks.root(block);
+    List<Sighting.Step> steps = sighting.steps();
+    if (steps != null) {
+      steps =
+          Stream.concat(
+                  steps.stream(),
+                  Stream.of(new Sighting.Step(index, block, root, blocks.first(root))))
+              .toList();
+    }
+    return new Sighting(new Label(blocks.high(root), blocks.low(root)), blocks.size(root), steps);
+  }
+
+  /** Where the stage stands. Its journal can later be cut back to exactly this point. */
+  public Tally tally() {
+    history.closeFrame();
+    return new Tally(journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest);
+  }
+
+  public Evidence evidence() {
+    history.closeFrame();
+    return new Evidence(index, blocks, history);
+  }
+
+  @Override
+  public void close() {
+    blocks.close();
+  }
+
+  /** Joins one link, unless it needs more room than is left. */
+  private boolean take(Bundle bundle, int link, int[] found) {
+    int srcLabel = bundle.ends[2 * link];
+    int dstLabel = bundle.ends[2 * link + 1];
+    long address = bundle.firstAddress + bundle.offsets[link];
+    if (found[srcLabel] == Blocks.NONE || found[dstLabel] == Blocks.NONE) {
+      if (blocks.count() + 2 > blocks.capacity()) {
+        return false;
+      }
+      admit(bundle, srcLabel, address, found);
+      admit(bundle, dstLabel, Address.dstOf(address), found);
+    }
+    int src = found[srcLabel];
+    int dst = found[dstLabel];
+    int srcRoot = blocks.root(src);
+    int dstRoot = blocks.root(dst);
+    if (srcRoot != dstRoot) {
+      int root = blocks.smaller(srcRoot, dstRoot);
+      history.addJoin(src, dst, root, blocks.first(root), address);
+      joinSets(src, srcRoot, dst, dstRoot);
+    }
+    return true;
+  }
+
+  private void admit(Bundle bundle, int label, long address, int[] found) {
+    if (found[label] == Blocks.NONE) {
+      long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
+      found[label] = addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
+      history.addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
+    }
+  }
+
+  private int addBlock(long high, long low, long origin) {
+    if (origin >= 0) {
+      entities++;
+      largest = Math.max(largest, 1);
+    }
+    return blocks.add(high, low, origin >= 0 ? 1 : -origin);
+  }
+
+  private void joinSets(int src, int srcRoot, int dst, int dstRoot) {
+    largest = Math.max(largest, blocks.size(srcRoot) + blocks.size(dstRoot));
+    if (blocks.smaller(srcRoot, dstRoot) == srcRoot) {
+      blocks.join(srcRoot, src, dstRoot, dst, joins++);
+    } else {
+      blocks.join(dstRoot, dst, srcRoot, src, joins++);
+    }
+  }
+
+  /**
+   * Gives each known label that of its set, and returns for each the first that is now the same.
+   */
+  private int[] relabel(Bundle bundle, int[] found) {
+    int[] sameAs = new int[bundle.labelCount];
+    int[] slots = new int[Integer.highestOneBit(bundle.labelCount) * 4];
+    int mask = slots.length - 1;
+    for (int label = 0; label < bundle.labelCount; label++) {
+      sameAs[label] = label;
+      if (found[label] == Blocks.NONE) {
+        continue;
+      }
+      int root = blocks.root(found[label]);
+      found[label] = root;
+      int slot = (int) blocks.low(root) & mask;
+      while (slots[slot] != 0 && found[slots[slot] - 1] != root) {
+        slot = (slot + 1) & mask;
+      }
+      if (slots[slot] != 0) {
+        sameAs[label] = slots[slot] - 1;
+      } else {
+        slots[slot] = label + 1;
+        bundle.labels[2 * label] = blocks.high(root);
+        bundle.labels[2 * label + 1] = blocks.low(root);
+        bundle.sizes[label] = blocks.size(root);
+      }
+    }
+    return sameAs;
+  }
+}

@@ -1,0 +1,43 @@
+package io.ringstream.net;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The network as one loop sees it: its handlers, and the futures of its calls, run on that loop.
+ */
+public record Endpoint(Peers peers, Loop loop) {
+  public int self() {
+    return peers.self();
+  }
+
+  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+    var reply = new CompletableFuture<R>();
+    loop.when(
+        peers.call(node, request, timeoutMillis), reply::complete, reply::completeExceptionally);
+    return reply;
+  }
+
+  /** Asks each of {@code nodes} in turn, until one answers. */
+  public <R> CompletableFuture<R> callAny(
+      List<Integer> nodes, Request<R> request, long timeoutMillis) {
+    CompletableFuture<R> reply = call(nodes.getFirst(), request, timeoutMillis);
+    return nodes.size() == 1
+        ? reply
+        : reply.exceptionallyCompose(
+            _ -> callAny(nodes.subList(1, nodes.size()), request, timeoutMillis));
+  }
+
+  public <R, Q extends Request<R>> void serve(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    peers.serve(type, request -> loop.submit(() -> handler.apply(request)));
+  }
+
+  /** Serves requests whose reply is ready at once. */
+  public <R, Q extends Request<R>> void answer(Class<Q> type, Function<Q, R> handler) {
+    serve(type, request -> completedFuture(handler.apply(request)));
+  }
+}

@@ -1,0 +1,18 @@
+package io.ringstream.net;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stops the node at once. Its disk is always fit to start from, so there is nothing to tidy. */
+public final class Halt {
+  private static final Logger LOG = LoggerFactory.getLogger(Halt.class);
+
+  private Halt() {}
+
+  /** Never returns; the return type only lets callers write {@code throw Halt.because(...)}. */
+  public static Error because(String why, Throwable cause) {
+    LOG.error("Stopping, because {}", why, cause);
+    Runtime.getRuntime().halt(1);
+    return new AssertionError(why, cause);
+  }
+}

@@ -1,0 +1,69 @@
+package io.ringstream.net;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/** The serving end of a connection. */
+final class Inbound extends Connection {
+  private static final long PONG_EVERY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * Outbound.TICK_MILLIS);
+
+  private final Hello hello;
+  private final Executor network;
+  private final BiFunction<String, byte[], CompletableFuture<?>> handler;
+  private long lastSentNanos = System.nanoTime();
+  private boolean greeted;
+  private boolean open = true;
+
+  Inbound(Hello hello, Executor network, BiFunction<String, byte[], CompletableFuture<?>> handler) {
+    this.hello = hello;
+    this.network = network;
+    this.handler = handler;
+  }
+
+  void closeUnlessGreeted() {
+    if (!greeted) {
+      close();
+    }
+  }
+
+  /** On a slow line a ping may be stuck behind a long request, so any progress earns a pong. */
+  @Override
+  void heard() {
+    if (greeted && System.nanoTime() - lastSentNanos > PONG_EVERY_NANOS) {
+      reply(Frame.PONG);
+    }
+  }
+
+  @Override
+  void received(Frame frame) {
+    if (!greeted) {
+      hello.require(frame);
+      greeted = true;
+      trust();
+      reply(hello.frame());
+    } else if (frame.kind() == Frame.Kind.REQUEST) {
+      long call = frame.call();
+      handler
+          .apply(frame.name(), frame.body())
+          .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", Wire.encode(reply)))
+          .exceptionally(
+              failure -> new Frame(Frame.Kind.FAILURE, call, "", Wire.encode(Failure.of(failure))))
+          .thenAcceptAsync(this::reply, network);
+    }
+  }
+
+  @Override
+  void closed() {
+    open = false;
+  }
+
+  private void reply(Frame frame) {
+    if (open) {
+      lastSentNanos = System.nanoTime();
+      send(frame);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.ringstream.net;
+
+import io.ringstream.api.Refusal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sends requests to whichever member leads a group, and remembers who that was. One loop uses it.
+ */
+public final class LeaderSearch {
+  private static final long PAUSE_MILLIS = 40;
+
+  private final Endpoint endpoint;
+  private final Supplier<List<Integer>> members;
+  private int likely = PeerFailure.NOBODY;
+  private int turn;
+
+  public LeaderSearch(Endpoint endpoint, Supplier<List<Integer>> members) {
+    this.endpoint = endpoint;
+    this.members = members;
+  }
+
+  /** The last node that answered or was pointed to, or {@link PeerFailure#NOBODY}. */
+  public int likely() {
+    return likely;
+  }
+
+  /** Keeps trying for {@code patienceMillis}. The request must be harmless to repeat. */
+  public <R> CompletableFuture<R> call(Request<R> request, long patienceMillis) {
+    return call((node, millis) -> endpoint.call(node, request, millis), true, patienceMillis);
+  }
+
+  /**
+   * Tries {@code attempt} on one node after another. Once a try may have had its effect, it stops,
+   * unless the attempt is {@code repeatable}; and from then on no failure claims otherwise.
+   */
+  public <R> CompletableFuture<R> call(
+      Attempt<R> attempt, boolean repeatable, long patienceMillis) {
+    var search = new Search<>(attempt, repeatable, endpoint.loop().nowMillis() + patienceMillis);
+    search.tryNext();
+    return search.result;
+  }
+
+  /** One try, on one node. */
+  public interface Attempt<R> {
+    CompletableFuture<R> on(int node, long timeoutMillis);
+  }
+
+  private final class Search<R> {
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final Attempt<R> attempt;
+    private final boolean repeatable;
+    private final long deadlineMillis;
+    private boolean inDoubt;
+    private int tries;
+
+    Search(Attempt<R> attempt, boolean repeatable, long deadlineMillis) {
+      this.attempt = attempt;
+      this.repeatable = repeatable;
+      this.deadlineMillis = deadlineMillis;
+    }
+
+    void tryNext() {
+      List<Integer> candidates = members.get();
+      int node =
+          likely != PeerFailure.NOBODY
+              ? likely
+              : candidates.get(Math.floorMod(turn++, candidates.size()));
+      long leftMillis = Math.max(1, deadlineMillis - endpoint.loop().nowMillis());
+      endpoint
+          .loop()
+          .when(
+              attempt.on(node, leftMillis),
+              reply -> {
+                likely = node;
+                result.complete(reply);
+              },
+              failure -> failed(node, failure));
+    }
+
+    private void failed(int node, Throwable failure) {
+      if (!(failure instanceof PeerFailure peer)) {
+        boolean claimsNoEffect =
+            failure instanceof Refusal refusal && refusal.code().status() == 429;
+        result.completeExceptionally(
+            inDoubt && claimsNoEffect
+                ? PeerFailure.unknown("an earlier try is in doubt")
+                : failure);
+        return;
+      }
+      if (likely == node || likely == PeerFailure.NOBODY) {
+        likely = peer.askInstead();
+      }
+      inDoubt |= peer.kind() == PeerFailure.Kind.UNKNOWN;
+      long pauseMillis = tries++ < 2 ? 0 : Math.min(tries / 3, 5) * PAUSE_MILLIS;
+      if ((inDoubt && !repeatable) || endpoint.loop().nowMillis() + pauseMillis >= deadlineMillis) {
+        result.completeExceptionally(
+            inDoubt
+                ? PeerFailure.unknown("no leader replied")
+                : PeerFailure.declined("no leader found"));
+      } else {
+        endpoint.loop().after(pauseMillis, this::tryNext);
+      }
+    }
+  }
+}

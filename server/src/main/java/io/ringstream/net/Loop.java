@@ -1,0 +1,81 @@
+package io.ringstream.net;
+
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One thread, and its clock. A task that throws has found a broken invariant, and stops the node.
+ */
+public interface Loop extends Executor {
+  /** Only grows, and has nothing to do with the time of day, or with any other node's. */
+  long nowMillis();
+
+  void after(long millis, Runnable task);
+
+  /** Runs {@code task} now, and then again each time {@code millis} have passed. */
+  default void every(long millis, Runnable task) {
+    execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            task.run();
+            after(millis, this);
+          }
+        });
+  }
+
+  /** Carries on, on this loop, when {@code future} is complete. */
+  default <T> void when(
+      CompletableFuture<T> future, Consumer<T> succeeded, Consumer<Throwable> failed) {
+    future.whenComplete(
+        (value, failure) ->
+            execute(
+                () -> {
+                  if (failure == null) {
+                    succeeded.accept(value);
+                  } else {
+                    failed.accept(PeerFailure.cause(failure));
+                  }
+                }));
+  }
+
+  /**
+   * Starts {@code work} on this loop. What it throws goes to the caller, unless the disk failed.
+   */
+  default <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
+    var result = new CompletableFuture<T>();
+    execute(
+        () -> {
+          try {
+            relay(work.get(), result);
+          } catch (UncheckedIOException diskFailed) {
+            throw diskFailed;
+          } catch (RuntimeException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  /** Completes, on this loop, after {@code millis}. */
+  default CompletableFuture<Request.Done> pause(long millis) {
+    var over = new CompletableFuture<Request.Done>();
+    after(millis, () -> over.complete(Request.Done.DONE));
+    return over;
+  }
+
+  /** Gives {@code to} the outcome of {@code from}. */
+  static <T> void relay(CompletableFuture<T> from, CompletableFuture<T> to) {
+    from.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            to.complete(value);
+          } else {
+            to.completeExceptionally(PeerFailure.cause(failure));
+          }
+        });
+  }
+}

@@ -1,0 +1,23 @@
+package io.ringstream.net;
+
+import java.util.function.Function;
+
+/**
+ * A node's loops. They share one core; there are several so that slow work cannot hold up quick.
+ *
+ * @param main decisions and bookkeeping, none of it long
+ * @param ring this node's stages, and the head if it has it
+ * @param feed reading fresh links for the ring, and links for answers
+ * @param scan reading history, for rebuilds and dry runs
+ * @param upkeep whatever waits for the disk
+ */
+public record Loops(Loop main, Loop ring, Loop feed, Loop scan, Loop upkeep) {
+  public static Loops named(Function<String, Loop> newLoop) {
+    return new Loops(
+        newLoop.apply("main"),
+        newLoop.apply("ring"),
+        newLoop.apply("feed"),
+        newLoop.apply("scan"),
+        newLoop.apply("upkeep"));
+  }
+}

@@ -1,0 +1,22 @@
+package io.ringstream.net;
+
+import io.ringstream.config.Member;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The other nodes. Any thread may call; futures and handlers run on the network's own, and must not
+ * block it. Requests to one node in one lane arrive in order, or not at all.
+ */
+public interface Peers {
+  int self();
+
+  /** Fails with a {@link PeerFailure}, or with the {@link Refusal} that the handler threw. */
+  <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis);
+
+  <R, Q extends Request<R>> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler);
+
+  /** Tells where members listen. */
+  void meet(Collection<Member> members);
+}

@@ -1,0 +1,14 @@
+package io.ringstream.net;
+
+/** A message to another node, whose reply is an {@code R}. Both are records of plain data. */
+public interface Request<R> {
+  /** Bulk requests have a connection of their own, so that they never hold up a heartbeat. */
+  default boolean bulk() {
+    return false;
+  }
+
+  /** The reply that says nothing but "received". */
+  record Done() {
+    public static final Done DONE = new Done();
+  }
+}

@@ -1,0 +1,225 @@
+package io.ringstream.net;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.ringstream.config.Member;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.StartFailure;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Peers over TCP, on one thread. A request to this node itself skips the wire. */
+public final class TcpPeers implements Peers, AutoCloseable {
+  private static final int CONNECT_MILLIS = 2_000;
+  private static final int HELLO_MILLIS = 10_000;
+  private static final WriteBufferWaterMark SOCKET_QUEUE =
+      new WriteBufferWaterMark(64 * 1024, 128 * 1024);
+  private static final ClassValue<Class<?>> REPLY_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> request) {
+          return replyType(request);
+        }
+      };
+
+  private final String cluster;
+  private final int self;
+  private final EventLoop network =
+      new MultiThreadIoEventLoopGroup(
+              1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
+          .next();
+  private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+  private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
+  private final Map<Lane, Outbound> connections = new HashMap<>();
+
+  private record Lane(int node, boolean bulk) {}
+
+  private record Handler<Q>(Class<Q> type, Function<Q, ? extends CompletableFuture<?>> function) {
+    CompletableFuture<?> handle(Object request) {
+      try {
+        return function.apply(type.cast(request));
+      } catch (RuntimeException failure) {
+        return failedFuture(failure);
+      }
+    }
+  }
+
+  public TcpPeers(NodeConfig config) {
+    this.cluster = config.cluster();
+    this.self = config.id();
+    meet(config.members());
+    listen(config.listen(), config.self().peerPort());
+    network.scheduleWithFixedDelay(
+        () -> List.copyOf(connections.values()).forEach(Outbound::tick),
+        Outbound.TICK_MILLIS,
+        Outbound.TICK_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public int self() {
+    return self;
+  }
+
+  @Override
+  public void meet(Collection<Member> known) {
+    known.forEach(member -> members.put(member.id(), member));
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void serve(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    if (handlers.put(type.getSimpleName(), new Handler<>(type, handler)) != null) {
+      throw new IllegalStateException("two kinds of request are named " + type.getSimpleName());
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+    String name = request.getClass().getSimpleName();
+    if (node == self) {
+      return (CompletableFuture<R>) callSelf(name, request, timeoutMillis);
+    }
+    byte[] body = Wire.encode(request);
+    var reply = new CompletableFuture<byte[]>();
+    network.execute(() -> send(new Lane(node, request.bulk()), name, body, timeoutMillis, reply));
+    return reply.thenApply(bytes -> (R) Wire.decode(bytes, REPLY_TYPES.get(request.getClass())));
+  }
+
+  @Override
+  public void close() {
+    network.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private CompletableFuture<?> callSelf(String name, Request<?> request, long timeoutMillis) {
+    Handler<?> handler = handlers.get(name);
+    return (handler == null ? notServed(name) : handler.handle(request))
+        .copy()
+        .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    failure instanceof TimeoutException
+                        ? PeerFailure.unknown("no reply in time")
+                        : Failure.of(failure).toException()));
+  }
+
+  private CompletableFuture<?> handle(String name, byte[] body) {
+    Handler<?> handler = handlers.get(name);
+    return handler == null ? notServed(name) : handler.handle(Wire.decode(body, handler.type()));
+  }
+
+  private static CompletableFuture<?> notServed(String name) {
+    return failedFuture(PeerFailure.declined("the node does not serve " + name));
+  }
+
+  private void send(
+      Lane lane, String name, byte[] body, long timeoutMillis, CompletableFuture<byte[]> reply) {
+    Member member = members.get(lane.node());
+    Outbound known = connections.get(lane);
+    if (member == null) {
+      reply.completeExceptionally(PeerFailure.declined("node " + lane.node() + " is unknown"));
+    } else if (known != null) {
+      known.call(name, body, timeoutMillis, reply);
+    } else {
+      var fresh =
+          new Outbound(
+              new Hello(Hello.PROTOCOL, cluster, lane.node()), () -> connections.remove(lane));
+      connections.put(lane, fresh);
+      fresh.call(name, body, timeoutMillis, reply);
+      connect(member, fresh);
+    }
+  }
+
+  private void connect(Member member, Outbound connection) {
+    new Bootstrap()
+        .group(network)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .handler(pipeline(() -> connection))
+        .connect(member.host(), member.peerPort())
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                connection.closed();
+              }
+            });
+  }
+
+  private void listen(String host, int port) {
+    var bound =
+        new ServerBootstrap()
+            .group(network)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(pipeline(this::accept))
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new StartFailure(
+          "Cannot listen on "
+              + host
+              + ":"
+              + port
+              + " ("
+              + bound.cause().getMessage()
+              + "): free that port, or choose another.");
+    }
+  }
+
+  private Connection accept() {
+    var connection = new Inbound(new Hello(Hello.PROTOCOL, cluster, self), network, this::handle);
+    network.schedule(connection::closeUnlessGreeted, HELLO_MILLIS, TimeUnit.MILLISECONDS);
+    return connection;
+  }
+
+  private static ChannelInitializer<Channel> pipeline(Supplier<Connection> connection) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setWriteBufferWaterMark(SOCKET_QUEUE);
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 256 * 1024));
+        channel.pipeline().addLast(connection.get());
+      }
+    };
+  }
+
+  /** The {@code R} of the {@code Request<R>} that a record implements. */
+  private static Class<?> replyType(Class<?> request) {
+    for (Type implemented : request.getGenericInterfaces()) {
+      if (implemented instanceof ParameterizedType type
+          && Request.class.isAssignableFrom((Class<?>) type.getRawType())) {
+        return (Class<?>) type.getActualTypeArguments()[0];
+      }
+    }
+    throw new IllegalArgumentException(request + " does not name its reply");
+  }
+}

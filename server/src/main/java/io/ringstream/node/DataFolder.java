@@ -1,0 +1,109 @@
+package io.ringstream.node;
+
+import io.ringstream.config.MemoryBudget;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.StartFailure;
+import io.ringstream.control.Vitals;
+import io.ringstream.disk.CheckedFile;
+import io.ringstream.disk.Durably;
+import io.ringstream.net.Loop;
+import io.ringstream.net.Wire;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+
+/** A node's folder: locked, known to be this node's own, and watched for space. */
+final class DataFolder {
+  static final int IDENTITY_MAGIC = 0x52534944; // RSID
+  private static final long MEASURE_EVERY_MILLIS = 500;
+  private static final long MIN_RESERVE_BYTES = 128 * MemoryBudget.MIB;
+
+  private final NodeConfig config;
+
+  // Only held: the lock lasts as long as the channel is reachable.
+  @SuppressWarnings("UnusedVariable")
+  private final FileLock lock;
+
+  private volatile Vitals.Disk disk = new Vitals.Disk(0, false);
+
+  record Identity(String cluster, int node) {}
+
+  DataFolder(NodeConfig config, Loop upkeep) {
+    this.config = config;
+    Path data = config.data();
+    try {
+      Durably.createDirectories(data);
+      FileLock taken =
+          FileChannel.open(
+                  data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+              .tryLock();
+      if (taken == null) {
+        throw new StartFailure(
+            "Another node is using " + data + ": stop it, or give this one a folder of its own.");
+      }
+      lock = taken;
+      claim(data.resolve("identity"));
+    } catch (IOException | UncheckedIOException failure) {
+      throw new StartFailure(
+          "Cannot use the folder "
+              + data
+              + " ("
+              + failure.getMessage()
+              + "): mend that, or empty it.");
+    }
+    upkeep.every(MEASURE_EVERY_MILLIS, this::measure);
+  }
+
+  Vitals.Disk disk() {
+    return disk;
+  }
+
+  private void claim(Path file) throws IOException {
+    var own = new Identity(config.cluster(), config.id());
+    if (!Files.exists(file)) {
+      CheckedFile.write(file, IDENTITY_MAGIC, Wire.encode(own));
+      return;
+    }
+    Identity found = Wire.decode(CheckedFile.read(file, IDENTITY_MAGIC), Identity.class);
+    if (!found.equals(own)) {
+      throw new StartFailure(
+          "The folder "
+              + config.data()
+              + " belongs to node "
+              + found.node()
+              + " of the cluster "
+              + found.cluster()
+              + ": give this node its own folder, or an empty one.");
+    }
+  }
+
+  /** The reserve is what a cut needs: the journals of a second generation, and a segment or two. */
+  private void measure() {
+    try {
+      var store = Files.getFileStore(config.data());
+      long total = store.getTotalSpace();
+      long free = store.getUsableSpace();
+      if (config.diskLimitBytes() < total) {
+        total = config.diskLimitBytes();
+        free = Math.min(free, total - usedBytes(config.data().toFile()));
+      }
+      long reserve = Math.min(total / 4, MIN_RESERVE_BYTES + 3 * config.budget().forestBytes());
+      disk = new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < reserve);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Files come and go meanwhile, which this older interface takes in its stride. */
+  private static long usedBytes(java.io.File file) {
+    java.io.File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Stream.of(children).mapToLong(DataFolder::usedBytes).sum();
+  }
+}

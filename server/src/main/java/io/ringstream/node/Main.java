@@ -1,0 +1,60 @@
+package io.ringstream.node;
+
+import io.ringstream.config.ConfigFile;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.StartFailure;
+import io.ringstream.consensus.RatisLogs;
+import io.ringstream.forest.Stage;
+import io.ringstream.gateway.Gateway;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Halt;
+import io.ringstream.net.Loops;
+import io.ringstream.net.TcpPeers;
+import io.ringstream.net.ThreadLoop;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import org.slf4j.LoggerFactory;
+
+/** The node's process. Its one argument is the configuration file. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          if (failure instanceof VirtualMachineError) {
+            throw Halt.because("the thread " + thread.getName() + " failed", failure);
+          }
+          LoggerFactory.getLogger(Main.class)
+              .error("The thread {} failed", thread.getName(), failure);
+        });
+    try {
+      start(ConfigFile.read(Path.of(args[0])));
+    } catch (StartFailure failure) {
+      System.err.println(failure.getMessage());
+      System.exit(2);
+    } catch (RuntimeException failure) {
+      throw Halt.because("the node could not start", failure);
+    }
+  }
+
+  private static void start(NodeConfig config) {
+    Loops loops = Loops.named(ThreadLoop::new);
+    var folder = new DataFolder(config, loops.upkeep());
+    var peers = new TcpPeers(config);
+    var logs = new RatisLogs(new Endpoint(peers, loops.main()), config.trustDisk());
+    var world =
+        new Surroundings(
+            peers,
+            loops,
+            logs,
+            new SecureRandom(),
+            InstantSource.system(),
+            folder::disk,
+            Stage.capacityOf(config.budget().stageBytes()));
+    Gateway.start(config, new Node(config, world));
+    LoggerFactory.getLogger(Main.class)
+        .info("Node {} listens on port {}", config.id(), config.self().httpPort());
+  }
+}

@@ -1,0 +1,122 @@
+package io.ringstream.node;
+
+import io.ringstream.api.Status;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.control.ControlClient;
+import io.ringstream.control.ControlMessages.AskStatus;
+import io.ringstream.control.ControlSeat;
+import io.ringstream.control.Vitals;
+import io.ringstream.cut.OrderDesk;
+import io.ringstream.cut.PolicyRunner;
+import io.ringstream.forest.Label;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loops;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Plan;
+import io.ringstream.question.Inquiry;
+import io.ringstream.ring.Ring;
+import io.ringstream.service.Cluster;
+import io.ringstream.shard.Dispatch;
+import io.ringstream.shard.Shards;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One node, behind its gateway. Every node has all the parts; the plan says which are at work. */
+public final class Node implements Cluster {
+  private static final long STATUS_PATIENCE_MILLIS = 2_000;
+
+  private final NodeConfig config;
+  private final Surroundings world;
+  private final long incarnation;
+  private final Briefing briefing;
+  private final ControlClient control;
+  private final ControlSeat seat;
+  private final Shards shards;
+  private final Ring ring;
+  private final Dispatch dispatch;
+  private final Inquiry inquiry;
+  private final OrderDesk desk;
+
+  public Node(NodeConfig config, Surroundings world) {
+    Loops loops = world.loops();
+    var main = new Endpoint(world.peers(), loops.main());
+    RandomGenerator random = world.random();
+    this.config = config;
+    this.world = world;
+    this.incarnation = random.nextLong();
+    this.briefing = new Briefing(config.data().resolve("plan"));
+    this.control = new ControlClient(config, main, briefing);
+    this.seat =
+        new ControlSeat(
+            config,
+            main,
+            loops.upkeep(),
+            world.logs(),
+            briefing,
+            control,
+            () -> new Label(random.nextLong(), random.nextLong()));
+    this.shards = new Shards(config, world.peers(), loops, world.logs(), briefing, control);
+    this.ring =
+        new Ring(
+            config, incarnation, world.stageCapacity(), world.peers(), loops, briefing, control);
+    this.dispatch = new Dispatch(main, briefing, new SplittableRandom(random.nextLong()));
+    this.inquiry = new Inquiry(main, briefing);
+    this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());
+    new PolicyRunner(loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
+    control.startHeartbeats(this::vitals);
+  }
+
+  @Override
+  public Links links() {
+    return dispatch;
+  }
+
+  @Override
+  public Questions questions() {
+    return inquiry;
+  }
+
+  @Override
+  public Orders orders() {
+    return desk;
+  }
+
+  @Override
+  public CompletableFuture<Status> status() {
+    return control
+        .call(new AskStatus(config.id(), incarnation), STATUS_PATIENCE_MILLIS)
+        .exceptionally(
+            _ ->
+                new Status(
+                    false,
+                    config.id(),
+                    null,
+                    0,
+                    0,
+                    0,
+                    false,
+                    List.of(
+                        "This node is out of touch with control, which needs most of its three members up; after a restart of two, it needs all three, or the trust-disk setting."),
+                    List.of(),
+                    List.of(),
+                    List.of()));
+  }
+
+  private Vitals vitals() {
+    Plan plan = briefing.latest();
+    int purgedThrough = plan != null && ring.isArrangedFor(plan) ? shards.purgedThrough(plan) : 0;
+    List<Vitals.Copy> copies =
+        Stream.concat(seat.vitals().stream(), shards.vitals().stream()).toList();
+    return new Vitals(
+        incarnation,
+        plan == null ? 0 : plan.version(),
+        world.disk().get(),
+        world.stageCapacity(),
+        purgedThrough,
+        copies,
+        ring.vitals());
+  }
+}

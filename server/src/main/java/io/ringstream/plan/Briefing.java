@@ -1,0 +1,89 @@
+package io.ringstream.plan;
+
+import io.ringstream.disk.CheckedFile;
+import io.ringstream.disk.DamagedFile;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Wire;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest plan that this node knows. It is on disk before anyone acts on it, so the node's files
+ * are never ahead of the plan that it starts with. Any thread may read it.
+ */
+public final class Briefing {
+  private static final Logger LOG = LoggerFactory.getLogger(Briefing.class);
+  public static final int MAGIC = 0x5253504c; // RSPL
+
+  private final Path file;
+  private final List<Consumer<Plan>> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Plan plan;
+  private volatile Set<Integer> ready = Set.of();
+
+  public Briefing(Path file) {
+    this.file = file;
+    if (Files.exists(file)) {
+      try {
+        plan = Wire.decode(CheckedFile.read(file, MAGIC), Plan.class);
+      } catch (DamagedFile damage) {
+        LOG.warn("{}; control will send the plan again", damage.getMessage());
+      }
+    }
+  }
+
+  /** Null until a new or wiped node has heard from the cluster. */
+  public @Nullable Plan latest() {
+    return plan;
+  }
+
+  /** The plan, or a refusal if this node has none as new as {@code version} yet. */
+  public Plan atLeast(long version) {
+    Plan known = plan;
+    if (known == null || known.version() < version) {
+      throw PeerFailure.declined("this node has yet to hear from control");
+    }
+    return known;
+  }
+
+  public Plan plan() {
+    return atLeast(0);
+  }
+
+  /** The members that were up and caught up, when control last said. */
+  public Set<Integer> ready() {
+    return ready;
+  }
+
+  /**
+   * Gives {@code listener} the plan, on {@code loop}: now if there is one, and after each change.
+   */
+  public void watch(Loop loop, Consumer<Plan> listener) {
+    listeners.add(_ -> loop.execute(() -> listener.accept(plan())));
+    if (plan != null) {
+      loop.execute(() -> listener.accept(plan()));
+    }
+  }
+
+  /** Only one thread may call this. */
+  public void adopt(Revision revision) {
+    Plan known = plan;
+    if (known == null || revision.plan().version() > known.version()) {
+      Plan next = revision.applyTo(known);
+      CheckedFile.write(file, MAGIC, Wire.encode(next));
+      plan = next;
+      listeners.forEach(listener -> listener.accept(next));
+    }
+  }
+
+  public void noteReady(Set<Integer> members) {
+    ready = members;
+  }
+}

@@ -1,0 +1,49 @@
+package io.ringstream.plan;
+
+import io.ringstream.api.Order;
+
+/**
+ * An order as control keeps it. Orders run one at a time, by their numbers.
+ *
+ * @param positions how far each shard had got at its scope; it touches only links before them
+ */
+public record Directive(int number, Terms terms, long scope, long[] positions, State state) {
+
+  /** How far an order has got. */
+  public sealed interface State {}
+
+  public record Queued() implements State {}
+
+  public record Running() implements State {}
+
+  public record Done(long watermark, long dropped, long kept, boolean purged) implements State {}
+
+  public record Cancelled() implements State {}
+
+  public record Failed(String reason) implements State {}
+
+  public Directive in(State next) {
+    return new Directive(number, terms, scope, positions, next);
+  }
+
+  public Order.Kind kind() {
+    return terms.kind();
+  }
+
+  /** Whether a generation that is built for this order, or a later one, applies it. */
+  public boolean counts() {
+    return state instanceof Running || state instanceof Done;
+  }
+
+  public boolean hasEnded() {
+    return !(state instanceof Queued || state instanceof Running);
+  }
+
+  public boolean awaitsPurge() {
+    return kind() == Order.Kind.CUT && state instanceof Done done && !done.purged();
+  }
+
+  public boolean isSettled() {
+    return hasEnded() && !awaitsPurge();
+  }
+}

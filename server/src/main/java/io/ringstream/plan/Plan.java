@@ -1,0 +1,198 @@
+package io.ringstream.plan;
+
+import io.ringstream.api.Order;
+import io.ringstream.config.Member;
+import io.ringstream.forest.Label;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the cluster's arrangement.
+ *
+ * @param key the secret under which names are fingerprinted
+ * @param draining members that are to hold nothing, so that they can be removed
+ * @param serving the generation that answers
+ * @param building the generation that the running order needs, if there is one
+ * @param orders every order ever placed; number n is at index n - 1
+ */
+public record Plan(
+    long version,
+    Label key,
+    List<Member> members,
+    List<Integer> draining,
+    Placement control,
+    List<Placement> shards,
+    Generation serving,
+    @Nullable Generation building,
+    List<Directive> orders,
+    Map<String, StandingPolicy> policies) {
+
+  /** The number of control's group; each shard's group has the shard's number. */
+  public static final int CONTROL_GROUP = -1;
+
+  public static final int COPIES = 3;
+
+  /** A new cluster: one shard a founder, led by it and copied to the next two. */
+  public static Plan founding(List<Member> founders, Label key) {
+    List<Placement> shards =
+        IntStream.range(0, founders.size())
+            .mapToObj(first -> foundingPlacement(founders, first))
+            .toList();
+    return new Plan(
+        1,
+        key,
+        founders,
+        List.of(),
+        foundingPlacement(founders, 0),
+        shards,
+        Generation.empty(1, 0, shards.size()),
+        null,
+        List.of(),
+        Map.of());
+  }
+
+  public static Placement foundingPlacement(List<Member> founders, int first) {
+    List<Integer> ids = founders.stream().map(Member::id).sorted().toList();
+    return Placement.at(
+        IntStream.range(0, Math.min(COPIES, ids.size()))
+            .mapToObj(i -> ids.get((first + i) % ids.size()))
+            .toList());
+  }
+
+  public Placement placement(int group) {
+    return group == CONTROL_GROUP ? control : shards.get(group);
+  }
+
+  /** Control's group, and then every shard's. */
+  public List<Integer> groups() {
+    return IntStream.range(CONTROL_GROUP, shards.size()).boxed().toList();
+  }
+
+  public List<Integer> memberIds() {
+    return members.stream().map(Member::id).toList();
+  }
+
+  /** The members that may be given copies and stages. */
+  public List<Integer> workers() {
+    return memberIds().stream().filter(id -> !draining.contains(id)).toList();
+  }
+
+  /** With two stages a node, this leaves room for a second generation and for a lost node. */
+  public int maxStages() {
+    return Math.max(1, workers().size() - 1);
+  }
+
+  public List<Generation> generations() {
+    return building == null ? List.of(serving) : List.of(serving, building);
+  }
+
+  public Optional<Generation> generation(long id) {
+    return generations().stream().filter(generation -> generation.id() == id).findFirst();
+  }
+
+  /** The generation, if that is still its layout. */
+  public Optional<Generation> generation(LayoutId layout) {
+    return generation(layout.generation())
+        .filter(generation -> generation.layout() == layout.layout());
+  }
+
+  /** How many of the first orders have ended, one way or another. */
+  public int endedOrders() {
+    return (int) orders.stream().takeWhile(Directive::hasEnded).count();
+  }
+
+  /** How many of the first orders will never change again. */
+  public int settledOrders() {
+    return (int) orders.stream().takeWhile(Directive::isSettled).count();
+  }
+
+  /**
+   * The mutes in force in a generation that is built for the first {@code ordersThrough} orders.
+   */
+  public List<Directive> mutes(int ordersThrough) {
+    var inForce = new LinkedHashMap<String, Directive>();
+    for (Directive order : orders.subList(0, ordersThrough)) {
+      if (order.counts() && order.kind() == Order.Kind.MUTE) {
+        inForce.put(order.terms().id(), order);
+      } else if (order.counts() && order.kind() == Order.Kind.UNMUTE) {
+        inForce.remove(order.terms().id());
+      }
+    }
+    return List.copyOf(inForce.values());
+  }
+
+  public Plan withVersion(long next) {
+    return new Plan(
+        next, key, members, draining, control, shards, serving, building, orders, policies);
+  }
+
+  public Plan withMembers(List<Member> all, List<Integer> leaving) {
+    return new Plan(
+        version, key, all, leaving, control, shards, serving, building, orders, policies);
+  }
+
+  public Plan withPlacement(int group, Placement placement) {
+    var changed = new ArrayList<>(shards);
+    if (group != CONTROL_GROUP) {
+      changed.set(group, placement);
+    }
+    return new Plan(
+        version,
+        key,
+        members,
+        draining,
+        group == CONTROL_GROUP ? placement : control,
+        List.copyOf(changed),
+        serving,
+        building,
+        orders,
+        policies);
+  }
+
+  public Plan withGenerations(Generation answering, @Nullable Generation next) {
+    return new Plan(
+        version, key, members, draining, control, shards, answering, next, orders, policies);
+  }
+
+  /** Replaces the generation that has the same id. */
+  public Plan with(Generation changed) {
+    return changed.id() == serving.id()
+        ? withGenerations(changed, building)
+        : withGenerations(serving, changed);
+  }
+
+  public Plan withOrders(List<Directive> all) {
+    return new Plan(
+        version,
+        key,
+        members,
+        draining,
+        control,
+        shards,
+        serving,
+        building,
+        List.copyOf(all),
+        policies);
+  }
+
+  /** Replaces the order that has the same number, or adds the next one. */
+  public Plan with(Directive order) {
+    var all = new ArrayList<>(orders);
+    if (order.number() > all.size()) {
+      all.add(order);
+    } else {
+      all.set(order.number() - 1, order);
+    }
+    return withOrders(all);
+  }
+
+  public Plan withPolicies(Map<String, StandingPolicy> all) {
+    return new Plan(
+        version, key, members, draining, control, shards, serving, building, orders, all);
+  }
+}

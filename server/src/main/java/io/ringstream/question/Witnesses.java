@@ -1,0 +1,110 @@
+package io.ringstream.question;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.api.Link;
+import io.ringstream.forest.Address;
+import io.ringstream.forest.Evidence;
+import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.Portion;
+import io.ringstream.forest.Sighting;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.plan.Plan;
+import io.ringstream.ring.RingMessages.Trace;
+import io.ringstream.ring.RingMessages.Traced;
+import io.ringstream.ring.RingMessages.Unfold;
+import io.ringstream.ring.RingMessages.Unfolded;
+import io.ringstream.ring.RingMessages.Vantage;
+import io.ringstream.ring.RingMessages.Walk;
+import io.ringstream.ring.RingMessages.Walked;
+import io.ringstream.shard.ShardMessages.Fetch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** The stages and shards that hold the evidence for one answer. */
+record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vantage) {
+  private static final long CALL_MILLIS = 3_000;
+
+  CompletableFuture<List<Portion>> unfold(int stage, List<Portion> portions, int limit) {
+    return endpoint
+        .call(host(stage), new Unfold(vantage.layout(), stage, portions, limit), CALL_MILLIS)
+        .thenApply(Unfolded::portions);
+  }
+
+  CompletableFuture<List<Evidence.Hop>> walk(int stage, int from, int to, int limit) {
+    return endpoint
+        .call(host(stage), new Walk(vantage.layout(), stage, from, to, limit), CALL_MILLIS)
+        .thenApply(Walked::hops);
+  }
+
+  CompletableFuture<List<Sighting>> trace(List<String> entities) {
+    var fingerprints = new Fingerprints(plan.key());
+    List<Sighting> sightings =
+        entities.stream().map(fingerprints::of).map(Sighting::traced).toList();
+    return endpoint
+        .call(host(0), new Trace(vantage.layout(), sightings), CALL_MILLIS)
+        .thenApply(Traced::sightings);
+  }
+
+  /** The links at those addresses, in the same order. */
+  CompletableFuture<List<Link>> links(List<Long> addresses) {
+    var positionsByShard = new TreeMap<Integer, TreeSet<Long>>();
+    addresses.forEach(
+        address ->
+            positionsByShard
+                .computeIfAbsent(Address.shard(address), _ -> new TreeSet<>())
+                .add(Address.position(address)));
+    var found = new HashMap<Long, Link>();
+    var fetches = new ArrayList<CompletableFuture<?>>();
+    positionsByShard.forEach(
+        (shard, wanted) -> {
+          long[] positions = wanted.stream().mapToLong(Long::longValue).toArray();
+          List<Integer> copies =
+              plan.placement(shard).holders().stream()
+                  .sorted(Comparator.comparing(node -> !ready.contains(node)))
+                  .toList();
+          fetches.add(
+              endpoint
+                  .callAny(
+                      copies,
+                      new Fetch(shard, positions, vantage.watermark(), vantage.planVersion()),
+                      CALL_MILLIS)
+                  .thenAccept(
+                      fetched -> {
+                        for (int i = 0; i < positions.length; i++) {
+                          found.put(Address.of(shard, positions[i]), fetched.links().get(i));
+                        }
+                      }));
+        });
+    return all(fetches)
+        .thenApply(
+            _ ->
+                addresses.stream()
+                    .map(
+                        address ->
+                            requireNonNull(
+                                found.get(
+                                    Address.of(Address.shard(address), Address.position(address)))))
+                    .toList());
+  }
+
+  static CompletableFuture<?> all(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
+  }
+
+  private int host(int stage) {
+    return plan.generation(vantage.layout())
+        .filter(ring -> stage < ring.posts().size())
+        .orElseThrow(() -> PeerFailure.declined("the ring has changed"))
+        .posts()
+        .get(stage)
+        .host();
+  }
+}

@@ -1,0 +1,116 @@
+package io.ringstream.ring;
+
+import io.ringstream.control.ControlMessages.Lost;
+import io.ringstream.forest.Extent;
+import io.ringstream.forest.Journal;
+import io.ringstream.forest.Stage;
+import io.ringstream.plan.Generation;
+import io.ringstream.ring.RingMessages.Copied;
+import io.ringstream.ring.RingMessages.Recover;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings an empty stage to its layout's base, by replaying its journal. What this node lacks of
+ * that, or has only damaged, comes from the other holders as it goes.
+ */
+final class Loader {
+  private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
+  private static final long CALL_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 200;
+
+  /** The shards can rebuild the forest, so a holder that stays out of reach is not waited for. */
+  private static final long GIVE_UP_MILLIS = 10_000;
+
+  private final Site site;
+  private final Generation generation;
+  private final int index;
+  private final Journal journal;
+  private final Stage stage;
+  private final Station station;
+  private final Extent target;
+  private final List<Integer> sources;
+  private Extent reached = Extent.EMPTY;
+  private long lastProgressMillis;
+
+  Loader(
+      Site site, Generation generation, int index, Journal journal, Stage stage, Station station) {
+    this.site = site;
+    this.generation = generation;
+    this.index = index;
+    this.journal = journal;
+    this.stage = stage;
+    this.station = station;
+    this.target = generation.base().extent(index);
+    this.sources = new ArrayList<>(generation.posts().get(index).keepers());
+  }
+
+  static boolean isSealed(Generation generation, int index) {
+    return index + 1 < generation.base().stages().size();
+  }
+
+  void start() {
+    lastProgressMillis = site.loop().nowMillis();
+    step(journal.holds(target));
+  }
+
+  private void step(boolean local) {
+    if (station.isClosed()) {
+      return;
+    }
+    if (reached.equals(target)) {
+      journal.keep(target);
+      station.loaded(isSealed(generation, index));
+      return;
+    }
+    Journal.Frames frames =
+        local ? journal.read(reached, target.bytes(), Holding.SLICE_BYTES) : null;
+    if (frames != null && frames.bytes().length > 0) {
+      replay(frames, true);
+    } else if (sources.isEmpty() || site.loop().nowMillis() - lastProgressMillis > GIVE_UP_MILLIS) {
+      lost("no sound copy of its journal is within reach");
+    } else {
+      journal.keep(reached);
+      var request = new Recover(generation.id(), index, reached, target);
+      site.loop()
+          .when(
+              site.endpoint().call(sources.getFirst(), request, CALL_MILLIS),
+              this::received,
+              _ -> {
+                Collections.rotate(sources, 1);
+                site.loop().after(RETRY_MILLIS, () -> step(false));
+              });
+    }
+  }
+
+  private void received(Copied copied) {
+    Journal.Frames frames = copied.frames();
+    if (station.isClosed()) {
+      return;
+    }
+    if (frames != null && frames.bytes().length > 0 && journal.appendCopied(frames)) {
+      replay(frames, false);
+    } else {
+      sources.removeFirst();
+      step(false);
+    }
+  }
+
+  private void replay(Journal.Frames frames, boolean local) {
+    if (stage.replay(frames)) {
+      reached = frames.end();
+      lastProgressMillis = site.loop().nowMillis();
+      site.loop().execute(() -> step(local));
+    } else {
+      lost("it was made by a node with more memory");
+    }
+  }
+
+  private void lost(String why) {
+    LOG.warn("Stage {} of generation {} cannot be loaded: {}", index, generation.id(), why);
+    site.insist(new Lost(generation.layoutId()), () -> !station.isClosed(), _ -> {});
+  }
+}

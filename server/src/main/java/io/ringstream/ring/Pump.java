@@ -1,0 +1,153 @@
+package io.ringstream.ring;
+
+import io.ringstream.control.ControlMessages.Horizon;
+import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.Generation;
+import io.ringstream.shard.ShardMessages.Fed;
+import io.ringstream.shard.ShardMessages.Feed;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls links from all shards at once, up to one watermark at a time. The shards send nothing
+ * unasked, so the head needs no queue, and a slow ring simply asks less often.
+ */
+final class Pump {
+  private static final long FEED_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 20;
+  private static final int BYTES_PER_LINK = 40;
+
+  private final Site site;
+  private final long generation;
+  private final Runnable onProgress;
+  private final long[] positions;
+  private final boolean[] busy;
+  private final int[] failures;
+  private List<byte[]> bundles = new ArrayList<>();
+  private @Nullable Horizon target;
+  private long watermark;
+  private long links;
+  private long dropped;
+  private long heldBytes;
+  private long expectedBytes;
+  private int nextShard;
+  private boolean closed;
+
+  /** Bundles, and the point that the ring will have reached once it has taken them in. */
+  record Load(List<byte[]> bundles, long bytes, Checkpoint point) {}
+
+  Pump(Site site, Generation generation, Runnable onProgress) {
+    Checkpoint base = generation.base();
+    this.site = site;
+    this.generation = generation.id();
+    this.onProgress = onProgress;
+    this.positions = base.positions().clone();
+    this.busy = new boolean[positions.length];
+    this.failures = new int[positions.length];
+    this.watermark = base.watermark();
+    this.links = base.links();
+    this.dropped = base.dropped();
+  }
+
+  /** The watermark that the links pulled so far make up, unless it is between two. */
+  long watermark() {
+    return watermark;
+  }
+
+  /** Whether it has reached its target, or never had one. */
+  boolean isAtRest() {
+    return target == null;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Only when at rest. It may skip watermarks: nothing needs the ring to stop at each. */
+  void aimAt(Horizon horizon) {
+    target = horizon;
+    watermark = Checkpoint.BETWEEN_WATERMARKS;
+    noteArrival();
+  }
+
+  /** Asks the shards for more, as far as {@code roomBytes} allows. */
+  void pull(long roomBytes, boolean live) {
+    Horizon horizon = target;
+    for (int turn = 0;
+        horizon != null && turn < positions.length && heldBytes + expectedBytes < roomBytes;
+        turn++) {
+      int shard = nextShard;
+      nextShard = (nextShard + 1) % positions.length;
+      if (!busy[shard] && positions[shard] < horizon.positions()[shard]) {
+        feed(
+            new Feed(shard, positions[shard], horizon.positions()[shard], generation, live),
+            horizon.leaders()[shard]);
+      }
+    }
+  }
+
+  Load take() {
+    var load =
+        new Load(
+            bundles,
+            heldBytes,
+            new Checkpoint(watermark, positions.clone(), links, dropped, List.of()));
+    bundles = new ArrayList<>();
+    heldBytes = 0;
+    return load;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void feed(Feed request, int leader) {
+    int shard = request.shard();
+    long bytes = BYTES_PER_LINK * Math.min(Feed.MAX_LINKS, request.to() - request.from());
+    busy[shard] = true;
+    expectedBytes += bytes;
+    Runnable finish =
+        () -> {
+          busy[shard] = false;
+          expectedBytes -= bytes;
+          if (!closed) {
+            onProgress.run();
+          }
+        };
+    site.loop()
+        .when(
+            site.endpoint().peers().call(source(shard, leader), request, FEED_MILLIS),
+            fed -> {
+              accept(shard, fed);
+              finish.run();
+            },
+            _ -> site.loop().after(RETRY_MILLIS * Math.min(failures[shard]++, 10), finish));
+  }
+
+  /** The leader is the first to have new links. Failing that, the copies take turns. */
+  private int source(int shard, int leader) {
+    List<Integer> holders = site.briefing().plan().placement(shard).holders();
+    return holders.get((Math.max(0, holders.indexOf(leader)) + failures[shard]) % holders.size());
+  }
+
+  private void accept(int shard, Fed fed) {
+    positions[shard] = fed.reached();
+    links += fed.links();
+    dropped += fed.dropped();
+    if (fed.bundle().length > 0) {
+      bundles.add(fed.bundle());
+      heldBytes += fed.bundle().length;
+    }
+    noteArrival();
+  }
+
+  private void noteArrival() {
+    if (target != null && Arrays.equals(positions, target.positions())) {
+      watermark = target.watermark();
+      target = null;
+      Arrays.fill(failures, 0);
+    }
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * The ring. Its {@link io.ringstream.ring.Head} pulls bundles from the shards and sends them off in
+ * numbered parcels, with questions behind their watermark. Each {@link io.ringstream.ring.Station}
+ * passes a parcel through its stage and on to the next; the builder sends what is left of it, the
+ * tallies and the answers, back to the head. All of it runs on the ring loop.
+ */
+package io.ringstream.ring;

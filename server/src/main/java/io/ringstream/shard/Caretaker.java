@@ -1,0 +1,228 @@
+package io.ringstream.shard;
+
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.consensus.Seat;
+import io.ringstream.disk.Durably;
+import io.ringstream.net.Endpoint;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Plan;
+import io.ringstream.shard.ShardMessages.Borrow;
+import io.ringstream.shard.ShardMessages.Lent;
+import io.ringstream.store.LinkStore;
+import io.ringstream.store.MissingLinks;
+import io.ringstream.store.Segment;
+import io.ringstream.store.Span;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks after one copy of a shard, a small step at a time: it fills gaps from the other copies,
+ * purges what cuts have dropped, repacks small chunks, and scrubs for damage.
+ */
+final class Caretaker {
+  private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
+  private static final long IDLE_MILLIS = 300;
+  private static final long BORROW_MILLIS = 20_000;
+
+  private final int shard;
+  private final Path folder;
+  private final Endpoint upkeep;
+  private final Briefing briefing;
+  private final ReplicatedLog<?> log;
+  private final ShardMachine machine;
+  private final LinkStore store;
+  private final long scrubEveryMillis;
+  private final BooleanSupplier isCurrent;
+  private @Nullable Purge purge;
+  private long scrubbedTo = Long.MAX_VALUE;
+  private long nextScrubMillis;
+  private int lender;
+
+  /** The purge of the cuts among the first {@code through} orders. */
+  private static final class Purge {
+    final int through;
+    final Rules rules;
+    boolean logErased;
+    long purgedTo;
+
+    Purge(int through, Rules rules) {
+      this.through = through;
+      this.rules = rules;
+    }
+  }
+
+  Caretaker(
+      int shard,
+      Path folder,
+      Endpoint upkeep,
+      Briefing briefing,
+      Seat<List<Receipt>, ShardMachine> seat,
+      Seat.Taken<List<Receipt>, ShardMachine> taken,
+      Duration scrubEvery) {
+    this.shard = shard;
+    this.folder = folder;
+    this.upkeep = upkeep;
+    this.briefing = briefing;
+    this.log = taken.log();
+    this.machine = taken.machine();
+    this.store = machine.store();
+    this.isCurrent = () -> seat.taken().orElse(null) == taken;
+    this.scrubEveryMillis = scrubEvery.toMillis();
+    this.nextScrubMillis = upkeep.loop().nowMillis() + scrubEveryMillis;
+    upkeep.loop().execute(this::step);
+  }
+
+  /** Starts the most urgent piece of work, and comes back when that is done. */
+  private void step() {
+    if (!isCurrent.getAsBoolean()) {
+      return;
+    }
+    Plan plan = briefing.plan();
+    List<Integer> others =
+        plan.placement(shard).holders().stream().filter(node -> node != upkeep.self()).toList();
+    List<Span> gaps = store.gaps();
+    if (!gaps.isEmpty() && !others.isEmpty()) {
+      borrow(
+          others.get(Math.floorMod(lender, others.size())),
+          gaps.get(Math.floorMod(lender / others.size(), gaps.size())));
+    } else if (log.isCaughtUp() && machine.purgedThrough() < plan.endedOrders()) {
+      purge(plan);
+    } else {
+      if (!store.compactOnce()) {
+        scrub();
+      }
+      discardAside(plan);
+      rest();
+    }
+  }
+
+  private void rest() {
+    upkeep.loop().after(IDLE_MILLIS, this::step);
+  }
+
+  private void borrow(int from, Span gap) {
+    upkeep
+        .loop()
+        .when(
+            upkeep.call(from, new Borrow(shard, gap.from(), gap.to()), BORROW_MILLIS),
+            lent -> fill(gap, lent),
+            _ -> {
+              lender++;
+              rest();
+            });
+  }
+
+  private void fill(Span gap, Lent lent) {
+    Plan plan = briefing.plan();
+    if (!isCurrent.getAsBoolean() || plan.version() < lent.planVersion()) {
+      rest();
+      return;
+    }
+    // The lender may not have purged as far as this copy says it has.
+    var rules = new Rules(plan, shard, plan.endedOrders(), 0);
+    var span = new Span(gap.from(), Math.min(gap.to(), lent.chunks().getLast().to()));
+    store.fill(
+        span,
+        lent.chunks().stream()
+            .map(
+                chunk -> {
+                  BitSet dropped = rules.droppedFrom(chunk);
+                  return dropped.isEmpty() ? chunk : chunk.without(dropped);
+                })
+            .toList());
+    step();
+  }
+
+  private void purge(Plan plan) {
+    if (purge == null) {
+      purge =
+          new Purge(
+              plan.endedOrders(),
+              new Rules(plan, shard, plan.endedOrders(), machine.purgedThrough()));
+    }
+    Purge now = purge;
+    long end = now.rules.cutsEnd();
+    if (store.end() < end) {
+      rest();
+    } else if (end > 0 && (!now.logErased || store.closedEnd() < end)) {
+      // This also closes the open segment. It comes first, so that no replay can undo the rest.
+      upkeep
+          .loop()
+          .when(
+              log.erase(),
+              _ -> {
+                now.logErased = true;
+                step();
+              },
+              _ -> rest());
+    } else if (purgeNextSegment(now, end)) {
+      upkeep.loop().execute(this::step);
+    } else {
+      Durably.deleteTree(folder.resolve(Seat.ASIDE));
+      machine.notePurged(now.through);
+      purge = null;
+      rest();
+    }
+  }
+
+  /** False once there is none left. */
+  private boolean purgeNextSegment(Purge now, long end) {
+    Optional<Segment> next =
+        store.segments().stream()
+            .filter(
+                segment ->
+                    segment.span().to() > now.purgedTo
+                        && segment.span().from() < end
+                        && now.rules.mayDropFrom(segment))
+            .findFirst();
+    next.ifPresent(
+        segment -> {
+          try {
+            store.rewrite(segment, now.rules::droppedFrom);
+            now.purgedTo = segment.span().to();
+          } catch (MissingLinks _) {
+            LOG.warn(
+                "Shard {} has a damaged segment at {}, which another copy will replace",
+                shard,
+                segment.span());
+          }
+        });
+    return next.isPresent();
+  }
+
+  private void scrub() {
+    if (scrubbedTo == Long.MAX_VALUE && upkeep.loop().nowMillis() >= nextScrubMillis) {
+      scrubbedTo = 0;
+      nextScrubMillis = upkeep.loop().nowMillis() + scrubEveryMillis;
+    }
+    if (scrubbedTo < Long.MAX_VALUE) {
+      Optional<Segment> next =
+          store.segments().stream().filter(segment -> segment.span().to() > scrubbedTo).findFirst();
+      scrubbedTo = next.map(segment -> segment.span().to()).orElse(Long.MAX_VALUE);
+      next.filter(segment -> !store.scrub(segment))
+          .ifPresent(
+              segment ->
+                  LOG.warn(
+                      "Shard {} has a damaged segment at {}, which another copy will replace",
+                      shard,
+                      segment.span()));
+    }
+  }
+
+  /** What was set aside is not needed once this copy has all that the ring has taken in. */
+  private void discardAside(Plan plan) {
+    if (log.isCaughtUp()
+        && store.end() > 0
+        && store.gaps().isEmpty()
+        && store.end() >= plan.serving().base().positions()[shard]) {
+      Durably.deleteTree(folder.resolve(Seat.ASIDE));
+    }
+  }
+}

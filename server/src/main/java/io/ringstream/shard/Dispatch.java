@@ -1,0 +1,100 @@
+package io.ringstream.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.link.Batch;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.LeaderSearch;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Plan;
+import io.ringstream.service.Cluster;
+import io.ringstream.shard.ShardMessages.Save;
+import io.ringstream.shard.ShardMessages.Saved;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Hands each batch to the leader of its shard. */
+public final class Dispatch implements Cluster.Links {
+  private static final long PATIENCE_MILLIS = 3_500;
+
+  private final Endpoint endpoint;
+  private final Briefing briefing;
+  private final RandomGenerator random;
+  private final Map<Integer, LeaderSearch> leaders = new HashMap<>();
+
+  public Dispatch(Endpoint endpoint, Briefing briefing, RandomGenerator random) {
+    this.endpoint = endpoint;
+    this.briefing = briefing;
+    this.random = random;
+  }
+
+  /**
+   * A retry must find its first try, so this never changes. A producer's sequences go round all the
+   * shards, which spreads a hot one evenly and leaves each shard few of its batches to remember.
+   */
+  static int shardOf(Batch.Origin origin, int shards) {
+    long start = Hashing.komihash5_0().hashCharsToLong(origin.producer()) >>> 2;
+    return (int) ((start + origin.sequence()) % shards);
+  }
+
+  @Override
+  public CompletableFuture<Long> save(Batch batch) {
+    return endpoint
+        .loop()
+        .submit(
+            () -> {
+              Plan plan = briefing.plan();
+              Batch.Origin origin = batch.origin();
+              int shard = origin == null ? anyShard(plan) : shardOf(origin, plan.shards().size());
+              LeaderSearch leader =
+                  leaders.computeIfAbsent(
+                      shard,
+                      _ ->
+                          new LeaderSearch(
+                              endpoint, () -> briefing.plan().placement(shard).holders()));
+              // Without an origin, a second try could count a second time.
+              return leader
+                  .call(
+                      (node, millis) ->
+                          send(
+                              node,
+                              shard,
+                              batch.sender(),
+                              Piece.split(batch, random.nextLong()),
+                              millis),
+                      origin != null,
+                      PATIENCE_MILLIS)
+                  .thenApply(Saved::watermark);
+            });
+  }
+
+  private int anyShard(Plan plan) {
+    int shards = plan.shards().size();
+    int first = random.nextInt(shards);
+    return IntStream.range(first, first + shards)
+        .map(shard -> shard % shards)
+        .filter(shard -> briefing.ready().contains(plan.placement(shard).target().getFirst()))
+        .findFirst()
+        .orElse(first);
+  }
+
+  private CompletableFuture<Saved> send(
+      int node, int shard, String sender, List<Piece> pieces, long timeoutMillis) {
+    CompletableFuture<Saved> reply =
+        endpoint.peers().call(node, new Save(shard, sender, pieces.getFirst()), timeoutMillis);
+    if (pieces.size() == 1) {
+      return reply;
+    }
+    // The leader knows a retry by its first piece.
+    return reply.thenCompose(
+        saved ->
+            saved.watermark() > 0
+                ? completedFuture(saved)
+                : send(node, shard, sender, pieces.subList(1, pieces.size()), timeoutMillis));
+  }
+}

@@ -1,0 +1,163 @@
+package io.ringstream.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Link;
+import io.ringstream.forest.Address;
+import io.ringstream.forest.Bundle;
+import io.ringstream.forest.Bundler;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.Plan;
+import io.ringstream.shard.ShardMessages.Borrow;
+import io.ringstream.shard.ShardMessages.Fed;
+import io.ringstream.shard.ShardMessages.Feed;
+import io.ringstream.shard.ShardMessages.Fetch;
+import io.ringstream.shard.ShardMessages.Fetched;
+import io.ringstream.shard.ShardMessages.Lent;
+import io.ringstream.shard.ShardMessages.Survey;
+import io.ringstream.store.LinkStore;
+import io.ringstream.store.MissingLinks;
+import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+
+/**
+ * Reads stored links for the ring, for questions and for other copies. It keeps no state between
+ * requests, so any copy of a shard can go on where another stopped.
+ */
+final class Feeder {
+  private static final int LEND_LINKS = 200_000;
+
+  private final Briefing briefing;
+  private final IntFunction<ShardMachine> copies;
+  private final Map<RulesKey, Rules> rulesCache = new ConcurrentHashMap<>();
+
+  private record RulesKey(int shard, int ordersThrough, int purgedThrough) {}
+
+  /**
+   * Live feeds and questions have the feed loop; whatever goes through history has the scan loop.
+   */
+  Feeder(Endpoint feed, Endpoint scan, Briefing briefing, IntFunction<ShardMachine> copies) {
+    this.briefing = briefing;
+    this.copies = copies;
+    feed.peers()
+        .serve(
+            Feed.class,
+            request ->
+                (request.live() ? feed : scan).loop().submit(() -> completedFuture(feed(request))));
+    feed.answer(Fetch.class, this::fetch);
+    scan.answer(Borrow.class, this::lend);
+    scan.serve(
+        Survey.class,
+        request -> {
+          Plan plan = briefing.atLeast(request.planVersion());
+          ShardMachine copy = copies.apply(request.shard());
+          return new Surveyor(
+                  scan.loop(),
+                  copy.store(),
+                  rules(plan, request.shard(), plan.endedOrders(), copy),
+                  request)
+              .start();
+        });
+    briefing.watch(feed.loop(), _ -> rulesCache.clear());
+  }
+
+  static List<StoredChunk> read(LinkStore store, Span span, int maxLinks) {
+    try {
+      return store.read(span, maxLinks);
+    } catch (MissingLinks missing) {
+      throw PeerFailure.declined(String.valueOf(missing.getMessage()));
+    }
+  }
+
+  private Fed feed(Feed request) {
+    Plan plan = briefing.plan();
+    ShardMachine copy = copies.apply(request.shard());
+    Rules rules = rules(plan, request.shard(), generation(plan, request).ordersThrough(), copy);
+    // Addresses in a bundle are counted from its first, in 31 bits.
+    var span = new Span(request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
+    List<StoredChunk> chunks = read(copy.store(), span, Feed.MAX_LINKS);
+    // A later cut is purged only after this generation has left the plan; so it was not, just now.
+    generation(briefing.plan(), request);
+
+    var bundler =
+        new Bundler(
+            plan.key(),
+            Address.of(request.shard(), span.from()),
+            chunks.stream().mapToInt(StoredChunk::links).sum());
+    long links = 0;
+    long dropped = 0;
+    for (StoredChunk stored : chunks) {
+      if (stored.links() > 0) {
+        Rules.Sifted sifted = rules.sift(stored, span);
+        bundler.add(sifted.chunk(), rules.unmuted(sifted), sifted.positions());
+        links += sifted.rows().cardinality();
+        dropped += sifted.dropped();
+      }
+    }
+    Bundle bundle = bundler.bundle();
+    return new Fed(
+        Math.min(span.to(), chunks.getLast().to()),
+        links,
+        dropped,
+        bundle.links() == 0 ? new byte[0] : bundle.encode());
+  }
+
+  private Fetched fetch(Fetch request) {
+    Plan plan = briefing.atLeast(request.planVersion());
+    ShardMachine copy = copies.apply(request.shard());
+    int ordersThrough =
+        (int)
+            plan.orders().stream()
+                .takeWhile(
+                    order ->
+                        order.hasEnded()
+                            && !(order.state() instanceof Directive.Done done
+                                && done.watermark() > request.watermark()))
+                .count();
+    Rules rules = rules(plan, request.shard(), ordersThrough, copy);
+    var links = new ArrayList<Link>();
+    Rules.Sifted sifted = null;
+    for (long position : request.positions()) {
+      if (sifted == null || Arrays.binarySearch(sifted.positions(), position) < 0) {
+        StoredChunk stored = read(copy.store(), new Span(position, position + 1), 1).getFirst();
+        sifted = stored.links() == 0 ? null : rules.sift(stored, stored.span());
+      }
+      int row = sifted == null ? -1 : Arrays.binarySearch(sifted.positions(), position);
+      if (sifted == null || row < 0) {
+        throw PeerFailure.declined("a later cut has purged that link");
+      }
+      links.add(sifted.chunk().link(row));
+    }
+    return new Fetched(links);
+  }
+
+  private Lent lend(Borrow request) {
+    List<StoredChunk> chunks =
+        read(
+            copies.apply(request.shard()).store(),
+            new Span(request.from(), request.to()),
+            LEND_LINKS);
+    return new Lent(chunks, briefing.plan().version());
+  }
+
+  private Rules rules(Plan plan, int shard, int ordersThrough, ShardMachine copy) {
+    return rulesCache.computeIfAbsent(
+        new RulesKey(shard, ordersThrough, copy.purgedThrough()),
+        key -> new Rules(plan, shard, ordersThrough, key.purgedThrough()));
+  }
+
+  private static Generation generation(Plan plan, Feed request) {
+    return plan.generation(request.generation())
+        .orElseThrow(() -> PeerFailure.declined("this node's plan has no such generation"));
+  }
+}

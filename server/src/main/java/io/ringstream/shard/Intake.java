@@ -1,0 +1,286 @@
+package io.ringstream.shard;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.consensus.Seat;
+import io.ringstream.control.ControlClient;
+import io.ringstream.control.ControlMessages.Covered;
+import io.ringstream.control.ControlMessages.Reached;
+import io.ringstream.control.Stamp;
+import io.ringstream.link.Batch;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Wire;
+import io.ringstream.shard.FairQueue.Waiting;
+import io.ringstream.shard.ShardMessages.Save;
+import io.ringstream.shard.ShardMessages.Saved;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's leader, for as long as it leads without a break. It packs waiting batches into one log
+ * entry at a time, tells control how far the shard has got, and acknowledges each batch when a
+ * watermark covers it. The watermarks then go into the log too, for retries that come late.
+ */
+final class Intake {
+  private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+  private static final int FULL_ENTRY_BYTES = 1 << 20;
+  private static final long REPORT_PATIENCE_MILLIS = 2_000;
+  private static final long STAMP_WITHIN_MILLIS = 500;
+  private static final long GIVE_UP_MILLIS = 5_000;
+
+  private final int shard;
+  private final Endpoint endpoint;
+  private final Loop loop;
+  private final ReplicatedLog<List<Receipt>> log;
+  private final ShardMachine machine;
+  private final ControlClient control;
+  private final Lobby lobby;
+  private final Limits limits;
+  private final Deque<Logging> logging = new ArrayDeque<>();
+  private final List<Unacknowledged> unacknowledged = new ArrayList<>();
+  private List<Stamp> stamps = List.of();
+  private long coveredEnd = -1;
+  private long creditLinks;
+  private long linksSinceReport;
+  private boolean diskFull;
+  private boolean appending;
+  private boolean reporting;
+  private boolean ended;
+  private long lastEntryMillis;
+  private long lastReportMillis;
+
+  record Limits(long paceMillis, long maxProducers, Lobby.Room room) {}
+
+  private record Logging(Waiting batch, Piece piece) {}
+
+  private record Unacknowledged(long end, long sinceMillis, CompletableFuture<Saved> reply) {}
+
+  Intake(
+      int shard,
+      Endpoint endpoint,
+      Seat.Taken<List<Receipt>, ShardMachine> seat,
+      ControlClient control,
+      Limits limits) {
+    this.shard = shard;
+    this.endpoint = endpoint;
+    this.loop = endpoint.loop();
+    this.log = seat.log();
+    this.machine = seat.machine();
+    this.control = control;
+    this.limits = limits;
+    this.lobby = new Lobby(limits.room());
+    this.lastEntryMillis = loop.nowMillis();
+    // An empty entry ends any batch that an earlier leader left half written.
+    appending = true;
+    append();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  CompletableFuture<Saved> save(Save save) {
+    Batch.Origin origin = save.piece().origin();
+    Receipt known = origin == null ? null : machine.recall(origin, limits.maxProducers());
+    CompletableFuture<Saved> reply;
+    if (known != null) {
+      reply = new CompletableFuture<>();
+      settle(known, reply);
+    } else {
+      reply = lobby.admit(save, loop.nowMillis());
+    }
+    proceed();
+    return reply;
+  }
+
+  void tick() {
+    long now = loop.nowMillis();
+    lobby.expire(now, this::whyWaiting);
+    unacknowledged.removeIf(
+        batch ->
+            now - batch.sinceMillis() > GIVE_UP_MILLIS
+                && batch.reply().completeExceptionally(inDoubt()));
+    proceed();
+  }
+
+  void end() {
+    ended = true;
+    lobby.clear(PeerFailure.notLeader(PeerFailure.NOBODY));
+    abandon(List.copyOf(logging));
+    logging.clear();
+    unacknowledged.forEach(batch -> batch.reply().completeExceptionally(inDoubt()));
+    unacknowledged.clear();
+  }
+
+  private void proceed() {
+    if (ended) {
+      return;
+    }
+    long sinceEntryMillis = loop.nowMillis() - lastEntryMillis;
+    boolean hasWork =
+        !logging.isEmpty()
+            || mayTakeMore()
+            || (hasStampsToStore() && sinceEntryMillis >= STAMP_WITHIN_MILLIS);
+    if (!appending && hasWork) {
+      appending = true;
+      loop.after(
+          logging.isEmpty() ? Math.max(0, limits.paceMillis() - sinceEntryMillis) : 0,
+          this::append);
+    }
+    boolean needsLeave = !lobby.isEmpty() && !mayTakeMore();
+    if (!reporting && (machine.store().end() > coveredEnd || needsLeave)) {
+      reporting = true;
+      loop.after(
+          needsLeave ? Math.max(0, lastReportMillis + limits.paceMillis() - loop.nowMillis()) : 0,
+          this::report);
+    }
+  }
+
+  private boolean mayTakeMore() {
+    return !lobby.isEmpty() && creditLinks > linksSinceReport && !diskFull;
+  }
+
+  private boolean hasStampsToStore() {
+    return !stamps.isEmpty() && stamps.getLast().to() > machine.stampedThrough();
+  }
+
+  private void append() {
+    if (ended) {
+      return;
+    }
+    var taken = new ArrayList<Logging>();
+    for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!logging.isEmpty() || mayTakeMore()); ) {
+      if (logging.isEmpty()) {
+        Waiting batch = lobby.takeNext();
+        batch.pieces().forEach(piece -> logging.add(new Logging(batch, piece)));
+      }
+      taken.add(logging.remove());
+      bytes += taken.getLast().piece().bytes();
+      linksSinceReport += taken.getLast().piece().links();
+    }
+    List<Stamp> unstored =
+        stamps.stream().filter(stamp -> stamp.to() > machine.stampedThrough()).toList();
+    var entry =
+        new ShardMachine.Entry(
+            loop.nowMillis() - lastEntryMillis,
+            unstored,
+            taken.stream().map(Logging::piece).toList());
+    lastEntryMillis = loop.nowMillis();
+    loop.when(
+        log.append(Wire.encode(entry)),
+        receipts -> applied(taken, receipts),
+        _ -> {
+          abandon(taken);
+          end();
+        });
+  }
+
+  private void applied(List<Logging> taken, List<Receipt> receipts) {
+    appending = false;
+    for (int i = 0; i < taken.size(); i++) {
+      if (taken.get(i).piece().last()) {
+        lobby.release(taken.get(i).batch());
+        settle(receipts.get(i), taken.get(i).batch().reply());
+      }
+    }
+    proceed();
+  }
+
+  private void abandon(List<Logging> pieces) {
+    for (Logging abandoned : pieces) {
+      if (abandoned.piece().last()) {
+        lobby.release(abandoned.batch());
+        abandoned.batch().reply().completeExceptionally(inDoubt());
+      }
+    }
+  }
+
+  private void settle(Receipt receipt, CompletableFuture<Saved> reply) {
+    switch (receipt) {
+      case Receipt.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
+      case Receipt.Refused refused ->
+          reply.completeExceptionally(new Refusal(refused.code(), refused.why()));
+      case Receipt.Incomplete _ -> reply.completeExceptionally(inDoubt());
+      case Receipt.Stored stored -> {
+        var batch = new Unacknowledged(stored.end(), loop.nowMillis(), reply);
+        if (ended) {
+          reply.completeExceptionally(inDoubt());
+        } else if (!acknowledge(batch)) {
+          unacknowledged.add(batch);
+        }
+      }
+    }
+  }
+
+  /** False if no watermark is known to cover it yet. */
+  private boolean acknowledge(Unacknowledged batch) {
+    for (Stamp stamp : stamps) {
+      if (stamp.covers(batch.end())) {
+        batch.reply().complete(new Saved(stamp.watermark()));
+        return true;
+      }
+    }
+    // Its watermark has been stored meanwhile, and control has forgotten it. A retry will find it.
+    return batch.end() <= coveredEnd && batch.reply().completeExceptionally(inDoubt());
+  }
+
+  private void report() {
+    if (ended) {
+      return;
+    }
+    long linksBefore = linksSinceReport;
+    lastReportMillis = loop.nowMillis();
+    var report =
+        new Reached(endpoint.self(), shard, machine.store().end(), machine.stampedThrough());
+    loop.when(
+        control.call(report, REPORT_PATIENCE_MILLIS),
+        covered -> covered(covered, linksBefore),
+        _ -> {
+          reporting = false;
+          proceed();
+        });
+  }
+
+  private void covered(Covered covered, long linksReported) {
+    reporting = false;
+    if (covered.end() > machine.store().end()) {
+      // Either another leader has gone on, or all copies have lost links. It must not go on from
+      // here.
+      LOG.warn(
+          "Shard {} ends at {} here, but links up to {} were acknowledged",
+          shard,
+          machine.store().end(),
+          covered.end());
+      reporting = true;
+      loop.after(GIVE_UP_MILLIS, this::end);
+      return;
+    }
+    stamps = covered.stamps();
+    coveredEnd = covered.end();
+    creditLinks = covered.creditLinks();
+    linksSinceReport -= linksReported;
+    diskFull = covered.diskFull();
+    unacknowledged.removeIf(this::acknowledge);
+    proceed();
+  }
+
+  private RuntimeException whyWaiting() {
+    return diskFull
+        ? new Refusal(
+            Code.DISK_FULL,
+            "A disk is nearly full. Nothing was saved: order a cut or free some space, and send the batch again.")
+        : Lobby.backpressure();
+  }
+
+  private static PeerFailure inDoubt() {
+    return PeerFailure.unknown("the batch may or may not be saved");
+  }
+}

@@ -1,0 +1,54 @@
+package io.ringstream.shard;
+
+import io.ringstream.link.Batch;
+import io.ringstream.link.PackedChunk;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * As much of a batch as fits a message or a log entry; nearly always all of it.
+ *
+ * @param batch tells the pieces of one sending from those of any other
+ */
+record Piece(
+    long batch, int index, boolean last, Batch.@Nullable Origin origin, List<PackedChunk> chunks) {
+  private static final int FULL_BYTES = 384 * 1024;
+  private static final int OVERHEAD_BYTES = 512;
+
+  static List<Piece> split(Batch batch, long id) {
+    var pieces = new ArrayList<Piece>();
+    int from = 0;
+    int bytes = 0;
+    for (int to = 1; to < batch.chunks().size(); to++) {
+      bytes += batch.chunks().get(to - 1).bytes().length;
+      if (bytes >= FULL_BYTES) {
+        pieces.add(
+            new Piece(id, pieces.size(), false, batch.origin(), batch.chunks().subList(from, to)));
+        from = to;
+        bytes = 0;
+      }
+    }
+    pieces.add(
+        new Piece(
+            id,
+            pieces.size(),
+            true,
+            batch.origin(),
+            batch.chunks().subList(from, batch.chunks().size())));
+    return pieces;
+  }
+
+  /** What it takes in memory or in an entry, at most. */
+  long bytes() {
+    long bytes = OVERHEAD_BYTES;
+    for (PackedChunk chunk : chunks) {
+      bytes += chunk.bytes().length;
+    }
+    return bytes;
+  }
+
+  long links() {
+    return chunks.stream().mapToLong(PackedChunk::links).sum();
+  }
+}

@@ -1,0 +1,188 @@
+package io.ringstream.shard;
+
+import io.ringstream.api.Code;
+import io.ringstream.control.Stamp;
+import io.ringstream.link.Batch;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard remembers of each producer, to tell a retry from a new batch: those of its batches
+ * that came here and are within the window of the newest.
+ *
+ * <pre>
+ * clock i64 | producers i32 | for each: name | last seen i64 | receipts u8 | for each: sequence, body hash, mark, as i64
+ * </pre>
+ *
+ * A mark is the batch's watermark, or until that is known minus the position where the batch ends.
+ */
+final class Producers {
+  static final int WINDOW = 64;
+  private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
+  private static final long SWEEP_EVERY_MILLIS = Duration.ofHours(1).toMillis();
+  private static final int SEQUENCE = 0;
+  private static final int BODY_HASH = 1;
+  private static final int MARK = 2;
+  private static final int FIELDS = 3;
+
+  private final long memoryMillis;
+  private final Map<String, Producer> byName = new HashMap<>();
+  private final TreeMap<Long, Producer> unstampedByEnd = new TreeMap<>();
+  private long clockMillis;
+
+  private static final class Producer {
+    long lastSeenMillis;
+    long[] receipts = {};
+
+    int find(int field, long value) {
+      for (int at = 0; at < receipts.length; at += FIELDS) {
+        if (receipts[at + field] == value) {
+          return at;
+        }
+      }
+      return -1;
+    }
+
+    long newest() {
+      long newest = -1;
+      for (int at = 0; at < receipts.length; at += FIELDS) {
+        newest = Math.max(newest, receipts[at + SEQUENCE]);
+      }
+      return newest;
+    }
+  }
+
+  Producers(int shards) {
+    // A producer that sends once a week visits this shard only once in that many.
+    this.memoryMillis = (shards + 1) * WEEK_MILLIS;
+  }
+
+  /**
+   * The heap that one producer takes in one of {@code shards} shards, with a name of usual length.
+   */
+  static long bytesEach(int shards) {
+    return 160 + (long) FIELDS * Long.BYTES * Math.ceilDiv(WINDOW, shards);
+  }
+
+  int size() {
+    return byName.size();
+  }
+
+  boolean knows(String producer) {
+    return byName.containsKey(producer);
+  }
+
+  /** Null if the batch is new. */
+  @Nullable Receipt recall(Batch.Origin origin) {
+    Producer producer = byName.get(origin.producer());
+    if (producer == null) {
+      return null;
+    }
+    if (origin.sequence() <= producer.newest() - WINDOW) {
+      return new Receipt.Refused(
+          Code.SEQUENCE_TOO_OLD,
+          "Sequence "
+              + origin.sequence()
+              + " is "
+              + WINDOW
+              + " or more behind this producer's newest. It was not saved now.");
+    }
+    int at = producer.find(SEQUENCE, origin.sequence());
+    if (at < 0) {
+      return null;
+    }
+    if (producer.receipts[at + BODY_HASH] != origin.bodyHash()) {
+      return new Receipt.Refused(
+          Code.SEQUENCE_REUSED,
+          "Sequence "
+              + origin.sequence()
+              + " of this producer is known, with another body. This one was not saved.");
+    }
+    long mark = producer.receipts[at + MARK];
+    return mark < 0 ? new Receipt.Stored(-mark) : new Receipt.Stamped(mark);
+  }
+
+  void remember(Batch.Origin origin, long end) {
+    Producer producer = byName.computeIfAbsent(origin.producer(), _ -> new Producer());
+    long oldest = Math.max(producer.newest(), origin.sequence()) - WINDOW + 1;
+    long[] kept = new long[producer.receipts.length + FIELDS];
+    int length = 0;
+    for (int at = 0; at < producer.receipts.length; at += FIELDS) {
+      if (producer.receipts[at + SEQUENCE] >= oldest) {
+        System.arraycopy(producer.receipts, at, kept, length, FIELDS);
+        length += FIELDS;
+      }
+    }
+    kept[length + SEQUENCE] = origin.sequence();
+    kept[length + BODY_HASH] = origin.bodyHash();
+    kept[length + MARK] = -end;
+    producer.receipts = Arrays.copyOf(kept, length + FIELDS);
+    producer.lastSeenMillis = clockMillis;
+    unstampedByEnd.put(end, producer);
+  }
+
+  void stamp(Stamp stamp) {
+    Map<Long, Producer> covered = unstampedByEnd.subMap(stamp.from(), false, stamp.to(), true);
+    covered.forEach(
+        (end, producer) -> {
+          int at = producer.find(MARK, -end);
+          if (at >= 0) {
+            producer.receipts[at + MARK] = stamp.watermark();
+          }
+        });
+    covered.clear();
+  }
+
+  /** Time is what leaders have measured between entries, so no wrong clock makes a shard forget. */
+  void age(long elapsedMillis) {
+    boolean sweep =
+        (clockMillis + elapsedMillis) / SWEEP_EVERY_MILLIS > clockMillis / SWEEP_EVERY_MILLIS;
+    clockMillis += elapsedMillis;
+    if (sweep) {
+      byName.values().removeIf(producer -> clockMillis - producer.lastSeenMillis > memoryMillis);
+    }
+  }
+
+  void write(DataOutputStream out) throws IOException {
+    out.writeLong(clockMillis);
+    out.writeInt(byName.size());
+    for (var entry : byName.entrySet()) {
+      out.writeUTF(entry.getKey());
+      out.writeLong(entry.getValue().lastSeenMillis);
+      out.writeByte(entry.getValue().receipts.length / FIELDS);
+      for (long field : entry.getValue().receipts) {
+        out.writeLong(field);
+      }
+    }
+  }
+
+  void clear() {
+    byName.clear();
+    unstampedByEnd.clear();
+    clockMillis = 0;
+  }
+
+  void read(DataInputStream in) throws IOException {
+    clear();
+    clockMillis = in.readLong();
+    for (int left = in.readInt(); left > 0; left--) {
+      var producer = new Producer();
+      byName.put(in.readUTF(), producer);
+      producer.lastSeenMillis = in.readLong();
+      producer.receipts = new long[FIELDS * in.readUnsignedByte()];
+      for (int at = 0; at < producer.receipts.length; at++) {
+        producer.receipts[at] = in.readLong();
+        if (at % FIELDS == MARK && producer.receipts[at] < 0) {
+          unstampedByEnd.put(-producer.receipts[at], producer);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.ringstream.shard;
+
+import io.ringstream.api.Code;
+
+/** What became of a batch. */
+sealed interface Receipt {
+  /** It is stored up to that position, but the shard does not know its watermark yet. */
+  record Stored(long end) implements Receipt {}
+
+  record Stamped(long watermark) implements Receipt {}
+
+  record Refused(Code code, String why) implements Receipt {}
+
+  /** Not all of its pieces are in the log, or not yet. */
+  record Incomplete() implements Receipt {}
+}

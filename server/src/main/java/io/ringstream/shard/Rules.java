@@ -1,0 +1,128 @@
+package io.ringstream.shard;
+
+import io.ringstream.api.Order;
+import io.ringstream.link.Chunk;
+import io.ringstream.link.PackedChunk;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Plan;
+import io.ringstream.predicate.LinkPredicate;
+import io.ringstream.predicate.Verdict;
+import io.ringstream.store.Segment;
+import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the orders make of a shard's stored links. Stored bytes change only when a cut is purged;
+ * tags, mutes and unpurged cuts are applied here on every read, in the order of their scopes. So a
+ * cut always judges by the tags as they stood at its scope, and applying it twice is harmless.
+ */
+final class Rules {
+  private final List<Rule> rules = new ArrayList<>();
+  private final List<LinkPredicate> mutes = new ArrayList<>();
+  private final int last;
+
+  private record Rule(int number, @Nullable String tag, LinkPredicate predicate, long end) {
+    boolean mayTouch(long from, long earliestMillis, long latestMillis) {
+      return from < end && predicate.over(earliestMillis, latestMillis) != Verdict.NONE;
+    }
+  }
+
+  /**
+   * A stored chunk after the rules.
+   *
+   * @param chunk all its links, with the tags that were added
+   * @param rows those that are in the span that was asked for, and survive
+   * @param dropped those in the span that only the last order removes
+   */
+  record Sifted(Chunk chunk, long[] positions, BitSet rows, int dropped) {}
+
+  /**
+   * The first {@code ordersThrough} orders, for a copy that has purged the first {@code
+   * purgedThrough}.
+   */
+  Rules(Plan plan, int shard, int ordersThrough, int purgedThrough) {
+    this.last = ordersThrough;
+    for (Directive order : plan.orders().subList(0, ordersThrough)) {
+      boolean applies =
+          order.kind() == Order.Kind.TAGGING
+              || (order.kind() == Order.Kind.CUT && order.number() > purgedThrough);
+      if (applies && order.counts()) {
+        rules.add(
+            new Rule(
+                order.number(),
+                order.terms().tag(),
+                LinkPredicate.of(order.terms().formula()),
+                order.positions()[shard]));
+      }
+    }
+    plan.mutes(ordersThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.terms().formula())));
+  }
+
+  /** The position up to which there may be something to drop. */
+  long cutsEnd() {
+    return rules.stream().filter(rule -> rule.tag() == null).mapToLong(Rule::end).max().orElse(0);
+  }
+
+  boolean mayDropFrom(Segment segment) {
+    return segment.links() > 0
+        && mayDrop(segment.span().from(), segment.earliestMillis(), segment.latestMillis());
+  }
+
+  /** The rows of a chunk that cuts have dropped. */
+  BitSet droppedFrom(StoredChunk stored) {
+    var dropped = new BitSet();
+    if (stored.links() > 0
+        && mayDrop(stored.from(), stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
+      dropped.set(0, stored.links());
+      dropped.andNot(sift(stored, stored.span()).rows());
+    }
+    return dropped;
+  }
+
+  /** The chunk must have links. */
+  Sifted sift(StoredChunk stored, Span span) {
+    PackedChunk packed = stored.chunk();
+    Chunk chunk = packed.unpack();
+    long[] positions = stored.positions();
+    var rows = new BitSet();
+    rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));
+    int dropped = 0;
+    for (Rule rule : rules) {
+      if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
+        continue;
+      }
+      BitSet matching = rule.predicate().matches(chunk);
+      matching.clear(rowsBefore(positions, rule.end()), positions.length);
+      matching.and(rows);
+      if (rule.tag() != null) {
+        chunk = chunk.tagged(matching, rule.tag());
+      } else {
+        rows.andNot(matching);
+        dropped += rule.number() == last ? matching.cardinality() : 0;
+      }
+    }
+    return new Sifted(chunk, positions, rows, dropped);
+  }
+
+  /** The surviving rows that are part of the graph. */
+  BitSet unmuted(Sifted sifted) {
+    var rows = (BitSet) sifted.rows().clone();
+    mutes.forEach(mute -> rows.andNot(mute.matches(sifted.chunk())));
+    return rows;
+  }
+
+  private boolean mayDrop(long from, long earliestMillis, long latestMillis) {
+    return rules.stream()
+        .anyMatch(rule -> rule.tag() == null && rule.mayTouch(from, earliestMillis, latestMillis));
+  }
+
+  private static int rowsBefore(long[] positions, long position) {
+    int found = Arrays.binarySearch(positions, position);
+    return found >= 0 ? found : -found - 1;
+  }
+}

@@ -1,0 +1,69 @@
+package io.ringstream.shard;
+
+import io.ringstream.api.Link;
+import io.ringstream.net.Request;
+import io.ringstream.predicate.Formula;
+import io.ringstream.store.StoredChunk;
+import java.util.List;
+
+/** All that can be asked of a shard. */
+public final class ShardMessages {
+  private ShardMessages() {}
+
+  /** To the leader. Only the reply to a batch's last piece has a watermark. */
+  record Save(int shard, String sender, Piece piece) implements Request<Saved> {
+    @Override
+    public boolean bulk() {
+      return piece.bytes() > 64 * 1024;
+    }
+  }
+
+  record Saved(long watermark) {}
+
+  /** To any copy: the next links from {@code from}, as that generation is to see them. */
+  public record Feed(int shard, long from, long to, long generation, boolean live)
+      implements Request<Fed> {
+    public static final int MAX_LINKS = 16_384;
+
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * A bundle, and what it stands for.
+   *
+   * @param links the stored links before {@code reached} that survive; the bundle may have fewer
+   * @param dropped those that only the generation's last order removes
+   */
+  public record Fed(long reached, long links, long dropped, byte[] bundle) {}
+
+  /** To any copy: whole links, with their tags as they were at that watermark. */
+  public record Fetch(int shard, long[] positions, long watermark, long planVersion)
+      implements Request<Fetched> {}
+
+  public record Fetched(List<Link> links) {}
+
+  /** To any copy: what would a cut do to the links before {@code to}? */
+  public record Survey(int shard, long to, long planVersion, Formula formula, long budgetMillis)
+      implements Request<Surveyed> {}
+
+  /**
+   * Counts, scaled up from a sample unless {@code exact}.
+   *
+   * @param matchingTimes the times of some of the matching links, drawn at random
+   */
+  public record Surveyed(long matching, long others, boolean exact, long[] matchingTimes) {}
+
+  /** From a copy that has a gap, to one that may not. */
+  record Borrow(int shard, long from, long to) implements Request<Lent> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** The chunks may lack what cuts in that version of the plan have dropped. */
+  record Lent(List<StoredChunk> chunks, long planVersion) {}
+}
