@@ -1,0 +1,165 @@
+package io.ringstream.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Json;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands, typed into a shell. The tests share a cluster, and each has its own entities. */
+class CommandsIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+  private static LocalCluster cluster;
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = clusters.start(ClusterSpec.ofNodes(1));
+  }
+
+  @Test
+  void whatIsSentCanBeAskedAbout() throws IOException {
+    assertThat(ok("printf 'a1 a2\\na2 a3\\n' | ringstream send --tag t --sensor tap"))
+        .contains("Saved 2 links");
+    assertThat(ok("ringstream connected a1 a3")).startsWith("Connected.");
+    assertThat(shell("ringstream connected a1 nobody").exitCode()).isEqualTo(1);
+    assertThat(json("ringstream group a1").get("size").asInt()).isEqualTo(3);
+    assertThat(ok("ringstream members a1 2>/dev/null").lines())
+        .containsExactlyInAnyOrder("a1", "a2", "a3");
+    assertThat(ok("ringstream path a3 a1"))
+        .containsSubsequence("a3", "seen by tap  tagged t", "a2", "a1");
+    assertThat(ok("ringstream status")).contains("Whole", "builder");
+  }
+
+  @Test
+  void folderOfCompressedZeekLogsLoadsWholeThoughOnlyItsFirstLinesDescribeIt() throws IOException {
+    String header = "#separator \\x09\n#path\tconn\n#fields\tts\tid.resp_h\tid.orig_h\n";
+    String rows = lines(60_000, "1767225600.5\t10.9.0.1\t10.9.1.1") + "broken\n";
+    try (var log = new GZIPOutputStream(Files.newOutputStream(dir.resolve("conn.log.gz")))) {
+      log.write((header + rows).getBytes(UTF_8));
+    }
+    Files.writeString(dir.resolve("README"), "Logs, of a sort\n");
+    long before = json("ringstream summary").get("links").asLong();
+    assertThat(ok("ringstream send ."))
+        .contains("Saved 60,000 links", "Skipped 1 record", "conn.log.gz:60004:", "Left out");
+    assertThat(json("ringstream summary").get("links").asLong()).isEqualTo(before + 60_000);
+  }
+
+  @Test
+  void badLinkIsReportedAtItsLineInTheFile() throws IOException {
+    String good = lines(50_000, "{\"src\":\"b1\",\"dst\":\"b2\"}");
+    Files.writeString(dir.resolve("links"), good + "{\"src\":\"b1\"}\n");
+    Command send = shell("ringstream send links");
+    assertThat(send.output()).contains("links:50001: dst is missing", "were not saved");
+    assertThat(send.exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void growingFileIsFollowedThroughARotation() throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "c1 c2\nc2 c");
+    Path output = dir.resolve("output");
+    Process send = Script.start(output, "send", "--follow", log, "--dir", cluster.dir());
+    try {
+      awaitConnected("c1 c2");
+      Files.writeString(log, "3\n", APPEND);
+      Files.move(log, dir.resolve("log.1"));
+      Files.writeString(log, "c3 c4\n");
+      awaitConnected("c1 c4");
+    } finally {
+      send.destroy();
+      send.waitFor();
+    }
+    assertThat(output).content().contains("Saved 3 links");
+  }
+
+  @Test
+  void cutAsksFirstAndSparesWhatWasTagged() throws IOException {
+    ok("printf 'd1 d2 1000\\nd2 d3 1000\\n' | ringstream send --sensor old");
+    ok("ringstream tag evidence --entity d3");
+    String cut =
+        "ringstream cut --id old --older-than 30d --where 'sensor == \"old\"' --except-tag evidence";
+    assertThat(shell(cut).exitCode()).isEqualTo(2);
+    assertThat(shell("echo n | " + cut).output())
+        .contains("1 link would go", "Nothing was ordered");
+    assertThat(ok("ringstream cut list")).doesNotContain("old");
+    assertThat(ok("echo y | " + cut)).contains("1 link dropped");
+    assertThat(json("ringstream group d3").get("size").asInt()).isEqualTo(2);
+    assertThat(json("ringstream cut show old").get("state").asText()).isEqualTo("done");
+    assertThat(shell("ringstream cut cancel old").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void faultInAPredicateIsPointedAt() {
+    Command cut = shell("ringstream cut --where 'true && colour'");
+    assertThat(cut.output()).startsWith("  true && colour\n          ^\n");
+    assertThat(cut.exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void muteSplitsAGroupUntilItIsLifted() {
+    ok("printf 'e1 hub\\ne2 hub\\n' | ringstream send");
+    ok("ringstream mute --id hub --entity hub");
+    assertThat(shell("ringstream connected e1 e2").output())
+        .contains("Not connected", "muted: hub");
+    ok("ringstream mute lift hub");
+    ok("ringstream connected e1 e2");
+  }
+
+  @Test
+  void policyStandsUntilItIsRemoved() {
+    ok("ringstream policy schedule weekly --every 7d --older-than 30d");
+    assertThat(ok("ringstream policy")).startsWith("weekly: every 7d, drop time < now");
+    assertThat(ok("ringstream policy remove weekly")).startsWith("No policy");
+  }
+
+  @Test
+  void hostileNamesAreDisarmed() throws IOException {
+    Files.writeString(dir.resolve("links"), "{\"src\":\"@é\",\"dst\":\"f\\u202egpj.exe\"}");
+    ok("ringstream send links");
+    assertThat(ok("LC_ALL=C ringstream members $'@\\xc3\\xa9'")).contains("f\\u202egpj.exe", "@é");
+  }
+
+  @Test
+  void unreachableClusterIsNoAnswerAtAll() {
+    Command status = shell("ringstream summary --url http://127.0.0.1:1 --patience 0s");
+    assertThat(status.output()).isEqualTo("http://127.0.0.1:1 accepts no connection.\n");
+    assertThat(status.exitCode()).isEqualTo(3);
+  }
+
+  private void awaitConnected(String pair) {
+    Await.until(pair, () -> shell("ringstream connected " + pair).exitCode(), code -> code == 0);
+  }
+
+  private JsonNode json(String line) throws IOException {
+    return Json.MAPPER.readTree(ok(line + " --json"));
+  }
+
+  private String ok(String line) {
+    Command command = shell(line);
+    command.requireSuccess();
+    return command.output();
+  }
+
+  private Command shell(String line) {
+    return Script.shell(
+        "cd '%s'; export RINGSTREAM_URL=%s; %s".formatted(dir, cluster.endpoint(0).url(), line));
+  }
+
+  private static String lines(int count, String line) {
+    return (line + "\n").repeat(count);
+  }
+}

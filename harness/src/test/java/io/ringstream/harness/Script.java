@@ -1,0 +1,42 @@
+package io.ringstream.harness;
+
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Command;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs {@code bin/ringstream} as a user does. */
+final class Script {
+  static final Path PATH = ClusterSpec.ofNodes(1).launcher();
+
+  private Script() {}
+
+  static Command run(Object... arguments) {
+    return Command.run(words(arguments));
+  }
+
+  /** Runs a line of bash, in which {@code ringstream} is the script. */
+  static Command shell(String line) {
+    String path = "PATH='" + PATH.getParent() + "':$PATH; ";
+    return Command.run(List.of("bash", "-c", path + line));
+  }
+
+  /** Leaves it running, with both of its streams going to a file. */
+  static Process start(Path output, Object... arguments) throws IOException {
+    return new ProcessBuilder(words(arguments))
+        .redirectErrorStream(true)
+        .redirectOutput(output.toFile())
+        .start();
+  }
+
+  /** A zombie does not count. */
+  static boolean runs(long pid) {
+    return ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
+  }
+
+  private static List<String> words(Object... arguments) {
+    return Stream.concat(Stream.of(PATH), Stream.of(arguments)).map(String::valueOf).toList();
+  }
+}
