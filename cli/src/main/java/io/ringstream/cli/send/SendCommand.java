@@ -87,14 +87,23 @@ public final class SendCommand implements Callable<Integer> {
       requireReachable();
       var sender =
           new Sender(cluster.producer("send"), tally, remote.terminal(), format, this::options);
-      if (!follow) {
-        sendAll(inputs, sender);
+      try (var _ = follow ? CtrlC.calls(sender::stop) : CtrlC.says(() -> regret(tally, sender))) {
+        if (follow) {
+          follow(inputs.getFirst(), sender);
+        } else {
+          sendAll(inputs, sender);
+        }
         return report(tally, sender);
       }
-      try (var _ = CtrlC.calls(sender::stop)) {
-        follow(inputs.getFirst(), sender);
-        return report(tally, sender);
-      }
+    }
+  }
+
+  private void regret(Tally tally, Sender sender) {
+    if (!sender.lastSent().isEmpty()) {
+      String saved = Text.count(tally.report().links(), "link");
+      remote
+          .terminal()
+          .note("Stopped at %s, with at least %s saved.".formatted(sender.lastSent(), saved));
     }
   }
 

@@ -19,6 +19,18 @@ public final class CtrlC implements AutoCloseable {
     return guard;
   }
 
+  /** For a command that has nothing to tidy, and only has a last word to say. */
+  public static CtrlC says(Runnable lastWord) {
+    var guard = new CtrlC();
+    Runnable sayAndLeave =
+        () -> {
+          lastWord.run();
+          guard.close();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> guard.hold(sayAndLeave)));
+    return guard;
+  }
+
   @Override
   public void close() {
     tidy.countDown();
