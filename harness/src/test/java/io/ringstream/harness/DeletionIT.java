@@ -81,7 +81,7 @@ class DeletionIT {
   /** Each as its name, its place on the disk and the time it was written. */
   private static List<String> segmentsHolding(NameHunt name, LocalCluster cluster) {
     List<Path> holders = name.filesUnder(cluster.dir());
-    return cluster.files(".seg").entrySet().stream()
+    return cluster.files(".segment").entrySet().stream()
         .filter(file -> holders.contains(file.getKey()))
         .map(f -> f.getKey() + " " + f.getValue().fileKey() + " " + f.getValue().lastModifiedTime())
         .toList();
