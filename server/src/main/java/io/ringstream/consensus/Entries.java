@@ -10,14 +10,15 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * <pre>
  * 'D' | the machine's bytes
  * 'N' | nonce i64             ends the probation of the member that chose the nonce
- * 'F' | zeros                 fills a log file, since Ratis deletes only full ones
+ * 'F' | zeros                 overfills a log file, since Ratis deletes only full ones
+ * 'E'                         every member takes a snapshot, and erases its log up to here
  * </pre>
  */
 final class Entries {
   static final byte DATA = 'D';
   static final byte NONCE = 'N';
   static final byte FILLER = 'F';
-  private static final int FILLER_BYTES = 1 << 20;
+  static final byte ERASE = 'E';
 
   private Entries() {}
 
@@ -30,7 +31,11 @@ final class Entries {
   }
 
   static ByteString filler() {
-    return wrap(ByteBuffer.allocate(FILLER_BYTES).put(FILLER));
+    return wrap(ByteBuffer.allocate(RatisSettings.LOG_FILE_BYTES + 1).put(FILLER));
+  }
+
+  static ByteString erase() {
+    return wrap(ByteBuffer.allocate(1).put(ERASE));
   }
 
   static byte kindOf(ByteString entry) {

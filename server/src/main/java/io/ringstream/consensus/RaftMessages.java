@@ -25,5 +25,5 @@ final class RaftMessages {
 
   record AppendNonce(int group, long nonce) implements Request<Request.Done> {}
 
-  record AppendFiller(int group) implements Request<Request.Done> {}
+  record AppendErasure(int group) implements Request<Request.Done> {}
 }

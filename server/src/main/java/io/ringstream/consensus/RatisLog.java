@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.consensus.RaftMessages.AppendFiller;
+import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.consensus.RaftMessages.AppendNonce;
 import io.ringstream.consensus.RaftMessages.AskStanding;
 import io.ringstream.consensus.RaftMessages.AskVote;
@@ -12,6 +12,7 @@ import io.ringstream.consensus.RaftMessages.RaftCall;
 import io.ringstream.consensus.RaftMessages.RaftReply;
 import io.ringstream.consensus.RaftMessages.Vote;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import java.io.IOException;
@@ -55,6 +56,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long RETRY_MILLIS = 100;
   private static final long CALL_MILLIS = 2_000;
+  private static final long ERASE_MILLIS = 2 * RatisMachine.ERASE_DELAY_MILLIS;
   private static final long HAND_OVER_EVERY_MILLIS = 10_000;
 
   private final int group;
@@ -177,11 +179,13 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   @Override
   public CompletableFuture<Request.Done> erase() {
     var erased = new CompletableFuture<Request.Done>();
-    // The machine shows an entry's effect a moment before Ratis counts it as applied.
-    long through = division().getRaftLog().getLastCommittedIndex();
-    machine.erasing(true);
-    erased.whenComplete((_, _) -> machine.erasing(false));
-    endpoint.loop().execute(() -> fillUntilErased(through, erased));
+    long through = machine.lastDataIndex();
+    // One erasure serves all members, so the followers leave it to the leader at first.
+    endpoint
+        .loop()
+        .after(
+            isLeader() ? ERASE_MILLIS / 2 : 2 * ERASE_MILLIS,
+            () -> askUntilErased(through, erased));
     return erased;
   }
 
@@ -305,23 +309,17 @@ final class RatisLog<R> implements ReplicatedLog<R> {
         .whenComplete((_, _) -> endpoint.loop().after(RETRY_MILLIS, this::serveProbation));
   }
 
-  private void fillUntilErased(long through, CompletableFuture<Request.Done> erased) {
+  private void askUntilErased(long through, CompletableFuture<Request.Done> erased) {
     if (!isAlive()) {
       erased.completeExceptionally(PeerFailure.declined("the log is closed"));
     } else if (division().getRaftLog().getStartIndex() > through) {
       // Files are deleted in the order of the log's other work, so one more entry sees them gone.
-      endpoint
-          .loop()
-          .when(
-              endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS),
-              erased::complete,
-              erased::completeExceptionally);
+      Loop.relay(endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS), erased);
     } else {
       endpoint
-          .call(leader(), new AppendFiller(group), CALL_MILLIS)
+          .call(leader(), new AppendErasure(group), CALL_MILLIS)
           .whenComplete(
-              (_, _) ->
-                  endpoint.loop().after(2 * RETRY_MILLIS, () -> fillUntilErased(through, erased)));
+              (_, _) -> endpoint.loop().after(ERASE_MILLIS, () -> askUntilErased(through, erased)));
     }
   }
 

@@ -3,7 +3,7 @@ package io.ringstream.consensus;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
-import io.ringstream.consensus.RaftMessages.AppendFiller;
+import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.consensus.RaftMessages.AppendNonce;
 import io.ringstream.consensus.RaftMessages.AskStanding;
 import io.ringstream.consensus.RaftMessages.AskVote;
@@ -54,7 +54,14 @@ public final class RatisLogs implements ReplicatedLog.Factory {
         AppendNonce.class,
         ask -> done(run(ask.group(), log -> log.submit(Entries.nonce(ask.nonce())))));
     peers.serve(
-        AppendFiller.class, ask -> done(run(ask.group(), log -> log.submit(Entries.filler()))));
+        AppendErasure.class,
+        ask ->
+            done(
+                run(
+                    ask.group(),
+                    log ->
+                        log.submit(Entries.filler())
+                            .thenComposeAsync(_ -> log.submit(Entries.erase()), blocking))));
   }
 
   /** A log that cannot be read is set aside and comes back from the others, as after a wipe. */

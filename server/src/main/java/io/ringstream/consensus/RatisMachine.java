@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Machine} under Ratis, and decides when to take snapshots and trim the log. */
 final class RatisMachine<R> extends BaseStateMachine {
   static final int SNAPSHOT_MAGIC = 0x52535350; // RSSP
+  static final long ERASE_DELAY_MILLIS = 300;
   private static final long ENTRY_OVERHEAD_BYTES = 256;
 
   private final Machine<R> machine;
@@ -42,7 +44,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   private @Nullable RaftServer server;
   private long bytesSinceSnapshot;
   private long syncedFolderMillis;
-  private volatile boolean erasing;
+  private volatile long lastDataIndex = -1;
 
   /** The result of an entry. It goes only to the member that appended it, so it needs no bytes. */
   record Outcome<R>(R result) implements Message {
@@ -58,9 +60,9 @@ final class RatisMachine<R> extends BaseStateMachine {
     this.snapshotBytes = snapshotBytes;
   }
 
-  /** While set, each filler brings a snapshot, and the log is trimmed right up to it. */
-  void erasing(boolean wanted) {
-    erasing = wanted;
+  /** No entry after this one has reached the machine. */
+  long lastDataIndex() {
+    return lastDataIndex;
   }
 
   @Override
@@ -89,10 +91,13 @@ final class RatisMachine<R> extends BaseStateMachine {
     ByteString entry = logged.getStateMachineLogEntry().getLogData();
     try {
       syncLogFolder();
+      if (Entries.kindOf(entry) == Entries.DATA) {
+        lastDataIndex = logged.getIndex();
+      }
       Message outcome = apply(entry);
       updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
       bytesSinceSnapshot += entry.size() + ENTRY_OVERHEAD_BYTES;
-      boolean erase = erasing && Entries.kindOf(entry) == Entries.FILLER;
+      boolean erase = Entries.kindOf(entry) == Entries.ERASE;
       if ((erase || bytesSinceSnapshot >= snapshotBytes) && machine.canSnapshot()) {
         snapshot(TermIndex.valueOf(logged), erase);
       }
@@ -150,7 +155,7 @@ final class RatisMachine<R> extends BaseStateMachine {
         return new Outcome<>(machine.apply(Entries.dataOf(entry)));
       }
       case Entries.NONCE -> probation.applied(Entries.nonceOf(entry));
-      case Entries.FILLER -> {}
+      case Entries.FILLER, Entries.ERASE -> {}
       default -> throw new IllegalStateException("the log holds an entry of a newer version");
     }
     return Message.EMPTY;
@@ -159,6 +164,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   private byte[] read(SingleFileSnapshotInfo snapshot) throws IOException {
     byte[] bytes = CheckedFile.read(snapshot.getFile().getPath(), SNAPSHOT_MAGIC);
     setLastAppliedTermIndex(snapshot.getTermIndex());
+    lastDataIndex = snapshot.getIndex();
     return bytes;
   }
 
@@ -178,7 +184,9 @@ final class RatisMachine<R> extends BaseStateMachine {
     // The log normally reaches back one snapshot further, so that a short absence needs no more.
     RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();
     if (erase) {
-      log.purge(at.getIndex());
+      // A follower that still needed these entries would have to borrow a whole segment instead.
+      CompletableFuture.delayedExecutor(ERASE_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(() -> log.purge(at.getIndex()));
     } else if (previous != null) {
       log.purge(previous.getIndex());
     }

@@ -6,6 +6,8 @@ import org.apache.ratis.conf.RaftProperties;
 
 /** Ratis's defaults suit a large server with one group; these suit a small one with several. */
 final class RatisSettings {
+  static final int LOG_FILE_BYTES = ReplicatedLog.MAX_ENTRY_BYTES;
+
   private static final Map<String, String> SERVER =
       Map.ofEntries(
           Map.entry("rpc.timeout.min", "600ms"),
@@ -20,10 +22,10 @@ final class RatisSettings {
           Map.entry("close.threshold", "3650d"),
           Map.entry("retrycache.expirytime", "1s"),
           Map.entry("storage.free-space.min", "0"),
-          Map.entry("log.segment.size.max", "4MB"),
+          Map.entry("log.segment.size.max", LOG_FILE_BYTES + "B"),
           Map.entry("log.segment.cache.num.max", "1"),
           Map.entry("log.segment.cache.size.max", "4MB"),
-          Map.entry("log.preallocated.size", "256KB"),
+          Map.entry("log.preallocated.size", "64KB"),
           Map.entry("log.appender.buffer.byte-limit", (ReplicatedLog.MAX_ENTRY_BYTES + 1024) + "B"),
           Map.entry("log.write.buffer.size", (ReplicatedLog.MAX_ENTRY_BYTES + 2048) + "B"),
           Map.entry("log.appender.snapshot.chunk.size.max", "1MB"),

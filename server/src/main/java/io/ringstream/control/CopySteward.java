@@ -71,7 +71,7 @@ final class CopySteward {
     }
     return plan.workers().stream()
         .filter(node -> roster.isUp(node) && !target.contains(node))
-        .min(Comparator.comparing(node -> load(plan, node)))
+        .min(Comparator.comparingLong(node -> load(plan, node)))
         .map(
             joiner -> {
               if (leaver < 0) {
@@ -86,8 +86,10 @@ final class CopySteward {
   /** Moves one copy from the fullest node to the emptiest, best one that the fullest also leads. */
   private void balance(Draft draft) {
     Plan plan = draft.plan();
-    int fullest = Collections.max(plan.workers(), Comparator.comparing(node -> load(plan, node)));
-    int emptiest = Collections.min(plan.workers(), Comparator.comparing(node -> load(plan, node)));
+    int fullest =
+        Collections.max(plan.workers(), Comparator.comparingLong(node -> load(plan, node)));
+    int emptiest =
+        Collections.min(plan.workers(), Comparator.comparingLong(node -> load(plan, node)));
     if (load(plan, fullest) - load(plan, emptiest) < 2) {
       return;
     }
@@ -97,7 +99,7 @@ final class CopySteward {
             shard ->
                 plan.placement(shard).target().contains(fullest)
                     && !plan.placement(shard).target().contains(emptiest))
-        .min(Comparator.comparing(shard -> plan.placement(shard).target().indexOf(fullest)))
+        .min(Comparator.comparingInt(shard -> plan.placement(shard).target().indexOf(fullest)))
         .ifPresent(
             shard ->
                 move(

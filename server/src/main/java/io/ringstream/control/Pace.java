@@ -8,6 +8,6 @@ public final class Pace {
    * A log costs by the entry, and control hears of every shard's; so more shards go more slowly.
    */
   public static long millis(int shards) {
-    return 15 + shards / 3;
+    return 15L + shards / 3;
   }
 }

@@ -17,20 +17,22 @@ import java.util.List;
  * page, and no node keeps anything for it.
  *
  * <pre>
- * base64url( watermark i64 | generation i64 | layout i64 | group (16) | size i64 | for each run: stage u16, block i32, size i64 | seal (16) )
+ * base64url( watermark i64 | stale u8 | generation i64 | layout i64 | group (16) | size i64 | for each run: stage u16, block i32, size i64 | seal (16) )
  * </pre>
  *
  * The seal is a fingerprint of all that and of the entity, since the runs point into stages'
  * memory.
  */
-record Cursor(long watermark, LayoutId layout, Label group, long size, List<Portion> rest) {
-  private static final int HEADER_BYTES = 48;
+record Cursor(
+    long watermark, boolean stale, LayoutId layout, Label group, long size, List<Portion> rest) {
+  private static final int HEADER_BYTES = 49;
   private static final int RUN_BYTES = 14;
   private static final int SEAL_BYTES = 16;
 
   String encode(Label key, String entity) {
     var out = ByteBuffer.allocate(HEADER_BYTES + rest.size() * RUN_BYTES + SEAL_BYTES);
     out.putLong(watermark)
+        .put((byte) (stale ? 1 : 0))
         .putLong(layout.generation())
         .putLong(layout.layout())
         .putLong(group.high())
@@ -63,6 +65,7 @@ record Cursor(long watermark, LayoutId layout, Label group, long size, List<Port
     var cursor =
         new Cursor(
             in.getLong(),
+            in.get() != 0,
             new LayoutId(in.getLong(), in.getLong()),
             new Label(in.getLong(), in.getLong()),
             in.getLong(),

@@ -35,12 +35,14 @@ final class MemberPages {
     return page(
         witnesses,
         entity,
-        new Cursor(at.watermark(), at.layout(), seen.label(), seen.size(), all),
-        at.stale(),
+        new Cursor(at.watermark(), at.stale(), at.layout(), seen.label(), seen.size(), all),
         limit);
   }
 
-  /** {@code now} is from a question asked just now, so a cursor never outlives a completed cut. */
+  /**
+   * {@code now} is from a question asked just now, so a cursor never outlives a completed cut. All
+   * pages are one answer, as fresh or stale as the first.
+   */
   static CompletableFuture<Answer.Members> next(
       Witnesses now, String entity, String text, int limit, Freshness freshness) {
     Cursor cursor = Cursor.decode(text, now.plan().key(), entity);
@@ -50,16 +52,11 @@ final class MemberPages {
           Code.CURSOR_EXPIRED,
           "The graph that this cursor lists is no longer at hand, after a cut or a repair, or is older than min_watermark. Start again from the first page.");
     }
-    return page(
-        now,
-        entity,
-        cursor,
-        now.vantage().stale() || cursor.watermark() < now.vantage().watermark(),
-        limit);
+    return page(now, entity, cursor, limit);
   }
 
   private static CompletableFuture<Answer.Members> page(
-      Witnesses witnesses, String entity, Cursor cursor, boolean stale, int limit) {
+      Witnesses witnesses, String entity, Cursor cursor, int limit) {
     int lastStage = ((Portion.Run) cursor.rest().getLast()).stage();
     return sweep(witnesses, lastStage, cursor.rest(), limit)
         .thenCompose(
@@ -75,6 +72,7 @@ final class MemberPages {
                       ? null
                       : new Cursor(
                               cursor.watermark(),
+                              cursor.stale(),
                               cursor.layout(),
                               cursor.group(),
                               cursor.size(),
@@ -94,7 +92,7 @@ final class MemberPages {
                                 .toList();
                         return new Answer.Members(
                             cursor.watermark(),
-                            stale,
+                            cursor.stale(),
                             witnesses.vantage().mutes(),
                             cursor.group().text(),
                             cursor.size(),

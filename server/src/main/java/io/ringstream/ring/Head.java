@@ -188,7 +188,9 @@ final class Head {
     lastSent = load.point();
     underway.put(nextSequence, new Underway(load.point(), load.bytes(), boarding, traced));
     underwayBytes += load.bytes();
-    firstStage.accept(new Parcel(layout, 0, nextSequence++, load.bundles(), sightings, List.of()));
+    firstStage.accept(
+        new Parcel(layout, 0, nextSequence, nextSequence, load.bundles(), sightings, List.of()));
+    nextSequence++;
   }
 
   private void reply(Underway sent, Checkpoint point, List<Sighting> sightings) {

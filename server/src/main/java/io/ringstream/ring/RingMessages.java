@@ -20,12 +20,15 @@ public final class RingMessages {
   /**
    * To the stage after those in {@code tallies}. Every parcel visits every open stage, in order.
    *
+   * @param sequence its number among all parcels of the layout
+   * @param turn its number among those sent to this stage, which may have opened late
    * @param sightings those of all its questions, which come after all its links
    */
   record Parcel(
       LayoutId layout,
       long planVersion,
       long sequence,
+      long turn,
       List<byte[]> bundles,
       List<Sighting> sightings,
       List<Tally> tallies)

@@ -35,7 +35,8 @@ final class Station {
   private final Stage stage;
   private final TreeMap<Long, Parcel> inbox = new TreeMap<>();
   private final Deque<Parcel> outbox = new ArrayDeque<>();
-  private long nextSequence;
+  private long nextTurn;
+  private long forwarded;
   private boolean loaded;
   private boolean extending;
   private boolean damaged;
@@ -70,7 +71,7 @@ final class Station {
 
   /** The head's window bounds how many can wait here. */
   void receive(Parcel parcel) {
-    inbox.put(parcel.sequence(), parcel);
+    inbox.put(parcel.turn(), parcel);
     site.loop().execute(this::work);
   }
 
@@ -108,6 +109,7 @@ final class Station {
               layout,
               plan.version(),
               parcel.sequence(),
+              forwarded++,
               parcel.bundles(),
               parcel.sightings(),
               parcel.tallies()));
@@ -116,11 +118,11 @@ final class Station {
 
   /** One parcel a turn, so that the node's other stage gets its turns too. */
   private void work() {
-    Parcel parcel = loaded && !closed && !broken ? inbox.remove(nextSequence) : null;
+    Parcel parcel = loaded && !closed && !broken ? inbox.remove(nextTurn) : null;
     if (parcel == null) {
       return;
     }
-    nextSequence++;
+    nextTurn++;
     var onward = new ArrayList<byte[]>();
     for (byte[] bytes : parcel.bundles()) {
       Bundle bundle = Bundle.decode(bytes);
@@ -133,7 +135,7 @@ final class Station {
     List<Tally> tallies =
         Stream.concat(parcel.tallies().stream(), Stream.of(stage.tally())).toList();
     if (stage.isSealed()) {
-      outbox.add(new Parcel(layout, 0, parcel.sequence(), onward, sightings, tallies));
+      outbox.add(new Parcel(layout, 0, parcel.sequence(), 0, onward, sightings, tallies));
       forward();
     } else {
       site.briefing()
@@ -143,7 +145,7 @@ final class Station {
               ring ->
                   hop(ring.head(), new Returned(layout, parcel.sequence(), sightings, tallies)));
     }
-    if (inbox.containsKey(nextSequence)) {
+    if (inbox.containsKey(nextTurn)) {
       site.loop().execute(this::work);
     }
   }
