@@ -29,8 +29,8 @@ final class Posts {
                     hosted(List.of(generation), node, old)
                         >= Math.max(1, generation.posts().size() - 1))
             .thenComparing(node -> !holders.contains(node))
-            .thenComparing(node -> hosted(List.of(generation), node, old))
-            .thenComparing(node -> hosted(plan.generations(), node, old))
+            .thenComparingLong(node -> hosted(List.of(generation), node, old))
+            .thenComparingLong(node -> hosted(plan.generations(), node, old))
             .thenComparing(node -> plan.control().target().contains(node));
     return plan.workers().stream()
         .filter(
@@ -60,7 +60,7 @@ final class Posts {
         plan.workers().stream()
             .filter(node -> roster.isUp(node) && !post.holders().contains(node))
             .sorted(
-                Comparator.comparing(
+                Comparator.comparingLong(
                     node ->
                         posts(plan.generations())
                             .filter(other -> other.holders().contains(node))
