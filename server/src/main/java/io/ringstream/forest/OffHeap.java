@@ -43,6 +43,7 @@ final class OffHeap implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed when this is.
   OffHeap(long bytes) {
     if (!LINUX) {
       Arena arena = Arena.ofShared();
