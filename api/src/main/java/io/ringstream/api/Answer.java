@@ -54,4 +54,61 @@ public sealed interface Answer {
 
   /** An entity and its group; {@code null} and 0 if no link names it. */
   record Entity(String entity, @Nullable String group, long size) {}
+
+  /**
+   * One page of a group's spanning tree. All pages together have each member once, and one link
+   * fewer than members; a link may name members of other pages.
+   */
+  record Tree(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      @Nullable String group,
+      long size,
+      List<String> members,
+      List<Link> links,
+      @Nullable String next)
+      implements Answer {}
+
+  /**
+   * The largest groups, largest first, or one page of the small ones.
+   *
+   * @param truncated time ran out, so there may be fewer than were asked for; those given are right
+   * @param next for small groups, the cursor of the next page
+   */
+  record Groups(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      List<Listed> groups,
+      boolean truncated,
+      @Nullable String next)
+      implements Answer {}
+
+  /** A group, and a member by which to ask about it. */
+  record Listed(String group, long size, String member) {}
+
+  /** How many groups there are of each size, from 1 up to the bucket of the largest. */
+  record Histogram(long watermark, boolean stale, List<String> mutes, List<Bucket> buckets)
+      implements Answer {}
+
+  /** Both sizes are included: 1, 2 to 3, 4 to 7, and so on. */
+  record Bucket(long minSize, long maxSize, long groups) {}
+
+  /**
+   * The entities that most links name, busiest first. Muted links are left out.
+   *
+   * @param approximate the counts are estimates, and an entity may be missing
+   * @param sampledLinks how many links were counted
+   */
+  record Hubs(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      boolean approximate,
+      long sampledLinks,
+      List<Hub> hubs)
+      implements Answer {}
+
+  record Hub(String entity, long links) {}
 }
