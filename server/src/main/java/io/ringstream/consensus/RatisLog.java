@@ -45,6 +45,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,12 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   void start(boolean trustDisk) throws IOException {
     division = server.getDivision(groupId);
     server.start();
+    // Ratis would wait for the missing entries for ever.
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    if (division().getRaftLog().getStartIndex()
+        > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
+      throw new IOException("the log does not reach back to its snapshot");
+    }
     if (trustDisk && division().getRaftLog().getNextIndex() > 0) {
       probation.waive();
     }

@@ -3,7 +3,6 @@ package io.ringstream.consensus;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.Durably;
 import io.ringstream.net.Halt;
 import java.io.IOException;
@@ -18,13 +17,10 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
@@ -32,14 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Machine} under Ratis, and decides when to take snapshots and trim the log. */
 final class RatisMachine<R> extends BaseStateMachine {
-  static final int SNAPSHOT_MAGIC = 0x52535350; // RSSP
+
   static final long ERASE_DELAY_MILLIS = 300;
   private static final long ENTRY_OVERHEAD_BYTES = 256;
 
   private final Machine<R> machine;
   private final Probation probation;
   private final long snapshotBytes;
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final Snapshots storage = new Snapshots();
   private @Nullable Path logFolder;
   private @Nullable RaftServer server;
   private long bytesSinceSnapshot;
@@ -74,8 +70,7 @@ final class RatisMachine<R> extends BaseStateMachine {
     storage.init(raftStorage);
     // Nothing writes here yet, and from now on only the log's own folder changes.
     Durably.syncTree(raftStorage.getStorageDir().getRoot().toPath());
-    SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
-    machine.open(latest == null ? null : read(latest));
+    machine.open(load());
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }
@@ -117,9 +112,9 @@ final class RatisMachine<R> extends BaseStateMachine {
   /** Ratis has put the leader's snapshot in place, without syncing it. */
   @Override
   public void reinitialize() throws IOException {
-    SingleFileSnapshotInfo installed = storage.loadLatestSnapshot();
-    byte[] snapshot = read(installed);
-    CheckedFile.write(installed.getFile().getPath(), SNAPSHOT_MAGIC, snapshot);
+    byte[] snapshot = requireNonNull(load());
+    storage.save(getLastAppliedTermIndex(), snapshot);
+    Durably.syncDirectory(requireNonNull(requireNonNull(logFolder).getParent()));
     machine.jumpTo(snapshot);
     bytesSinceSnapshot = 0;
     getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -161,25 +156,19 @@ final class RatisMachine<R> extends BaseStateMachine {
     return Message.EMPTY;
   }
 
-  private byte[] read(SingleFileSnapshotInfo snapshot) throws IOException {
-    byte[] bytes = CheckedFile.read(snapshot.getFile().getPath(), SNAPSHOT_MAGIC);
-    setLastAppliedTermIndex(snapshot.getTermIndex());
-    lastDataIndex = snapshot.getIndex();
+  private byte @Nullable [] load() throws IOException {
+    byte[] bytes = storage.load();
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      lastDataIndex = snapshot.getIndex();
+    }
     return bytes;
   }
 
   private void snapshot(TermIndex at, boolean erase) throws IOException {
     SingleFileSnapshotInfo previous = storage.getLatestSnapshot();
-    Path file = storage.getSnapshotFile(at.getTerm(), at.getIndex()).toPath();
-    CheckedFile.write(file, SNAPSHOT_MAGIC, machine.snapshot());
-    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), at));
-    storage.cleanupOldSnapshots(
-        new SnapshotRetentionPolicy() {
-          @Override
-          public int getNumSnapshotsRetained() {
-            return 1;
-          }
-        });
+    storage.save(at, machine.snapshot());
     bytesSinceSnapshot = 0;
     // The log normally reaches back one snapshot further, so that a short absence needs no more.
     RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();

@@ -33,7 +33,7 @@ final class RatisSettings {
           Map.entry("write.byte-limit", "16MB"),
           Map.entry("log.purge.gap", "1"),
           // It would log each advance of the commit index, and so double the syncs.
-          Map.entry("log.metadata.enabled", "false"),
+          Map.entry("log.log-metadata.enabled", "false"),
           Map.entry("snapshot.trigger-when-stop.enabled", "false"),
           Map.entry("snapshot.trigger-when-remove.enabled", "false"));
 
