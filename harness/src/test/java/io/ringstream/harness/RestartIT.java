@@ -11,9 +11,11 @@ import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.workload.Traffic;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("long")
 class RestartIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
