@@ -47,7 +47,7 @@ final class Examiner {
       case Answer.Summary answer -> examineSummary(claim, answer);
       case Answer.Members answer -> examineMembers(claim, answer);
       case Answer.Chain answer -> examinePath(claim, answer);
-      case Answer.Lookup _ -> throw new IllegalArgumentException("No recorder asks for lookups");
+      default -> throw new IllegalArgumentException("No recorder asks for that: " + claim);
     }
   }
 
