@@ -20,6 +20,7 @@
   <modules>
     <module>api</module>
     <module>client</module>
+    <module>console</module>
     <module>server</module>
     <module>cli</module>
     <module>harness</module>
@@ -68,6 +69,11 @@
       <dependency>
         <groupId>io.ringstream</groupId>
         <artifactId>ringstream-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.ringstream</groupId>
+        <artifactId>ringstream-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

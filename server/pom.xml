@@ -19,6 +19,10 @@
       <artifactId>ringstream-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.ringstream</groupId>
+      <artifactId>ringstream-console</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-cbor</artifactId>
     </dependency>

@@ -64,6 +64,12 @@ final class Exchange {
     }
   }
 
+  /** For a request whose head alone decides the reply. */
+  Future<Void> replyAtOnce(Reply reply) {
+    request.handler(this::receive).endHandler(_ -> end());
+    return write(reply);
+  }
+
   /** Whether the head takes more memory than admission allows for a request. */
   boolean hasLongHead() {
     long bytes = request.uri().length();

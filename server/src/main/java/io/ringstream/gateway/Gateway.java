@@ -38,6 +38,7 @@ public final class Gateway implements AutoCloseable {
   private final Routes routes;
   private final Connections connections;
   private final Vertx vertx;
+  private final ConsoleFiles console = new ConsoleFiles();
 
   private Gateway(Cluster cluster, Limits limits) {
     ParseQueue<Runnable> parseQueue = new ParseQueue<>();
@@ -110,7 +111,7 @@ public final class Gateway implements AutoCloseable {
     Connection connection = connections.find(request.connection());
     if (connection != null) {
       Exchange exchange = new Exchange(request, connection, limits);
-      if (connection.requestBegan(exchange)) {
+      if (connection.requestBegan(exchange) && !console.serve(request, exchange)) {
         exchange.begin(routes, admission);
       }
     }

@@ -1,0 +1,22 @@
+// Every question has an address, such as #/look?a=…&b=…. Opening one never orders anything.
+
+export function here() {
+  const [, view, query] = location.hash.match(/^#\/(\w+)\??(.*)/) ?? [];
+  return { view, terms: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+export function address(view, terms = {}) {
+  const query = String(new URLSearchParams(Object.entries(terms).filter(([, value]) => value)));
+  return `#/${view}${query && "?"}${query.replaceAll("%3A", ":").replaceAll("%40", "@")}`;
+}
+
+/** A question that follows from the one on the screen, and accepts stale answers if that does. */
+export function lookAt(a, b) {
+  return address("look", { a, b, stale: here().terms.stale });
+}
+
+/** Going where one already is asks the question again. */
+export function go(target) {
+  if (location.hash === target) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = target;
+}

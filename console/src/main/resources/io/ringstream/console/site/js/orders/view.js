@@ -1,0 +1,93 @@
+// Orders: a form for cuts, mutes and taggings, and all that have been given, live.
+import { call, poll } from "../api.js";
+import { el, fill, patch } from "../dom.js";
+import { badge, bar, button, name, note, panel, table } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, disarm, legible, number, percent, time } from "../text.js";
+import { orderForm } from "./form.js";
+
+const PERIOD_MILLIS = 700;
+const MOST_SHOWN = 100;
+const LISTS = ["cuts", "mutes", "taggings"];
+const TONES = { queued: "plain", running: "busy", done: "good", cancelled: "plain", failed: "bad" };
+
+export function ordersView(terms, signal) {
+  const [trouble, list] = [el("div"), el("div", {}, note("Asking…"))];
+  const withdraw = (path) =>
+    call("DELETE", path).then(() => fill(trouble), (refusal) => fill(trouble, explain(refusal)));
+  poll(PERIOD_MILLIS, signal, async () => {
+    patch(list, await allOrders().then((orders) => ordersTable(orders, withdraw), explain));
+  });
+  return el("div.columns.orders", {},
+    orderForm(terms),
+    panel("Orders", el("span.stamp", {}, "newest first; they take effect in the order of their scopes"), trouble, list),
+  );
+}
+
+/** Newest first. */
+export async function allOrders() {
+  const lists = await Promise.all(
+    LISTS.map(async (list) => (await call("GET", list))[list].map((order) => ({ ...order, path: `${list}/${order.id}` }))),
+  );
+  return lists.flat().sort((a, b) => b.scope - a.scope);
+}
+
+export function progress(order) {
+  const left = order.seconds_left !== null && `, about ${number(order.seconds_left)} s left`;
+  return [bar(order.progress ?? 0, "busy"), el("div.hint", {}, percent(order.progress ?? 0), left)];
+}
+
+function ordersTable(orders, withdraw) {
+  if (orders.length === 0) return note("Nothing has been cut, muted or tagged yet.");
+  const inForce = mutesInForce(orders);
+  // A mute stays in the list for as long as it hides anything, however old it is.
+  const shown = orders.filter((order, index) => index < MOST_SHOWN || inForce.has(order));
+  const columns = [
+    ["Kind", (order) => (order.kind === "unmute" ? "lifting" : order.kind), "kind"],
+    ["Order", describe, "wide"],
+    ["State", (order) => badge(TONES[order.state], inForce.has(order) ? "in force" : order.state)],
+    ["Outcome", outcome, "outcome"],
+    ["", (order) => undoing(order, inForce.has(order), withdraw), "number"],
+  ];
+  return [
+    table(columns, shown, (order) => ({ "data-order": `${order.kind}/${order.id}` })),
+    shown.length < orders.length && note(`${count(orders.length - shown.length, "older order")} not shown.`),
+  ];
+}
+
+function mutesInForce(orders) {
+  const latest = new Map();
+  for (const order of orders.toReversed()) {
+    if (order.state === "done" && order.kind === "mute") latest.set(order.id, order);
+    if (order.state === "done" && order.kind === "unmute") latest.delete(order.id);
+  }
+  return new Set(latest.values());
+}
+
+function describe(order) {
+  return [
+    el("strong", {}, order.id),
+    order.tag !== null && el("span.tag", {}, name(order.tag)),
+    el("pre", {}, legible(order.predicate)),
+    el("div.hint", {}, `${disarm(order.ordered_by)} · ${time(order.ordered_at)} UTC · scope ${number(order.scope)}`),
+  ];
+}
+
+function outcome(order) {
+  if (order.state === "running") return progress(order);
+  if (order.state === "failed") return disarm(order.reason ?? "");
+  if (order.state === "queued") return "Waiting its turn";
+  if (order.state === "cancelled") return "Nothing was changed";
+  const since = `At watermark ${number(order.watermark)}`;
+  if (order.kind !== "cut") return since;
+  return [
+    `${number(order.dropped)} dropped, ${number(order.kept)} kept`,
+    el("div.hint", {}, since, order.purged ? "; gone from every disk" : "; still being purged"),
+  ];
+}
+
+function undoing(order, isInForce, withdraw) {
+  const isUnderWay = ["queued", "running"].includes(order.state) && order.kind !== "unmute";
+  const verb = isInForce ? "Lift" : isUnderWay && "Cancel";
+  return verb && button(verb, () => withdraw(order.path), { "aria-label": `${verb} ${order.kind} ${order.id}` });
+}

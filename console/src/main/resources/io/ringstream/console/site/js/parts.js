@@ -1,0 +1,91 @@
+// The small parts that all views are made of.
+import { lookAt } from "./address.js";
+import { el } from "./dom.js";
+import { SPELLING, count, csv, disarm, number, percent } from "./text.js";
+
+const PIECES = new RegExp(`(${SPELLING.source}|[^ -~‹]+)`);
+
+/** Text from outside. Hidden characters are spelled out, and all beyond ASCII is underlined. */
+export function name(text) {
+  const pieces = disarm(text)
+    .split(PIECES)
+    .map((piece, index) => {
+      if (index % 2 === 0) return piece;
+      return piece.startsWith("‹")
+        ? el("span.spelled", { title: "A character that could hide or mislead" }, piece)
+        : el("span.foreign", { title: "Not ASCII: it may imitate other letters" }, piece);
+    });
+  return el("bdi.name", { dir: "ltr" }, pieces);
+}
+
+export function entity(text) {
+  return el("a.entity", { href: lookAt(text) }, name(text));
+}
+
+export function button(label, onclick, attributes) {
+  return el("button", { type: "button", onclick, ...attributes }, label);
+}
+
+/** `tone` is good, warn, bad, busy or plain. The word always says as much as the colour. */
+export function badge(tone, word, title) {
+  return el(`span.badge.${tone}`, { title }, word);
+}
+
+export function freshness(answer) {
+  return answer.stale
+    ? badge("warn", "stale", "Links have been saved that this does not show")
+    : badge("good", "fresh", "It shows every link that had been saved when it was asked for");
+}
+
+/** Which graph an answer describes. */
+export function stamp(answer) {
+  const mutes = answer.mutes;
+  return el("span.stamp", {},
+    mutes.length > 0 && el("span", { title: mutes.join(", ") }, `${count(mutes.length, "mute")} ·`),
+    `at watermark ${number(answer.watermark)}`,
+    freshness(answer),
+  );
+}
+
+export function panel(title, aside, ...body) {
+  return el("section.panel", { "aria-label": title },
+    el("header", {}, el("h2", {}, title), aside),
+    body,
+  );
+}
+
+export function note(...text) {
+  return el("p.note", {}, text);
+}
+
+export function figure(label, value, ...more) {
+  return el("div.figure", {}, el("dt", {}, label), el("dd", {}, value), more.map((part) => el("dd.more", {}, part)));
+}
+
+export function bar(share, tone = "plain") {
+  return el(`span.bar.${tone}`, { "--share": Math.min(1, share), role: "img", "aria-label": percent(share) });
+}
+
+/** A column is [heading, what to show of a row, class]. */
+export function table(columns, rows, rowAttributes = () => ({})) {
+  const heading = ([title, , kind]) => el("th", { class: kind, scope: "col" }, title);
+  const line = (row, index) =>
+    el("tr", rowAttributes(row, index),
+      columns.map(([, show, kind]) => el("td", { class: kind }, show(row, index))),
+    );
+  return el("div.scroll", {},
+    el("table", {},
+      el("thead", {}, el("tr", {}, columns.map(heading))),
+      el("tbody", {}, rows.map(line)),
+    ),
+  );
+}
+
+export function download(file, rows) {
+  const save = () => {
+    const href = URL.createObjectURL(new Blob([csv(rows)], { type: "text/csv" }));
+    el("a", { href, download: file }).click();
+    setTimeout(() => URL.revokeObjectURL(href), 10_000);
+  };
+  return button("CSV", save, { class: "quiet", "aria-label": `Download ${file}` });
+}

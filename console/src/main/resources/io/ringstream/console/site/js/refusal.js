@@ -1,0 +1,46 @@
+// Says what a refusal means, and what can be done about it.
+import { address, go, here } from "./address.js";
+import { Refusal } from "./api.js";
+import { el } from "./dom.js";
+import { button } from "./parts.js";
+import { disarm } from "./text.js";
+import { askForToken } from "./token.js";
+
+const MEANINGS = {
+  no_reply: ["This node is silent", "Every node serves this console, so another may answer. An order may or may not have arrived: sending it again under the same id is safe."],
+  unavailable: ["No sure answer now", "The cluster refuses rather than guess. This usually passes within seconds."],
+  ring_behind: ["The ring is behind", "Links are saved that the groups do not show yet, so an answer now might be out of date."],
+  ring_full: ["The ring is full", "Links are still saved, but the groups stand still until a cut or more nodes make room."],
+  backpressure: ["This node is busy", "Nothing was done. Try again in a moment."],
+  cursor_expired: ["These pages are gone", "All pages are of one watermark, and that graph has been replaced."],
+  invalid_predicate: ["This predicate cannot be used", "Nothing was ordered."],
+  invalid_request: ["This cannot succeed as written", "Nothing was done."],
+  conflict: ["This conflicts with an order", "Nothing was changed."],
+  forbidden: ["Your token may not do this", "Nothing was done."],
+};
+
+/** Anything but a Refusal is a bug, and is thrown on. */
+export function explain(refusal, retry) {
+  if (!(refusal instanceof Refusal)) throw refusal;
+  const { code, status, title, detail } = refusal.problem;
+  const [heading, meaning] = MEANINGS[code] ?? [title];
+  return el("div.refusal", { role: "alert", "data-code": code },
+    el("h3", {}, heading, el("code", {}, status && `${status} ${code}`)),
+    el("p", {}, disarm(detail ?? "")),
+    meaning && el("p.hint", {}, meaning),
+    el("div.actions", {}, remedies(code, status, retry)),
+  );
+}
+
+function remedies(code, status, retry) {
+  const { view, terms } = here();
+  const mayPass = !status || status === 429 || status === 503;
+  const acceptStale = () => go(address("look", { ...terms, stale: "1" }));
+  return [
+    retry && mayPass && button("Try again", retry),
+    code === "cursor_expired" && button("Start from the first page", retry),
+    code === "forbidden" && button("Use another token", () => askForToken("").then(retry)),
+    code?.startsWith("ring_") && view === "look" && !terms.stale && button("Accept a stale answer", acceptStale),
+    status === 503 && view !== "ring" && el("a", { href: address("ring") }, "See the ring"),
+  ];
+}
