@@ -20,8 +20,10 @@ import io.ringstream.cli.send.SendCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.upkeep.CheckCommand;
 import io.ringstream.config.StartFailure;
 import io.ringstream.config.Units;
+import io.ringstream.disk.NewerFormat;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -63,7 +65,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PolicyCommand.class,
       StatusCommand.class,
       LocalCommand.class,
-      NodeCommand.class
+      NodeCommand.class,
+      CheckCommand.class
     })
 public final class Main {
   @Option(
@@ -121,7 +124,7 @@ public final class Main {
     String message = Objects.requireNonNullElse(failure.getMessage(), "");
     return switch (failure) {
       case CancellationException _, InterruptedException _ -> Exit.INTERRUPTED;
-      case Failure _, StartFailure _ -> {
+      case Failure _, StartFailure _, NewerFormat _ -> {
         terminal.note(message);
         yield Exit.INVALID;
       }

@@ -14,4 +14,9 @@ public final class NewerFormat extends UncheckedIOException {
             .formatted(file, version, known),
         new IOException("unknown format"));
   }
+
+  /** What to tell the operator. */
+  public String sentence() {
+    return String.valueOf(getMessage());
+  }
 }

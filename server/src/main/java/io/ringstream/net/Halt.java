@@ -1,5 +1,7 @@
 package io.ringstream.net;
 
+import com.google.common.base.Throwables;
+import io.ringstream.disk.NewerFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,6 +13,13 @@ public final class Halt {
 
   /** Never returns; the return type only lets callers write {@code throw Halt.because(...)}. */
   public static Error because(String why, Throwable cause) {
+    for (Throwable link : Throwables.getCausalChain(cause)) {
+      if (link instanceof NewerFormat newer) {
+        // It is no fault, and starting again would not help: the status says so, as at start-up.
+        System.err.println(newer.sentence());
+        Runtime.getRuntime().halt(2);
+      }
+    }
     LOG.error("Stopping, because {}", why, cause);
     Runtime.getRuntime().halt(1);
     return new AssertionError(why, cause);

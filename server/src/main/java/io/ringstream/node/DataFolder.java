@@ -4,10 +4,10 @@ import io.ringstream.config.MemoryBudget;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
 import io.ringstream.control.Vitals;
-import io.ringstream.disk.CheckedFile;
+import io.ringstream.disk.DamagedFile;
 import io.ringstream.disk.Durably;
+import io.ringstream.disk.NewerFormat;
 import io.ringstream.net.Loop;
-import io.ringstream.net.Wire;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** A node's folder: locked, known to be this node's own, and watched for space. */
 final class DataFolder {
-  static final int IDENTITY_MAGIC = 0x52534944; // RSID
+
   private static final long MEASURE_EVERY_MILLIS = 500;
   private static final long MIN_RESERVE_BYTES = 128 * MemoryBudget.MIB;
 
@@ -30,8 +30,6 @@ final class DataFolder {
   private final FileLock lock;
 
   private volatile Vitals.Disk disk = new Vitals.Disk(0, false);
-
-  record Identity(String cluster, int node) {}
 
   DataFolder(NodeConfig config, Loop upkeep) {
     this.config = config;
@@ -48,6 +46,11 @@ final class DataFolder {
       }
       lock = taken;
       claim(data.resolve("identity"));
+    } catch (NewerFormat newer) {
+      throw new StartFailure(newer.sentence());
+    } catch (DamagedFile damage) {
+      throw new StartFailure(
+          damage.getMessage() + ": run \"ringstream check --data " + data + "\".");
     } catch (IOException | UncheckedIOException failure) {
       throw new StartFailure(
           "Cannot use the folder "
@@ -66,10 +69,10 @@ final class DataFolder {
   private void claim(Path file) throws IOException {
     var own = new Identity(config.cluster(), config.id());
     if (!Files.exists(file)) {
-      CheckedFile.write(file, IDENTITY_MAGIC, Wire.encode(own));
+      own.write(file);
       return;
     }
-    Identity found = Wire.decode(CheckedFile.read(file, IDENTITY_MAGIC), Identity.class);
+    Identity found = Identity.read(file);
     if (!found.equals(own)) {
       throw new StartFailure(
           "The folder "

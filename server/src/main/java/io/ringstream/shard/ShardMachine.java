@@ -56,6 +56,15 @@ public final class ShardMachine implements Machine<List<Receipt>> {
     this.producers = new Producers(shards);
   }
 
+  /** Where the links end that a snapshot stands for. For tools. */
+  public static long endOf(byte[] snapshot) {
+    try (var in = new DataInputStream(new ZstdInputStream(new ByteArrayInputStream(snapshot)))) {
+      return in.readLong();
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
   LinkStore store() {
     return requireNonNull(store);
   }

@@ -1,0 +1,118 @@
+package io.ringstream.consensus;
+
+import io.ringstream.disk.CheckedFile;
+import io.ringstream.disk.DamagedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+
+/** Verifies the files of a log that is closed. For tools. */
+public final class LogFiles {
+  public static final String SNAPSHOTS = "sm";
+  public static final String ENTRIES = "current";
+
+  private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
+  private static final Pattern CLOSED = Pattern.compile("log_(\\d{1,18})-(\\d{1,18})");
+  private static final Pattern OPEN = Pattern.compile("log_inprogress_(\\d{1,18})");
+
+  private record Stretch(long first, long last) {}
+
+  private LogFiles() {}
+
+  /** The folders that hold {@link #SNAPSHOTS} and {@link #ENTRIES}: one, once it has been open. */
+  public static List<Path> foldersIn(Path log) throws IOException {
+    return list(log).stream().filter(Files::isDirectory).toList();
+  }
+
+  public static boolean isSnapshot(Path file) {
+    return match(SNAPSHOT, file).matches();
+  }
+
+  /** What {@link Machine#snapshot} returned. */
+  public static byte[] readSnapshot(Path file) throws DamagedFile {
+    return CheckedFile.read(file, Snapshots.MAGIC);
+  }
+
+  public static boolean holdsEntries(Path file) {
+    return match(CLOSED, file).matches() || match(OPEN, file).matches();
+  }
+
+  /** Verifies each entry's checksum, and that a closed file has all that its name promises. */
+  public static void checkEntries(Path file) throws DamagedFile {
+    int entries;
+    try {
+      entries =
+          LogSegment.readSegmentFile(
+              file.toFile(),
+              LogSegmentPath.matchLogSegment(file).getStartEnd(),
+              SizeInBytes.valueOf(2L * ReplicatedLog.MAX_ENTRY_BYTES),
+              CorruptionPolicy.EXCEPTION,
+              null,
+              _ -> {});
+    } catch (IOException | RuntimeException unreadable) {
+      throw new DamagedFile(file, "one of its entries cannot be read");
+    }
+    Matcher closed = match(CLOSED, file);
+    if (closed.matches() && entries != number(closed, 2) - number(closed, 1) + 1) {
+      throw new DamagedFile(file, "it is cut short");
+    }
+  }
+
+  /** Verifies that the entries follow on from the newest snapshot, without a hole. */
+  public static void checkComplete(Path folder) throws IOException {
+    long next = 0;
+    for (Path file : list(folder.resolve(SNAPSHOTS))) {
+      Matcher snapshot = match(SNAPSHOT, file);
+      next = snapshot.matches() ? Math.max(next, number(snapshot, 1) + 1) : next;
+    }
+    for (Stretch stretch : stretches(folder.resolve(ENTRIES))) {
+      if (stretch.first() > next) {
+        throw new DamagedFile(
+            folder, "its entries " + next + " to " + (stretch.first() - 1) + " are missing");
+      }
+      next = Math.max(next, stretch.last() + 1);
+    }
+  }
+
+  private static List<Stretch> stretches(Path folder) throws IOException {
+    var all = new ArrayList<Stretch>();
+    for (Path file : list(folder)) {
+      Matcher closed = match(CLOSED, file);
+      Matcher open = match(OPEN, file);
+      if (closed.matches()) {
+        all.add(new Stretch(number(closed, 1), number(closed, 2)));
+      } else if (open.matches()) {
+        all.add(new Stretch(number(open, 1), number(open, 1)));
+      }
+    }
+    all.sort(Comparator.comparingLong(Stretch::first));
+    return all;
+  }
+
+  private static Matcher match(Pattern form, Path file) {
+    return form.matcher(file.getFileName().toString());
+  }
+
+  private static long number(Matcher name, int group) {
+    return Long.parseLong(name.group(group));
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.toList();
+    }
+  }
+}
