@@ -556,6 +556,73 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      tags: [cluster]
+      summary: The members, and the nodes that wait to be added
+      responses:
+        "200":
+          description: The nodes as they now stand.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Roll"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/nodes/{id}:
+    put:
+      operationId: setNode
+      tags: [cluster]
+      summary: Add or drain a node
+      description: |
+        `working` adds a node that waits, accepts the address that a member now gives for itself, and
+        ends its draining. It gets 503 until a new node has been in touch. `draining` moves all that
+        a member holds elsewhere, and gets 409 if the forest or three copies would not fit.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: {enum: [working, draining]}
+            example: {"state": "working"}
+      responses:
+        "200":
+          description: The nodes as they now stand.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Roll"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removeNode
+      tags: [cluster]
+      summary: Remove a node that holds nothing, for good
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The nodes as they now stand.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Roll"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -890,6 +957,21 @@ components:
       properties:
         policies: {type: object, additionalProperties: {$ref: "#/components/schemas/Policy"}}
 
+    Roll:
+      type: object
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, address, state, up, holds]
+            properties:
+              id: {type: integer}
+              address: {type: string, description: "As host:http-port:peer-port."}
+              state: {enum: [waiting, working, draining]}
+              up: {type: boolean}
+              holds: {type: integer, description: The logs and journals that are placed on it.}
     Status:
       type: object
       required:

@@ -21,6 +21,7 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.cli.upkeep.CheckCommand;
+import io.ringstream.cli.upkeep.NodesCommand;
 import io.ringstream.config.StartFailure;
 import io.ringstream.config.Units;
 import io.ringstream.disk.NewerFormat;
@@ -64,6 +65,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TagCommand.class,
       PolicyCommand.class,
       StatusCommand.class,
+      NodesCommand.class,
       LocalCommand.class,
       NodeCommand.class,
       CheckCommand.class

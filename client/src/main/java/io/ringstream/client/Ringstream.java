@@ -187,6 +187,10 @@ public final class Ringstream implements AutoCloseable {
     return new Orders(transport, "/v1/taggings", patience);
   }
 
+  public Nodes nodes() {
+    return new Nodes(transport, patience);
+  }
+
   public Map<String, Policy> policies() {
     return call(get("/v1/policies"), Policies.class).policies();
   }

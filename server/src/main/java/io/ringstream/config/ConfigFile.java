@@ -64,6 +64,11 @@ public final class ConfigFile {
     return new ConfigFile(file, changed);
   }
 
+  /** The same settings, for another file. */
+  public ConfigFile at(Path other) {
+    return new ConfigFile(other, values);
+  }
+
   public ConfigFile withMembers(List<Member> members) {
     return with(
         Setting.MEMBERS, members.stream().map(ConfigFile::spell).collect(Collectors.joining(", ")));
@@ -155,7 +160,7 @@ public final class ConfigFile {
   }
 
   private static String spell(Member member) {
-    return member.id() + "@" + member.host() + ":" + member.httpPort() + ":" + member.peerPort();
+    return member.id() + "@" + member.address();
   }
 
   private static int port(String digits) {

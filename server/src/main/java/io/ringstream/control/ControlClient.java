@@ -2,6 +2,7 @@ package io.ringstream.control;
 
 import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
+import io.ringstream.control.ControlMessages.AskPlan;
 import io.ringstream.control.ControlMessages.Heartbeat;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.LeaderSearch;
@@ -25,6 +26,8 @@ public final class ControlClient {
   private final Briefing briefing;
   private final LeaderSearch search;
   private int outsider;
+  private int informant;
+  private volatile boolean inTouch;
 
   public ControlClient(NodeConfig config, Endpoint endpoint, Briefing briefing) {
     this.config = config;
@@ -43,23 +46,53 @@ public final class ControlClient {
     endpoint.loop().execute(() -> beat(vitals));
   }
 
+  /** Whether the last heartbeat was answered. Any thread may call. */
+  public boolean isInTouch() {
+    return inTouch;
+  }
+
   int leader() {
     return search.likely();
   }
 
   private void beat(Supplier<Vitals> vitals) {
     Plan plan = briefing.latest();
-    var beat = new Heartbeat(config.id(), plan == null ? 0 : plan.settledOrders(), vitals.get());
+    var beat = new Heartbeat(config.self(), plan == null ? 0 : plan.settledOrders(), vitals.get());
     endpoint
         .loop()
         .when(
             search.call(beat, HEARTBEAT_PATIENCE_MILLIS),
             news -> {
+              inTouch = true;
               briefing.noteReady(news.ready());
               Optional.ofNullable(news.revision()).ifPresent(briefing::adopt);
               beat(vitals);
             },
-            _ -> endpoint.loop().after(RETRY_MILLIS, () -> beat(vitals)));
+            _ -> {
+              inTouch = false;
+              askAround();
+              endpoint.loop().after(RETRY_MILLIS, () -> beat(vitals));
+            });
+  }
+
+  /** Control may be on nodes that this one has never heard of. Any member's plan says where. */
+  private void askAround() {
+    Plan plan = briefing.latest();
+    List<Member> known =
+        Stream.concat(
+                config.members().stream(), plan == null ? Stream.empty() : plan.members().stream())
+            .filter(member -> member.id() != config.id())
+            .toList();
+    if (!known.isEmpty()) {
+      int member = known.get(Math.floorMod(informant++, known.size())).id();
+      var ask = new AskPlan(plan == null ? 0 : plan.version());
+      endpoint
+          .loop()
+          .when(
+              endpoint.call(member, ask, HEARTBEAT_PATIENCE_MILLIS),
+              hearsay -> Optional.ofNullable(hearsay.revision()).ifPresent(briefing::adopt),
+              _ -> {});
+    }
   }
 
   /**

@@ -1,7 +1,9 @@
 package io.ringstream.control;
 
 import io.ringstream.api.Order;
+import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.config.Member;
 import io.ringstream.net.Request;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Checkpoint;
@@ -20,12 +22,24 @@ public final class ControlMessages {
   private ControlMessages() {}
 
   /** From every node. The reply waits a moment, unless the plan is newer than the node's. */
-  public record Heartbeat(int node, int settledOrders, Vitals vitals) implements Request<News> {}
+  public record Heartbeat(Member node, int settledOrders, Vitals vitals) implements Request<News> {}
 
   public record News(@Nullable Revision revision, Set<Integer> ready) {}
 
-  /** To any node, from one that has no plan: is there a cluster already? */
-  public record AskPlan() implements Request<News> {}
+  /** To any node, from one that cannot find control: is there a plan newer than that version? */
+  public record AskPlan(long knownVersion) implements Request<Hearsay> {}
+
+  /** {@code configured} are the members in the settings of the node that was asked. */
+  public record Hearsay(@Nullable Revision revision, Set<Integer> configured) {}
+
+  /** Makes a node a working member, at the address in its heartbeats. */
+  public record Admit(int node, String by) implements Request<Roll> {}
+
+  public record Drain(int node, String by) implements Request<Roll> {}
+
+  public record Remove(int node, String by) implements Request<Roll> {}
+
+  public record AskRoll() implements Request<Roll> {}
 
   /** From a shard's leader. The reply comes once a watermark covers {@code end}. */
   public record Reached(int node, int shard, long end, long stampedThrough)

@@ -1,21 +1,26 @@
 package io.ringstream.control;
 
+import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.consensus.Seat;
+import io.ringstream.control.ControlMessages.Admit;
 import io.ringstream.control.ControlMessages.AskPlan;
+import io.ringstream.control.ControlMessages.AskRoll;
 import io.ringstream.control.ControlMessages.AskStatus;
 import io.ringstream.control.ControlMessages.Broken;
+import io.ringstream.control.ControlMessages.Drain;
 import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.control.ControlMessages.Find;
+import io.ringstream.control.ControlMessages.Hearsay;
 import io.ringstream.control.ControlMessages.Heartbeat;
 import io.ringstream.control.ControlMessages.Lost;
-import io.ringstream.control.ControlMessages.News;
 import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.control.ControlMessages.Remove;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.forest.Label;
@@ -32,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +59,7 @@ public final class ControlSeat {
   private @Nullable Reign reign;
   private boolean mayFound;
   private boolean asking;
+  private boolean warnedOfDiscord;
 
   public ControlSeat(
       NodeConfig config,
@@ -75,14 +82,7 @@ public final class ControlSeat {
             logs,
             upkeep,
             ControlMachine::new);
-    endpoint.answer(
-        AskPlan.class,
-        _ ->
-            new News(
-                Optional.ofNullable(briefing.latest())
-                    .map(plan -> Revision.of(plan, 0))
-                    .orElse(null),
-                Set.of()));
+    endpoint.answer(AskPlan.class, this::hearsay);
     endpoint.serve(Heartbeat.class, request -> reign().heartbeat(request));
     endpoint.serve(Reached.class, request -> reign().reached(request));
     endpoint.serve(Poll.class, request -> reign().poll(request));
@@ -94,6 +94,13 @@ public final class ControlSeat {
     endpoint.serve(Withdraw.class, request -> reign().withdraw(request));
     endpoint.serve(Find.class, request -> reign().find(request));
     endpoint.serve(SetPolicy.class, request -> reign().setPolicy(request));
+    endpoint.serve(
+        Admit.class, ask -> reign().changeMembers((all, draft) -> all.admit(draft, ask.node())));
+    endpoint.serve(
+        Drain.class, ask -> reign().changeMembers((all, draft) -> all.drain(draft, ask.node())));
+    endpoint.serve(
+        Remove.class, ask -> reign().changeMembers((all, draft) -> all.remove(draft, ask.node())));
+    endpoint.serve(AskRoll.class, _ -> reign().changeMembers((_, _) -> {}));
     endpoint.serve(Read.class, _ -> reign().read());
     endpoint.serve(AskStatus.class, request -> reign().status(request));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
@@ -127,6 +134,31 @@ public final class ControlSeat {
     succeed();
   }
 
+  private Hearsay hearsay(AskPlan ask) {
+    Plan plan = briefing.latest();
+    return new Hearsay(
+        plan != null && plan.version() > ask.knownVersion() ? Revision.of(plan, 0) : null,
+        configured());
+  }
+
+  private Set<Integer> configured() {
+    return config.members().stream().map(Member::id).collect(Collectors.toSet());
+  }
+
+  /**
+   * A node that came to join has other members in its settings than the founders have in theirs.
+   */
+  private boolean areFounders(List<Hearsay> all) {
+    boolean blank = all.stream().allMatch(its -> its.revision() == null);
+    boolean agree = all.stream().allMatch(its -> its.configured().equals(configured()));
+    if (blank && !agree && !warnedOfDiscord) {
+      warnedOfDiscord = true;
+      LOG.warn(
+          "No member knows of a cluster, and their members settings differ: to found one, make them the same");
+    }
+    return blank && agree;
+  }
+
   /** A node with an empty disk founds a cluster only if no member at all knows of one. */
   private void lookForCluster() {
     Placement founders = Plan.foundingPlacement(config.members(), 0);
@@ -137,9 +169,9 @@ public final class ControlSeat {
       return;
     }
     asking = true;
-    List<CompletableFuture<News>> replies =
+    List<CompletableFuture<Hearsay>> replies =
         config.members().stream()
-            .map(member -> endpoint.call(member.id(), new AskPlan(), 2_000))
+            .map(member -> endpoint.call(member.id(), new AskPlan(0), 2_000))
             .toList();
     replies.forEach(
         reply ->
@@ -155,7 +187,7 @@ public final class ControlSeat {
             CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new)),
             _ -> {
               asking = false;
-              mayFound = replies.stream().allMatch(reply -> reply.join().revision() == null);
+              mayFound = areFounders(replies.stream().map(CompletableFuture::join).toList());
               seat.taken()
                   .filter(
                       taken ->

@@ -9,6 +9,7 @@ import io.ringstream.plan.Post;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Describes the cluster to an operator. Touches nothing. */
 record Overview(ControlState state, Roster roster, RingWatch watch, Throttle throttle) {
@@ -23,7 +24,8 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
     List<Status.Generation> generations =
         plan.generations().stream().map(this::generation).toList();
     boolean whole =
-        roster
+        plan.member(asker.node()).isPresent()
+            && roster
                 .vitals(asker.node())
                 .filter(vitals -> vitals.incarnation() == asker.incarnation())
                 .isPresent()
@@ -44,7 +46,10 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
         saved,
         Math.max(0, saved - reached(plan.serving()).fed()),
         throttle.credit() == 0,
-        warnings(nodes, shards, generations.getFirst()),
+        Stream.concat(
+                membership(asker.node()).stream(),
+                warnings(nodes, shards, generations.getFirst()).stream())
+            .toList(),
         nodes,
         shards,
         generations);
@@ -178,6 +183,24 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
                 + " has lost its majority and takes no links: bring back nodes "
                 + shard.members()
                 + ". If one is gone for good and the others have restarted, see the trust-disk setting.");
+      }
+    }
+    return warnings;
+  }
+
+  private List<String> membership(int asker) {
+    Plan plan = state.plan();
+    var warnings = new ArrayList<String>();
+    if (plan.removed().contains(asker)) {
+      warnings.add(plan.whyOutside(asker));
+    }
+    for (Member node : roster.announced()) {
+      if (plan.member(node.id()).isEmpty() && !plan.removed().contains(node.id())) {
+        warnings.add(plan.whyOutside(node.id()));
+      } else if (plan.member(node.id()).filter(known -> !known.equals(node)).isPresent()) {
+        warnings.add(
+            "Node %d now listens at %s: accept that with \"ringstream nodes add %d\"."
+                .formatted(node.id(), node.address(), node.id()));
       }
     }
     return warnings;

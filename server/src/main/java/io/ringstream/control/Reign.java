@@ -3,6 +3,7 @@ package io.ringstream.control;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Order;
+import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.ControlMessages.AskStatus;
@@ -39,6 +40,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -59,6 +61,7 @@ final class Reign implements Rounds.Listener {
   private final RingSteward ring;
   private final CopySteward copies;
   private final OrderSteward orders;
+  private final MemberSteward members;
   private final long[] reached;
   private final long[] stampedThrough;
   private final int[] leaders;
@@ -87,6 +90,7 @@ final class Reign implements Rounds.Listener {
     this.ring = new RingSteward(roster, watch);
     this.copies = new CopySteward(roster, replaceAfter);
     this.orders = new OrderSteward(roster, watch);
+    this.members = new MemberSteward(roster);
     this.reached = new long[shards];
     this.stampedThrough = new long[shards];
     this.leaders = new int[shards];
@@ -103,8 +107,9 @@ final class Reign implements Rounds.Listener {
   }
 
   CompletableFuture<News> heartbeat(Heartbeat beat) {
-    if (rounds.state().plan().memberIds().contains(beat.node())) {
-      roster.heard(beat.node(), beat.vitals());
+    roster.announce(beat.node());
+    if (rounds.state().plan().member(beat.node().id()).isPresent()) {
+      roster.heard(beat.node().id(), beat.vitals());
     }
     Predicate<ControlState> isNewer = state -> state.plan().version() > beat.vitals().planVersion();
     return hold(
@@ -215,6 +220,11 @@ final class Reign implements Rounds.Listener {
     return rounds.petition(
         draft -> OrderSteward.setPolicy(draft, request),
         state -> new Policies(state.plan().policies()));
+  }
+
+  CompletableFuture<Roll> changeMembers(BiConsumer<MemberSteward, Draft> change) {
+    return rounds.petition(
+        draft -> change.accept(members, draft), state -> members.roll(state.plan()));
   }
 
   CompletableFuture<Present> read() {

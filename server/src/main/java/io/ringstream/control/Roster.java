@@ -1,24 +1,32 @@
 package io.ringstream.control;
 
+import io.ringstream.config.Member;
 import io.ringstream.forest.Extent;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /** What control's leader has heard from the nodes. A new leader starts again from nothing. */
 final class Roster {
   static final long SILENCE_MILLIS = 2_000;
   private static final long SUSPICION_MILLIS = 5_000;
+  private static final int MAX_ANNOUNCEMENTS = 4096;
 
   private final LongSupplier clock;
   private final long sinceMillis;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Integer, Long> suspectedAt = new HashMap<>();
 
+  private final Map<Integer, Announcement> announcements = new TreeMap<>();
+
   private record Heard(Vitals vitals, long atMillis) {}
+
+  private record Announcement(Member node, long atMillis) {}
 
   Roster(LongSupplier clock) {
     this.clock = clock;
@@ -27,6 +35,25 @@ final class Roster {
 
   void heard(int node, Vitals vitals) {
     heard.put(node, new Heard(vitals, clock.getAsLong()));
+  }
+
+  /** Any node may say where it listens, member or not. */
+  void announce(Member node) {
+    if (announcements.size() >= MAX_ANNOUNCEMENTS) {
+      announcements.clear();
+    }
+    announcements.put(node.id(), new Announcement(node, clock.getAsLong()));
+  }
+
+  /** The nodes that are running, as their own settings describe them. */
+  List<Member> announced() {
+    return announcements.keySet().stream().flatMap(node -> announced(node).stream()).toList();
+  }
+
+  Optional<Member> announced(int node) {
+    return Optional.ofNullable(announcements.get(node))
+        .filter(last -> clock.getAsLong() - last.atMillis() < SILENCE_MILLIS)
+        .map(Announcement::node);
   }
 
   /** Another node cannot reach it, though control may. */

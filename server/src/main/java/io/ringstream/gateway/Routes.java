@@ -58,6 +58,11 @@ final class Routes {
     add(PUT, "/v1/policies/{id}", 200, LIGHT, NONE, orders::setPolicy);
     add(DELETE, "/v1/policies/{id}", 200, LIGHT, NONE, orders::removePolicy);
 
+    NodeEndpoints nodes = new NodeEndpoints(cluster);
+    add(GET, "/v1/nodes", 200, LIGHT, NONE, _ -> cluster.nodes().roll());
+    add(PUT, "/v1/nodes/{id}", 200, LIGHT, NONE, nodes::set);
+    add(DELETE, "/v1/nodes/{id}", 200, LIGHT, NONE, nodes::remove);
+
     add(GET, "/v1/status", 200, LIGHT, NONE, _ -> cluster.status());
 
     byPath = all.stream().collect(groupingBy(Route::path));

@@ -1,10 +1,12 @@
 package io.ringstream.node;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.AskStatus;
 import io.ringstream.control.ControlSeat;
+import io.ringstream.control.MemberDesk;
 import io.ringstream.control.Vitals;
 import io.ringstream.cut.OrderDesk;
 import io.ringstream.cut.PolicyRunner;
@@ -23,9 +25,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node, behind its gateway. Every node has all the parts; the plan says which are at work. */
 public final class Node implements Cluster {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long STATUS_PATIENCE_MILLIS = 2_000;
 
   private final NodeConfig config;
@@ -39,6 +44,7 @@ public final class Node implements Cluster {
   private final Dispatch dispatch;
   private final Inquiry inquiry;
   private final OrderDesk desk;
+  private String lastAdvice = "";
 
   public Node(NodeConfig config, Surroundings world) {
     Loops loops = world.loops();
@@ -66,22 +72,28 @@ public final class Node implements Cluster {
     this.inquiry = new Inquiry(main, briefing);
     this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());
     new PolicyRunner(loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
+    briefing.watch(loops.main(), this::advise);
     control.startHeartbeats(this::vitals);
   }
 
   @Override
   public Links links() {
-    return dispatch;
+    return asMember(dispatch);
   }
 
   @Override
   public Questions questions() {
-    return inquiry;
+    return asMember(inquiry);
   }
 
   @Override
   public Orders orders() {
-    return desk;
+    return asMember(desk);
+  }
+
+  @Override
+  public Nodes nodes() {
+    return asMember(new MemberDesk(control));
   }
 
   @Override
@@ -103,6 +115,29 @@ public final class Node implements Cluster {
                     List.of(),
                     List.of(),
                     List.of()));
+  }
+
+  private <T> T asMember(T service) {
+    Plan plan = briefing.latest();
+    if (plan != null && plan.member(config.id()).isEmpty()) {
+      throw Refusal.unavailable(plan.whyOutside(config.id()));
+    }
+    return service;
+  }
+
+  /** Says once what this node's place in the plan asks of the operator. */
+  private void advise(Plan plan) {
+    String advice = "";
+    if (plan.member(config.id()).isEmpty()) {
+      advice = plan.whyOutside(config.id());
+    } else if (config.members().size() == 1 && plan.members().size() > 1) {
+      advice =
+          "Add the other nodes to the members setting: if this node lost its disk, it would found a new cluster.";
+    }
+    if (!advice.isEmpty() && !advice.equals(lastAdvice)) {
+      LOG.warn(advice);
+    }
+    lastAdvice = advice;
   }
 
   private Vitals vitals() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the secret under which names are fingerprinted
  * @param draining members that are to hold nothing, so that they can be removed
+ * @param removed former members, whose ids are never given again, for they might come back
  * @param serving the generation that answers
  * @param building the generation that the running order needs, if there is one
  * @param orders every order ever placed; number n is at index n - 1
@@ -25,6 +27,7 @@ public record Plan(
     Label key,
     List<Member> members,
     List<Integer> draining,
+    List<Integer> removed,
     Placement control,
     List<Placement> shards,
     Generation serving,
@@ -47,6 +50,7 @@ public record Plan(
         1,
         key,
         founders,
+        List.of(),
         List.of(),
         foundingPlacement(founders, 0),
         shards,
@@ -71,6 +75,19 @@ public record Plan(
   /** Control's group, and then every shard's. */
   public List<Integer> groups() {
     return IntStream.range(CONTROL_GROUP, shards.size()).boxed().toList();
+  }
+
+  public Optional<Member> member(int id) {
+    return members.stream().filter(member -> member.id() == id).findFirst();
+  }
+
+  /** What to tell an operator of a node that is no member. */
+  public String whyOutside(int id) {
+    return removed.contains(id)
+        ? "Node %d has been removed from the cluster, and serves nothing: stop it for good."
+            .formatted(id)
+        : "Node %d is not a member yet, and serves nothing: run \"ringstream nodes add %d\"."
+            .formatted(id, id);
   }
 
   public List<Integer> memberIds() {
@@ -128,12 +145,16 @@ public record Plan(
 
   public Plan withVersion(long next) {
     return new Plan(
-        next, key, members, draining, control, shards, serving, building, orders, policies);
+        next, key, members, draining, removed, control, shards, serving, building, orders,
+        policies);
   }
 
   public Plan withMembers(List<Member> all, List<Integer> leaving) {
+    Stream<Integer> leftOut =
+        memberIds().stream().filter(id -> all.stream().noneMatch(member -> member.id() == id));
+    List<Integer> gone = Stream.concat(removed.stream(), leftOut).toList();
     return new Plan(
-        version, key, all, leaving, control, shards, serving, building, orders, policies);
+        version, key, all, leaving, gone, control, shards, serving, building, orders, policies);
   }
 
   public Plan withPlacement(int group, Placement placement) {
@@ -146,6 +167,7 @@ public record Plan(
         key,
         members,
         draining,
+        removed,
         group == CONTROL_GROUP ? placement : control,
         List.copyOf(changed),
         serving,
@@ -156,7 +178,8 @@ public record Plan(
 
   public Plan withGenerations(Generation answering, @Nullable Generation next) {
     return new Plan(
-        version, key, members, draining, control, shards, answering, next, orders, policies);
+        version, key, members, draining, removed, control, shards, answering, next, orders,
+        policies);
   }
 
   /** Replaces the generation that has the same id. */
@@ -172,6 +195,7 @@ public record Plan(
         key,
         members,
         draining,
+        removed,
         control,
         shards,
         serving,
@@ -193,6 +217,6 @@ public record Plan(
 
   public Plan withPolicies(Map<String, StandingPolicy> all) {
     return new Plan(
-        version, key, members, draining, control, shards, serving, building, orders, all);
+        version, key, members, draining, removed, control, shards, serving, building, orders, all);
   }
 }

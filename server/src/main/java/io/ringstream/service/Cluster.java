@@ -5,6 +5,7 @@ import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.link.Batch;
 import java.util.List;
@@ -23,6 +24,8 @@ public interface Cluster {
   Questions questions();
 
   Orders orders();
+
+  Nodes nodes();
 
   /** Never fails: a node that is out of touch says so. */
   CompletableFuture<Status> status();
@@ -76,5 +79,17 @@ public interface Cluster {
 
     /** Sets a policy, or removes it if {@code policy} is null. Returns all that are now set. */
     CompletableFuture<Map<String, Policy>> setPolicy(String id, @Nullable Policy policy, String by);
+  }
+
+  /** Changes who is a member. Each change is harmless to repeat. */
+  interface Nodes {
+    CompletableFuture<Roll> roll();
+
+    /** Adds a node that waits, accepts a member's new address, or ends a member's draining. */
+    CompletableFuture<Roll> admit(int node, String by);
+
+    CompletableFuture<Roll> drain(int node, String by);
+
+    CompletableFuture<Roll> remove(int node, String by);
   }
 }

@@ -6,6 +6,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.link.Batch;
 import io.ringstream.service.Cluster;
@@ -18,10 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Records what the gateway asks, and gives made-up answers once {@link #gate} lets it. */
-final class FakeCluster implements Cluster, Cluster.Links, Cluster.Questions, Cluster.Orders {
+final class FakeCluster
+    implements Cluster, Cluster.Links, Cluster.Questions, Cluster.Orders, Cluster.Nodes {
   static final long WATERMARK = 42;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00.125Z");
   private static final List<String> MUTES = List.of("resolvers");
+  private static final Roll ROLL =
+      new Roll(List.of(new Roll.Node(0, "127.0.0.1:7400:7401", Roll.State.WORKING, true, 3)));
 
   final List<Batch> batches = new CopyOnWriteArrayList<>();
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
@@ -159,5 +163,30 @@ final class FakeCluster implements Cluster, Cluster.Links, Cluster.Questions, Cl
   private static Order done(Order.Kind kind, String id) {
     return new Order(
         kind, id, Order.State.DONE, "true", null, "me", TIME, 7, 8L, 5L, 4L, true, 1.0, 0L, null);
+  }
+
+  @Override
+  public Nodes nodes() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Roll> roll() {
+    return answer(ROLL, "roll");
+  }
+
+  @Override
+  public CompletableFuture<Roll> admit(int node, String by) {
+    return answer(ROLL, "admit", node, by);
+  }
+
+  @Override
+  public CompletableFuture<Roll> drain(int node, String by) {
+    return answer(ROLL, "drain", node, by);
+  }
+
+  @Override
+  public CompletableFuture<Roll> remove(int node, String by) {
+    return answer(ROLL, "remove", node, by);
   }
 }

@@ -52,7 +52,7 @@ class OpenApiTest extends GatewayFixture {
               .filter(parameter -> parameter.path("required").asBoolean())
               .map(given -> given.path("name").asText() + "=" + given.path("example").asText())
               .collect(joining("&"));
-      return method + " " + path.replace("{id}", "week-52") + "?" + query;
+      return method + " " + path.replace("{id}", "52") + "?" + query;
     }
   }
 

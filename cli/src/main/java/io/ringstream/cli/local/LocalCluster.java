@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
 import io.ringstream.client.Ringstream;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
@@ -90,6 +91,30 @@ public final class LocalCluster {
     }
   }
 
+  /** Starts one more node, with the settings of the last, and adds it. Copies then move to it. */
+  public Manifest.Node add() throws IOException, InterruptedException {
+    Manifest manifest;
+    Process process;
+    LocalNode node;
+    try (var _ = lock()) {
+      manifest = enlarge(Manifest.read(dir));
+      node = node(manifest.nodes().size() - 1);
+      process = node.launch(manifest.pin());
+      manifest = manifest.withPid(node.id(), process.pid());
+      manifest.write(dir);
+      node.awaitJvm(process);
+    }
+    try (Ringstream client =
+        Ringstream.at(manifest.urls())
+            .token(manifest.token())
+            .patience(START_LIMIT)
+            .onRetry(_ -> node.requireAlive(process))
+            .connect()) {
+      client.nodes().add(node.id());
+    }
+    return manifest.nodes().getLast();
+  }
+
   /** Returns how many nodes were running. */
   public int stop() throws IOException, InterruptedException {
     try (var _ = lock()) {
@@ -146,6 +171,40 @@ public final class LocalCluster {
         : new Manifest(before.token(), plan.pin() == null ? before.pin() : plan.pin(), nodes);
   }
 
+  /** Every node is told of the newcomer, so that none could found a second cluster after a wipe. */
+  private Manifest enlarge(Manifest before) throws IOException, InterruptedException {
+    var files = new ArrayList<>(settingsOf(before));
+    var members = new ArrayList<>(files.stream().map(file -> file.config().self()).toList());
+    int id = members.size();
+    int port =
+        1
+            + members.stream()
+                .mapToInt(member -> Math.max(member.httpPort(), member.peerPort()))
+                .max()
+                .orElseThrow();
+    members.add(new Member(id, LOOPBACK, port, port + 1));
+    Files.createDirectories(node(id).folder());
+    ConfigFile added =
+        files
+            .getLast()
+            .at(node(id).configFile())
+            .with(Setting.ID, Integer.toString(id))
+            .withMembers(members);
+    added.write();
+    node(id).requireFreePorts(Deadline.after(PORT_GRACE));
+    for (ConfigFile file : files) {
+      file.withMembers(members).write();
+    }
+    var nodes = new ArrayList<>(before.nodes());
+    nodes.add(
+        new Manifest.Node(
+            id,
+            URI.create("http://" + LOOPBACK + ":" + port),
+            0,
+            added.config().data().toString()));
+    return new Manifest(before.token(), before.pin(), nodes);
+  }
+
   private List<ConfigFile> founders(Plan plan) {
     String name = "local-" + UUID.randomUUID();
     int base = plan.basePort();
@@ -192,7 +251,11 @@ public final class LocalCluster {
 
   private static boolean isWhole(Ringstream node) {
     try {
-      return node.status().whole();
+      Status status = node.status();
+      // A node that has been removed will never be whole, and is not waited for.
+      return status.whole()
+          || (!status.nodes().isEmpty()
+              && status.nodes().stream().noneMatch(member -> member.id() == status.node()));
     } catch (Refusal starting) {
       return false;
     }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** {@code ringstream local}. */
 @Command(
     name = "local",
-    description = "Start, restart or stop a cluster on this machine.",
+    description = "Start, grow, restart or stop a cluster on this machine.",
     subcommands = LocalCommand.Start.class)
 public final class LocalCommand {
   static final class Folder {
@@ -104,6 +104,12 @@ public final class LocalCommand {
       @Option(names = "--node", required = true, paramLabel = "ID", description = "From 0.") int id)
       throws IOException, InterruptedException {
     System.out.printf("node %d  pid %d%n", id, LocalCluster.existing(folder.dir).restart(id));
+  }
+
+  @Command(description = "Start one more node, on the next two ports, and add it to the cluster.")
+  void add(@Mixin Folder folder) throws IOException, InterruptedException {
+    Manifest.Node node = LocalCluster.existing(folder.dir).add();
+    System.out.printf("node %d  %s  pid %d%n", node.id(), node.url(), node.pid());
   }
 
   @Command(description = "End every node, paused ones too. The data stays.")

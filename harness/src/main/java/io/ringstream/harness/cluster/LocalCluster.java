@@ -27,7 +27,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final PortBlock ports;
   private final Thread reaper = new Thread(this::killAll);
-  private final Client client;
+  private volatile Client client;
   private final Map<Long, Usage> usageByPid = new ConcurrentHashMap<>();
   private final Set<Long> endedOnPurpose = ConcurrentHashMap.newKeySet();
 
@@ -133,6 +133,16 @@ public final class LocalCluster implements AutoCloseable {
     kill(node);
     launch("restart", List.of("--node", Integer.toString(node)));
     endpoint(node).hangUp();
+  }
+
+  /** Starts and adds one more node, which {@link #client} knows from now on. Returns its id. */
+  public int add() {
+    launch("add", List.of());
+    Listing listing = listing();
+    var nodes = new ArrayList<>(client.nodes());
+    nodes.add(new Endpoint(URI.create(listing.nodes().getLast().url()), listing.token()));
+    client = new Client(nodes);
+    return nodes.size() - 1;
   }
 
   /** Stops every node in good order. */

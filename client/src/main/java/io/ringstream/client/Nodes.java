@@ -1,0 +1,45 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Roll;
+import java.time.Duration;
+import java.util.Map;
+
+/** The cluster's members. Each call returns the roll as it stands afterwards. */
+public final class Nodes {
+  private static final String PATH = "/v1/nodes";
+
+  private final Transport transport;
+  private final Duration patience;
+
+  Nodes(Transport transport, Duration patience) {
+    this.transport = transport;
+    this.patience = patience;
+  }
+
+  public Roll roll() {
+    return call(new Request("GET", PATH));
+  }
+
+  /** Adds a node that waits, accepts a member's new address, or ends a member's draining. */
+  public Roll add(int id) {
+    return set(id, Roll.State.WORKING);
+  }
+
+  /** Starts moving all that the node holds elsewhere. */
+  public Roll drain(int id) {
+    return set(id, Roll.State.DRAINING);
+  }
+
+  /** Removes a member that holds nothing, for good. */
+  public Roll remove(int id) {
+    return call(new Request("DELETE", PATH, Integer.toString(id)));
+  }
+
+  private Roll set(int id, Roll.State state) {
+    return call(new Request("PUT", PATH, Integer.toString(id)).json(Map.of("state", state)));
+  }
+
+  private Roll call(Request request) {
+    return transport.call(request, Roll.class, patience);
+  }
+}
