@@ -1,6 +1,7 @@
 package io.ringstream.harness.bench;
 
 import io.ringstream.harness.history.Question;
+import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.workload.Traffic;
 import java.util.List;
 import java.util.Locale;
@@ -62,6 +63,20 @@ final class LoadOptions {
 
   @Option(names = "--cut-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
   double cutAt = 0.5;
+
+  @Option(
+      names = "--orders",
+      paramLabel = "SECONDS",
+      description =
+          "Gives a tagging, a mute, a cut and a lifting in turn, with this pause between them. A"
+              + " last cut then reads every stored link again. For runs with faults.")
+  @Nullable Integer orderPauseSeconds;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description = "How long a request is tried again. Default: ${DEFAULT-VALUE}.")
+  long patienceSeconds = Recorder.PATIENCE.toSeconds();
 
   @Option(names = "--kill", paramLabel = "NODE", description = "Kills that node.")
   @Nullable Integer kill;

@@ -47,9 +47,12 @@ final class Result {
     this.measured =
         whole.during(warmNanos, warmNanos + SECONDS.toNanos(run.load().durationSeconds));
     this.verdict = Oracle.judge(run.workload(), run.history());
-    if (run.load().cut != null && Experience.orderMillis(run.history()).isEmpty()) {
-      mishaps.add("The cut failed.");
-    }
+    run.history().orderings().stream()
+        .filter(
+            it -> it.exchanges().getLast().reply().json().path("state").asText().equals("failed"))
+        .map(History.Ordering::instruction)
+        .distinct()
+        .forEach(order -> mishaps.add(order + " failed."));
     if (local != null) {
       local.crashed().forEach(node -> mishaps.add("Node " + node + " crashed."));
       if (meter(Moment.AFTER_AUDIT).peakResidentBytes() > local.spec().memoryBytes()) {
@@ -89,7 +92,9 @@ final class Result {
     figures.put("links_shed", linksShed());
     addWaits(figures);
     figures.putAll(measured.setbacks());
-    Experience.orderMillis(run.history()).forEach(millis -> figures.put("cut_ms", millis));
+    List<Long> orderMillis = Experience.orderMillis(run.history());
+    orderMillis.stream().max(Long::compare).ifPresent(millis -> figures.put("cut_ms", millis));
+    figures.put("orders_done", orderMillis.size());
     if (!meters.isEmpty()) {
       addCosts(figures);
     }

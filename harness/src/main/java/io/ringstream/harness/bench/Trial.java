@@ -7,6 +7,7 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
+import io.ringstream.harness.recorder.Routine;
 import io.ringstream.harness.workload.Naming;
 import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Traffic;
@@ -51,7 +52,15 @@ final class Trial {
   }
 
   Result run(Client client) {
-    try (var recorder = new Recorder(client, workload, load.kinds)) {
+    if (client.summary().links() > 0) {
+      throw new IllegalStateException("The oracle must know every link: use a new cluster.");
+    }
+    Duration patience = Duration.ofSeconds(load.patienceSeconds);
+    var routine = new Routine();
+    try (var recorder = new Recorder(client, workload, load.kinds, patience)) {
+      if (load.orderPauseSeconds != null) {
+        recorder.hireOperator(routine, Duration.ofSeconds(load.orderPauseSeconds));
+      }
       recorder.hireAnalysts(load.analysts);
       long startNanos = System.nanoTime();
       Pace pace = Pace.of(rate).onConnections(load.connections(traffic));
@@ -60,6 +69,11 @@ final class Trial {
         long dueNanos = startNanos + (long) (event.second() * 1e9);
         Await.sleep(Duration.ofNanos(Math.max(0, dueNanos - System.nanoTime())));
         event.action().run();
+      }
+      if (load.orderPauseSeconds != null) {
+        recorder.dismissOperator();
+        recorder.awaitSent(1);
+        recorder.order(routine.nextCut());
       }
       History history = recorder.finish();
       read(Moment.AFTER_AUDIT);

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What became of each order, as the cluster told it. */
 final class Orders {
@@ -25,6 +26,10 @@ final class Orders {
   private final Map<Instruction, Long> scopes = new HashMap<>();
   private final Map<Instruction, Outcome> outcomes = new HashMap<>();
 
+  private final Map<Instruction, Long> endedNanos = new HashMap<>();
+  private final Map<Instruction, Long> lastUnderWayNanos = new HashMap<>();
+  private final Set<Instruction> askedToCancel = new HashSet<>();
+
   private record Outcome(Order.State state, long watermark, long dropped) {}
 
   Orders(List<Ordering> orderings, Sightings seen, Verdict verdict) {
@@ -32,6 +37,9 @@ final class Orders {
     for (Ordering ordering : orderings) {
       Instruction instruction = ordering.instruction();
       placedNanos.merge(instruction, ordering.exchanges().getFirst().sentNanos(), Math::min);
+      if (ordering.verb() == Verb.CANCEL) {
+        askedToCancel.add(instruction);
+      }
       for (Exchange exchange : ordering.exchanges()) {
         verdict.require(exchange.reply().status() != 404, ORDERS_ARE_STABLE, instruction, exchange);
         new Replies(verdict)
@@ -65,6 +73,7 @@ final class Orders {
           boolean own = scope > seen.highestBefore(nanos) && taken.add(scope);
           verdict.require(own, ORDERS_TAKE_TURNS, instruction, "has the used scope", scope);
         });
+    outcomes.forEach(this::checkEnd);
     long lastCut = 0;
     for (Effect effect : effects()) {
       long earliest = Math.max(effect.scope(), effect.is(Kind.CUT) ? lastCut : 0);
@@ -73,12 +82,25 @@ final class Orders {
     }
   }
 
+  private void checkEnd(Instruction instruction, Outcome outcome) {
+    boolean staysEnded =
+        lastUnderWayNanos.getOrDefault(instruction, Long.MIN_VALUE)
+            <= endedNanos.getOrDefault(instruction, Long.MAX_VALUE);
+    verdict.require(staysEnded, ORDERS_ARE_STABLE, instruction, "was under way after", outcome);
+    boolean wanted =
+        outcome.state() != Order.State.CANCELLED || askedToCancel.contains(instruction);
+    verdict.require(wanted, ORDERS_ARE_STABLE, instruction, "was cancelled, but by nobody");
+  }
+
   private void accept(Instruction instruction, Order order, Exchange exchange, Sightings seen) {
     long scope = scopes.computeIfAbsent(instruction, _ -> order.scope());
     boolean same = order.scope() == scope && order.kind() == instruction.kind();
     verdict.require(same, ORDERS_ARE_STABLE, instruction, "had scope", scope, exchange);
     seen.add(exchange, order.scope());
-    if (same && Client.hasEnded(order)) {
+    if (!Client.hasEnded(order)) {
+      lastUnderWayNanos.merge(instruction, exchange.sentNanos(), Math::max);
+    } else if (same) {
+      endedNanos.merge(instruction, exchange.receivedNanos(), Math::min);
       long watermark = requireNonNullElse(order.watermark(), -1L);
       var outcome = new Outcome(order.state(), watermark, requireNonNullElse(order.dropped(), -1L));
       Outcome first = outcomes.computeIfAbsent(instruction, _ -> outcome);

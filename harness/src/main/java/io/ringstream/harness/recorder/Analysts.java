@@ -53,6 +53,21 @@ final class Analysts implements AutoCloseable {
     return turnPages(question, wire.untilFinal(question.request(workload)), maxPages);
   }
 
+  /** Asks that node, once. */
+  Exchange askAt(int node, Question question) {
+    Exchange exchange = wire.once(node, question.request(workload));
+    turnPages(question, List.of(exchange), 1);
+    return exchange;
+  }
+
+  /** Puts a question of each kind to that node, all at once, without waiting for the replies. */
+  void interrogate(int node, List<Kind> kinds, int batchesSent, Freshness freshness) {
+    for (Kind kind : kinds) {
+      Question question = invent(kind, batchesSent, freshness, seeds.split());
+      probers.start(() -> askAt(node, question));
+    }
+  }
+
   void probe(Sending sending) {
     probers.start(
         () -> {
@@ -70,7 +85,7 @@ final class Analysts implements AutoCloseable {
   }
 
   void awaitProbes() {
-    Await.until("the last probes", Wire.PATIENCE, probers::busy, busy -> busy == 0);
+    Await.until("the last probes", wire.patience(), probers::busy, busy -> busy == 0);
   }
 
   /** A question about recent links, which may still be on their way, or about any earlier ones. */

@@ -28,6 +28,8 @@ final class Operators implements AutoCloseable {
   private final Crew watchers = new Crew();
   private final Queue<Ordering> orderings = new ConcurrentLinkedQueue<>();
   private final Map<Instruction, Order> lastSeen = new ConcurrentHashMap<>();
+  private final Crew clerk = new Crew();
+  private volatile boolean dismissed;
 
   Operators(Wire wire) {
     this.wire = wire;
@@ -41,23 +43,47 @@ final class Operators implements AutoCloseable {
     return order;
   }
 
+  void hire(Routine routine, Duration pause) {
+    clerk.start(
+        () -> {
+          for (Await.sleep(pause); !dismissed; Await.sleep(pause)) {
+            Instruction next = routine.next();
+            place(next);
+            awaitEnd(next);
+          }
+        });
+  }
+
+  void dismiss() {
+    dismissed = true;
+    Await.until("the last order", LONGEST_ORDER, clerk::busy, busy -> busy == 0);
+  }
+
   Reply cancel(Instruction instruction) {
     return send(instruction, Verb.CANCEL, Request.delete(instruction.path()));
   }
 
   Order awaitEnd(Instruction instruction) {
     return Await.until(
-        instruction + " to end",
-        LONGEST_ORDER,
-        () -> {
-          watchers.busy();
-          return Objects.requireNonNull(lastSeen.get(instruction));
-        },
-        Client::hasEnded);
+        instruction + " to end", LONGEST_ORDER, () -> lastSeen(instruction), Client::hasEnded);
   }
 
   void awaitAll() {
     lastSeen.keySet().forEach(this::awaitEnd);
+  }
+
+  /** Asks again after every cut, since one that has ended must stay as it was. */
+  void revisitCuts() {
+    for (Instruction instruction : lastSeen.keySet()) {
+      if (instruction.kind() == Order.Kind.CUT) {
+        send(instruction, Verb.LOOK, Request.get(instruction.path()));
+      }
+    }
+  }
+
+  Order lastSeen(Instruction instruction) {
+    watchers.busy();
+    return Objects.requireNonNull(lastSeen.get(instruction));
   }
 
   List<Ordering> orderings() {
@@ -66,6 +92,7 @@ final class Operators implements AutoCloseable {
 
   @Override
   public void close() {
+    clerk.close();
     watchers.close();
   }
 

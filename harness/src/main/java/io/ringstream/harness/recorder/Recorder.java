@@ -11,6 +11,7 @@ import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.workload.Workload;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -29,6 +30,9 @@ import java.util.SplittableRandom;
  * </pre>
  */
 public final class Recorder implements AutoCloseable {
+  /** Longer than any fault that a test holds, so that only a stuck cluster outlasts it. */
+  public static final Duration PATIENCE = Duration.ofMinutes(3);
+
   private static final int AUDIT_ROUNDS = 10;
   private static final int AUDIT_PAGE = 10_000;
   private static final int AUDIT_PAGES = 100;
@@ -41,14 +45,19 @@ public final class Recorder implements AutoCloseable {
   private final Operators operators;
 
   public Recorder(Client cluster, Workload workload) {
-    this(cluster, workload, List.of(Kind.values()));
+    this(cluster, workload, List.of(Kind.values()), PATIENCE);
   }
 
   /** Asks only those kinds of question. */
   public Recorder(Client cluster, Workload workload, List<Kind> kinds) {
+    this(cluster, workload, kinds, PATIENCE);
+  }
+
+  /** Tries each request for as long as {@code patience}. */
+  public Recorder(Client cluster, Workload workload, List<Kind> kinds, Duration patience) {
     this.workload = workload;
     this.kinds = List.copyOf(kinds);
-    this.wire = new Wire(cluster.nodes());
+    this.wire = new Wire(cluster.nodes(), patience);
     this.analysts = new Analysts(workload, wire);
     this.sensors = new Sensors(workload, wire, analysts::probe);
     this.operators = new Operators(wire);
@@ -75,6 +84,11 @@ public final class Recorder implements AutoCloseable {
     sensors.awaitEnded(batchesIn(share));
   }
 
+  /** Leaves out the batches that are not yet due, and waits for the others. */
+  public void stopSending() {
+    sensors.stopEarly();
+  }
+
   /** Returns once the order is accepted, and goes on watching it. */
   public Order order(Instruction instruction) {
     return operators.place(instruction);
@@ -84,13 +98,39 @@ public final class Recorder implements AutoCloseable {
     return operators.cancel(instruction);
   }
 
+  /** The order as its watcher last saw it. */
+  public Order lastSeen(Instruction instruction) {
+    return operators.lastSeen(instruction);
+  }
+
   public Order awaitEnd(Instruction instruction) {
     return operators.awaitEnd(instruction);
+  }
+
+  /** Has an operator give one order after another, with that pause between, until the run ends. */
+  public void hireOperator(Routine routine, Duration pause) {
+    operators.hire(routine, pause);
+  }
+
+  /** Lets the operator's present order end, and has no more given. */
+  public void dismissOperator() {
+    operators.dismiss();
   }
 
   /** Asks until some node gives a final reply. */
   public Reply ask(Question question) {
     return analysts.ask(question, 1).exchanges().getLast().reply();
+  }
+
+  /** Asks that node, once. */
+  public Reply askAt(int node, Question question) {
+    return analysts.askAt(node, question).reply();
+  }
+
+  /** Puts every kind of question to that node, fresh and stale, and does not wait for replies. */
+  public void interrogate(int node) {
+    analysts.interrogate(node, kinds, sensors.started(), Freshness.FRESH);
+    analysts.interrogate(node, kinds, sensors.started(), new Freshness(true, 0));
   }
 
   /**
@@ -113,6 +153,7 @@ public final class Recorder implements AutoCloseable {
       demand(new Question(Kind.MEMBERS, entity, entity, AUDIT_PAGE, freshness), AUDIT_PAGES);
     }
     demand(Question.summary(freshness), 1);
+    operators.revisitCuts();
   }
 
   /** Lets every batch and order end, audits the result, and ends the run. */

@@ -37,7 +37,8 @@ final class Sensors implements AutoCloseable {
   private final Semaphore inFlight;
   private final AtomicInteger started = new AtomicInteger();
   private final AtomicInteger ended = new AtomicInteger();
-  private int scheduled;
+  private volatile int scheduled;
+  private volatile boolean stopping;
   private Pace pace = Pace.of(1);
   private Switchboard switchboard;
 
@@ -61,6 +62,13 @@ final class Sensors implements AutoCloseable {
     crew.start(() -> keepSchedule(first, end));
   }
 
+  /** Leaves out the batches that are not yet due, and waits for the others. */
+  void stopEarly() {
+    stopping = true;
+    awaitAll();
+    stopping = false;
+  }
+
   /** About how many batches have gone out. */
   int started() {
     return started.get();
@@ -68,16 +76,17 @@ final class Sensors implements AutoCloseable {
 
   /** Waits for as long as batches keep ending. */
   void awaitEnded(int batches) {
-    for (int seen = ended.get(); seen < batches; seen = ended.get()) {
+    for (int seen = ended.get(); seen < Math.min(batches, scheduled); seen = ended.get()) {
       int before = seen;
-      Duration limit = Wire.PATIENCE.plus(Await.LIMIT);
-      Await.until("a batch to end", limit, crew::busy, _ -> ended.get() > before);
+      Duration limit = wire.patience().plus(Await.LIMIT);
+      Await.until(
+          "a batch to end", limit, crew::busy, _ -> ended.get() > before || before >= scheduled);
     }
   }
 
   void awaitAll() {
     awaitEnded(scheduled);
-    Await.until("the last repeats", Wire.PATIENCE, crew::busy, busy -> busy == 0);
+    Await.until("the last repeats", wire.patience(), crew::busy, busy -> busy == 0);
   }
 
   /** Sends a batch again, however long ago it was acknowledged. */
@@ -101,6 +110,10 @@ final class Sensors implements AutoCloseable {
     int batchesPerProbe = Math.clamp((long) (batchesPerSecond / PROBES_PER_SECOND), 1, 512);
     long startNanos = System.nanoTime();
     for (int index = first; index < end; index++) {
+      if (stopping) {
+        scheduled = index;
+        return;
+      }
       long dueNanos = startNanos + (long) ((index - first) * 1e9 / batchesPerSecond);
       long earlyNanos = dueNanos - System.nanoTime();
       if (earlyNanos > 0) {
@@ -147,7 +160,7 @@ final class Sensors implements AutoCloseable {
   private Sending send(int batch, long sequence, long dueNanos, boolean repeat, Request request) {
     Supplier<Exchange> attempt =
         pace.connections() > 0 ? () -> switchboard.once(request) : () -> wire.once(request);
-    var sending = new Sending(batch, sequence, dueNanos, repeat, Wire.untilFinal(attempt));
+    var sending = new Sending(batch, sequence, dueNanos, repeat, wire.untilFinal(attempt));
     sendings.add(sending);
     return sending;
   }

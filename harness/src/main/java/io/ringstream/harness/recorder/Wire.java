@@ -13,19 +13,19 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Sends requests to the nodes, and notes the times. */
-record Wire(List<Endpoint> nodes) {
+record Wire(List<Endpoint> nodes, Duration patience) {
   private static final long FIRST_PAUSE_MILLIS = 10;
   private static final long LONGEST_PAUSE_MILLIS = 400;
-
-  /** Longer than any fault that a test holds, so that only a stuck cluster outlasts it. */
-  static final Duration PATIENCE = Duration.ofMinutes(3);
 
   int anyNode() {
     return ThreadLocalRandom.current().nextInt(nodes.size());
   }
 
   Exchange once(Request request) {
-    int node = anyNode();
+    return once(anyNode(), request);
+  }
+
+  Exchange once(int node, Request request) {
     return timed(node, () -> nodes.get(node).send(request));
   }
 
@@ -34,11 +34,11 @@ record Wire(List<Endpoint> nodes) {
   }
 
   /** Every try. The last is final, unless patience ran out or the thread was interrupted. */
-  static List<Exchange> untilFinal(Supplier<Exchange> attempt) {
+  List<Exchange> untilFinal(Supplier<Exchange> attempt) {
     var tries = new ArrayList<>(List.of(attempt.get()));
     long pauseMillis = FIRST_PAUSE_MILLIS;
     while (tries.getLast().reply().invitesRetry()
-        && tries.getLast().receivedNanos() - tries.getFirst().sentNanos() < PATIENCE.toNanos()
+        && tries.getLast().receivedNanos() - tries.getFirst().sentNanos() < patience.toNanos()
         && !Thread.currentThread().isInterrupted()) {
       Await.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(pauseMillis) + 1));
       pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);

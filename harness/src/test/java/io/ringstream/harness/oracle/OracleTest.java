@@ -210,6 +210,8 @@ class OracleTest {
         saved().queued(CUT, 3).done(CUT, 3, 4, 3),
         saved().queued(CUT, 3).done(CUT, 4, 4, 3),
         saved().done(CUT, 3, 4, 3).done(CUT, 3, 5, 3),
+        saved().done(CUT, 3, 4, 3).queued(CUT, 3),
+        saved().told(CUT, Story.ok(Map.of("kind", "cut", "state", "cancelled", "scope", 3))),
         saved().queued(CUT, 3));
     assertThat(saved().queued(CUT, 3).told(CUT, problem(404)).done(CUT, 3, 4, 3).broken())
         .contains(ORDERS_ARE_STABLE);
