@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.cluster.PortBlock;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,11 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
   private boolean anyTestFailed;
 
   public LocalCluster start(ClusterSpec spec) {
-    LocalCluster cluster = LocalCluster.start(spec, HOME);
+    return start(spec, PortBlock.claim());
+  }
+
+  public LocalCluster start(ClusterSpec spec, PortBlock ports) {
+    LocalCluster cluster = LocalCluster.start(spec, HOME, ports);
     running.add(cluster);
     return cluster;
   }

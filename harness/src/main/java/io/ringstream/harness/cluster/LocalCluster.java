@@ -49,10 +49,10 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private LocalCluster(ClusterSpec spec, Path dir) {
+  private LocalCluster(ClusterSpec spec, Path dir, PortBlock ports) {
     this.spec = spec;
     this.dir = dir;
-    this.ports = PortBlock.claim();
+    this.ports = ports;
     Runtime.getRuntime().addShutdownHook(reaper);
     try {
       launchAll();
@@ -71,9 +71,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a cluster in a new folder under {@code parent}, and returns once it is whole. */
   public static LocalCluster start(ClusterSpec spec, Path parent) {
+    return start(spec, parent, PortBlock.claim());
+  }
+
+  /** The same on these ports, which it gives up when it is closed. */
+  public static LocalCluster start(ClusterSpec spec, Path parent, PortBlock ports) {
     try {
       Path dir = Files.createTempDirectory(Files.createDirectories(parent), "cluster-");
-      return new LocalCluster(spec, dir.toAbsolutePath());
+      return new LocalCluster(spec, dir.toAbsolutePath(), ports);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

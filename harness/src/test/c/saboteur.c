@@ -1,0 +1,112 @@
+/*
+ * Preloaded into the nodes of the fault tests, so that the product needs no switches for them. It
+ * acts only in a process whose working folder is named node-N, and there it does three things:
+ *
+ *  - A connection to port P goes to port P + 20 * (N + 1) instead, where Network.java listens.
+ *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
+ *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
+ *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
+ *      W inode size-before offset length    B inode thread (a sync begins)    E inode thread (ends)
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <netinet/in.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#define PORTS_PER_NODE 20
+#define REAL(name) \
+  static __typeof__(name) *real; \
+  if (!real) real = dlsym(RTLD_NEXT, #name)
+#define NOTE(...) \
+  do { \
+    char line[128]; \
+    syscall(SYS_write, ledger, line, snprintf(line, sizeof line, __VA_ARGS__)); \
+  } while (0)
+
+static int node = -1;
+static int ledger = -1;
+
+__attribute__((constructor)) static void find_node(void) {
+  char folder[PATH_MAX];
+  if (getcwd(folder, sizeof folder) && sscanf(strrchr(folder, '/'), "/node-%d", &node) == 1) {
+    ledger = open("writes", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  }
+}
+
+int connect(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
+  REAL(connect);
+  int family = address.__sockaddr__->sa_family;
+  if (node < 0 || (family != AF_INET && family != AF_INET6)) return real(fd, address, length);
+  struct sockaddr_storage copy;
+  memcpy(&copy, address.__sockaddr__, length);
+  in_port_t *port = &((struct sockaddr_in *)&copy)->sin_port; /* In both families. */
+  *port = htons(ntohs(*port) + PORTS_PER_NODE * (node + 1));
+  return real(fd, (struct sockaddr *)&copy, length);
+}
+
+/* An offset of -1 stands for the file's own position. */
+static void note_write(int fd, off_t offset, size_t length) {
+  struct stat file;
+  if (node < 0 || fd <= STDERR_FILENO || fstat(fd, &file) || !S_ISREG(file.st_mode)) return;
+  if (offset < 0) offset = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
+  NOTE("W %lu %ld %ld %zu\n", file.st_ino, file.st_size, offset, length);
+}
+
+ssize_t write(int fd, const void *bytes, size_t length) {
+  REAL(write);
+  note_write(fd, -1, length);
+  return real(fd, bytes, length);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
+  REAL(pwrite64);
+  note_write(fd, offset, length);
+  return real(fd, bytes, length, offset);
+}
+
+ssize_t writev(int fd, const struct iovec *parts, int count) {
+  REAL(writev);
+  size_t length = 0;
+  for (int i = 0; i < count; i++) length += parts[i].iov_len;
+  note_write(fd, -1, length);
+  return real(fd, parts, count);
+}
+
+static int must_fail(int fd) {
+  char wanted[PATH_MAX] = "", path[PATH_MAX] = "", link[32];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  return readlink("fail-sync", wanted, sizeof wanted - 1) > 0 &&
+         readlink(link, path, sizeof path - 1) > 0 && strstr(path, wanted) &&
+         unlink("fail-sync") == 0;
+}
+
+static int sync_with(int (*real)(int), int fd) {
+  struct stat file;
+  if (node < 0 || fstat(fd, &file)) return real(fd);
+  if (must_fail(fd)) {
+    errno = EIO;
+    return -1;
+  }
+  NOTE("B %lu %d\n", file.st_ino, gettid());
+  int result = real(fd);
+  if (result == 0) NOTE("E %lu %d\n", file.st_ino, gettid());
+  return result;
+}
+
+int fsync(int fd) {
+  REAL(fsync);
+  return sync_with(real, fd);
+}
+
+int fdatasync(int fd) {
+  REAL(fdatasync);
+  return sync_with(real, fd);
+}

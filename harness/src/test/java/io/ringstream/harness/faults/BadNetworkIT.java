@@ -1,0 +1,82 @@
+package io.ringstream.harness.faults;
+
+import io.ringstream.api.Status;
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Ring;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.http.Await;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Networks that fail in part. */
+@Tag("long")
+class BadNetworkIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  @Test
+  void aNodeMayBeDeafOrDumb() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      for (Role role : List.of(Role.CONTROL_LEADER, Role.HEAD)) {
+        int dumb = drill.find(role);
+        drill.network.cut((from, _) -> from == dumb);
+        drill.awaitServiceWithout(dumb);
+        drill.recorder.interrogate(dumb);
+        drill.network.heal();
+
+        int deaf = drill.find(role);
+        drill.network.cut((_, to) -> to == deaf);
+        drill.awaitServiceWithout(deaf);
+        drill.recorder.interrogate(deaf);
+        drill.network.heal();
+      }
+      drill.finish();
+    }
+  }
+
+  @Test
+  void theRingFindsAWayRoundOneBrokenLink() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      for (Role role : List.of(Role.SEALED_STAGE, Role.BUILDER)) {
+        int stage = drill.find(role);
+        Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
+        List<Integer> hosts = Role.hosts(ring);
+        int next = hosts.get((hosts.lastIndexOf(stage) + 1) % hosts.size());
+        drill.network.cut(
+            (from, to) -> (from == stage && to == next) || (from == next && to == stage));
+        drill.nodes.note("the link between nodes " + stage + " and " + next + " is cut");
+        drill.awaitStatus("a new layout", status -> Ring.serving(status).layout() > ring.layout());
+        drill.awaitProgress(List.of(stage, next));
+        drill.network.heal();
+      }
+      drill.finish();
+    }
+  }
+
+  @Test
+  void linksMayFlapLagAndLosePacketsDuringOrders() {
+    var random = new SplittableRandom(7);
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      for (Role role : List.of(Role.CONTROL_LEADER, Role.HEAD)) {
+        List<Integer> victim = List.of(drill.find(role));
+        Instruction order = drill.routine.next();
+        drill.recorder.order(order);
+        for (int flap = 0; flap < 6; flap++) {
+          drill.network.split(victim);
+          Await.sleep(Duration.ofMillis(random.nextInt(200, 3_000)));
+          drill.network.heal();
+          Await.sleep(Duration.ofMillis(random.nextInt(100, 1_500)));
+        }
+        drill.awaitDone(order);
+      }
+      drill.network.degrade(Duration.ofMillis(40), 0.01);
+      drill.watch(Drill.VIGIL, () -> drill.awaitProgress(List.of()));
+      drill.cut();
+      drill.network.heal();
+      drill.finish();
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package io.ringstream.harness.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Order;
+import io.ringstream.api.Status;
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Promises;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.cluster.PortBlock;
+import io.ringstream.harness.history.History;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.history.Question;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import io.ringstream.harness.recorder.Pace;
+import io.ringstream.harness.recorder.Recorder;
+import io.ringstream.harness.recorder.Routine;
+import io.ringstream.harness.workload.Workload;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A cluster under recorded load, for a test to harm. Sensors send throughout, and analysts ask all
+ * five kinds of question, fresh and stale, of every node.
+ */
+final class Drill implements AutoCloseable {
+  /** Three stages of a possible four are in use, and two nodes are not members of control. */
+  static final ClusterSpec FIVE_NODES = ClusterSpec.ofNodes(5).withForestMemory("8m");
+
+  /** How long a test watches for something that must not happen: several rounds of elections. */
+  static final Duration VIGIL = Duration.ofSeconds(10);
+
+  static final Question FRESH_SUMMARY = Question.summary(Freshness.FRESH);
+  static final String REBUILT_FROM_SHARDS = "no copy of a stage is left";
+
+  private static final int ANALYSTS = 12;
+  private static final Pace OPENING = Pace.of(100_000).withoutProbes();
+  private static final Pace STEADY = Pace.of(15_000).withoutProbes();
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+  final Network network;
+  final Nodes nodes;
+  final Recorder recorder;
+  final Routine routine = new Routine();
+  private final LocalCluster cluster;
+
+  /** Nothing is sent or asked yet. */
+  Drill(Clusters clusters, ClusterSpec spec, Workload workload) {
+    PortBlock ports = PortBlock.claim();
+    network = new Network(ports.first(), spec.nodes());
+    cluster = clusters.start(Saboteur.within(spec), ports);
+    nodes = new Nodes(cluster);
+    recorder = new Recorder(cluster.client(), workload);
+  }
+
+  /** Returns with the opening of a {@link Grind} saved, a tagging and a mute done, and load on. */
+  static Drill underLoad(Clusters clusters, ClusterSpec spec) {
+    var grind = new Grind();
+    var drill = new Drill(clusters, spec, grind);
+    try {
+      drill.recorder.hireAnalysts(ANALYSTS);
+      drill.recorder.sendUpTo((double) Grind.OPENING_BATCHES / grind.batches(), OPENING);
+      drill.recorder.sendUpTo(1, STEADY);
+      drill.carryOut(drill.routine.next());
+      drill.carryOut(drill.routine.next());
+      drill.awaitWhole();
+      return drill;
+    } catch (RuntimeException | AssertionError e) {
+      drill.close();
+      throw e;
+    }
+  }
+
+  /** Waits for the cluster to be whole, and finds the node in that role. */
+  int find(Role role) {
+    awaitWhole();
+    Status status = awaitStatus("a " + role, seen -> role.in(seen).isPresent());
+    int node = role.in(status).orElseThrow();
+    nodes.note("node " + node + " is " + role + " in " + status);
+    return node;
+  }
+
+  /** Empty if the node says nothing, or is out of touch with control. */
+  Optional<Status> statusAt(int node) {
+    Reply reply = cluster.endpoint(node).send(Request.get("/v1/status"));
+    return Optional.of(reply)
+        .filter(Reply::isSuccess)
+        .map(success -> success.as(Status.class))
+        .filter(status -> status.controlLeader() != null);
+  }
+
+  Status awaitStatus(String what, Predicate<Status> wanted) {
+    return awaitStatus(what, List.of(), wanted);
+  }
+
+  /** Asks none of the {@code absent}. */
+  Status awaitStatus(String what, Collection<Integer> absent, Predicate<Status> wanted) {
+    return await(what, () -> statusAt(anyBut(absent)), seen -> seen.filter(wanted).isPresent())
+        .orElseThrow();
+  }
+
+  /** Proves that the cluster has missed those nodes, and that it does all its work without them. */
+  void awaitServiceWithout(Collection<Integer> absent) {
+    awaitStatus(
+        "nodes " + absent + " to be missed, and every shard to be led",
+        absent,
+        status ->
+            !status.whole()
+                && absent.stream().noneMatch(node -> status.nodes().get(node).up())
+                && status.shards().stream().allMatch(shard -> shard.leader() != null));
+    awaitProgress(absent);
+  }
+
+  void awaitServiceWithout(int node) {
+    awaitServiceWithout(List.of(node));
+  }
+
+  /** Waits until more links have been saved, and then for a fresh answer. */
+  void awaitProgress(Collection<Integer> absent) {
+    long saved = awaitStatus("a status", absent, _ -> true).linksSaved();
+    awaitStatus("more links", absent, status -> status.linksSaved() > saved);
+    await("a fresh answer", () -> recorder.askAt(anyBut(absent), FRESH_SUMMARY), Reply::isSuccess);
+  }
+
+  /** Waits until every node says that the cluster is whole, and gives a fresh answer. */
+  void awaitWhole() {
+    for (int node : nodes.all()) {
+      await(
+          "node " + node + " to be whole",
+          () -> statusAt(node),
+          seen -> seen.filter(Status::whole).isPresent());
+      await(
+          "a fresh answer from node " + node,
+          () -> recorder.askAt(node, FRESH_SUMMARY),
+          Reply::isSuccess);
+    }
+  }
+
+  /** Starts a node, and asks it questions from its first moment until it has caught up. */
+  void bringBack(int node) {
+    nodes.restart(node);
+    await(
+        "node " + node + " to answer again",
+        () -> {
+          recorder.interrogate(node);
+          return recorder.askAt(node, FRESH_SUMMARY);
+        },
+        Reply::isSuccess);
+  }
+
+  Order carryOut(Instruction instruction) {
+    recorder.order(instruction);
+    return awaitDone(instruction);
+  }
+
+  Instruction cut() {
+    Instruction cut = routine.nextCut();
+    assertThat(carryOut(cut).dropped()).isPositive();
+    return cut;
+  }
+
+  Order awaitDone(Instruction instruction) {
+    Order order =
+        await(instruction + " to end", () -> recorder.lastSeen(instruction), Client::hasEnded);
+    assertThat(order.state()).as("%s", order).isEqualTo(Order.State.DONE);
+    return order;
+  }
+
+  Order look(Instruction cut) {
+    return cluster.client().cut(cut.id());
+  }
+
+  void awaitPurged(Instruction cut) {
+    await(cut + " to be purged", () -> look(cut), Order::purged);
+  }
+
+  Client client() {
+    return cluster.client();
+  }
+
+  /** Makes the check again and again, for that long. */
+  void watch(Duration time, Runnable check) {
+    long endNanos = System.nanoTime() + time.toNanos();
+    do {
+      nodes.requireNoCrash();
+      check.run();
+      Await.sleep(BETWEEN_LOOKS);
+    } while (System.nanoTime() - endNanos < 0);
+  }
+
+  <T> T await(String what, Supplier<T> look, Predicate<? super T> wanted) {
+    Supplier<T> careful =
+        () -> {
+          nodes.requireNoCrash();
+          return look.get();
+        };
+    T seen = Await.until(what, careful, wanted);
+    nodes.note("saw " + what);
+    return seen;
+  }
+
+  /** Demands a whole cluster, has a last cut read all the shards again, and judges the record. */
+  History finish() {
+    awaitWhole();
+    recorder.stopSending();
+    recorder.audit(Freshness.FRESH);
+    awaitPurged(cut());
+    History history = Promises.assertKept(recorder);
+    awaitStatus("a whole cluster at the end", Status::whole);
+    nodes.note("every promise was kept, in " + history.exchanges().count() + " exchanges");
+    return history;
+  }
+
+  @Override
+  public void close() {
+    nodes.note("the drill ends with " + cluster.client().sendOnce(Request.get("/v1/status")));
+    recorder.close();
+    network.close();
+  }
+
+  private int anyBut(Collection<Integer> absent) {
+    List<Integer> present = nodes.all().stream().filter(node -> !absent.contains(node)).toList();
+    return present.get(ThreadLocalRandom.current().nextInt(present.size()));
+  }
+}

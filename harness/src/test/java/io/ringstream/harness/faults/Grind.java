@@ -1,0 +1,63 @@
+package io.ringstream.harness.faults;
+
+import io.ringstream.harness.workload.Batch;
+import io.ringstream.harness.workload.Naming;
+import io.ringstream.harness.workload.Traffic;
+import io.ringstream.harness.workload.Workload;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * A tangle that fills some stages at once and then grows slowly, so that a test may take its time
+ * without filling the ring. Most later batches repeat an earlier one, with another time and sensor.
+ */
+final class Grind implements Workload {
+  /** With a forest of 8m, these fill two stages and a third of another. */
+  static final int OPENING_BATCHES = 1_620;
+
+  private static final int LATER_BATCHES = 48_000;
+  private static final int BATCHES_PER_NEW_ONE = 48;
+  private static final int SENSORS = 40;
+
+  private final Workload tangle =
+      Traffic.TANGLE.of(4, 256L * (OPENING_BATCHES + LATER_BATCHES / BATCHES_PER_NEW_ONE));
+
+  @Override
+  public int batches() {
+    return OPENING_BATCHES + LATER_BATCHES;
+  }
+
+  @Override
+  public Batch batch(int index) {
+    int later = index - OPENING_BATCHES;
+    if (later < 0) {
+      return tangle.batch(index);
+    }
+    int newest = OPENING_BATCHES + later / BATCHES_PER_NEW_ONE;
+    boolean isNew = later % BATCHES_PER_NEW_ONE == 0;
+    Batch batch = tangle.batch(isNew ? newest : new SplittableRandom(index).nextInt(newest));
+    Arrays.setAll(batch.millis(), row -> millisAt(index) + row);
+    Arrays.setAll(batch.sensor(), row -> (batch.sensor()[row] + index) % SENSORS);
+    return batch;
+  }
+
+  @Override
+  public int linksPerBatch() {
+    return tangle.linksPerBatch();
+  }
+
+  @Override
+  public int entities() {
+    return tangle.entities();
+  }
+
+  @Override
+  public int producer(int index) {
+    return index % SENSORS;
+  }
+
+  @Override
+  public Naming naming(int entity) {
+    return tangle.naming(entity);
+  }
+}

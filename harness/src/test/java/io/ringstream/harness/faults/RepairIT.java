@@ -1,0 +1,134 @@
+package io.ringstream.harness.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Status;
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Ring;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.http.Request;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Losses for good: what the cluster mends by itself, and where it refuses instead. */
+@Tag("long")
+class RepairIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  @Test
+  void aNodeThatStaysAwayIsReplacedSoTheNextMayGoToo() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES.withSetting("replace-after=5s"))) {
+      var gone = new ArrayList<Integer>();
+      int first = drill.find(Role.CONTROL_LEADER);
+      // Neighbours share shards and control, so these two would have been a majority.
+      for (int victim : List.of(first, first == 1 ? 0 : 1)) {
+        drill.nodes.kill(victim);
+        gone.add(victim);
+        drill.awaitServiceWithout(gone);
+        drill.awaitStatus(
+            "three copies of everything", gone, status -> hasAllCopiesWithout(gone, status));
+        drill.cut();
+      }
+      assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
+      drill.nodes.wipe(first);
+      gone.forEach(drill::bringBack);
+      drill.finish();
+    }
+  }
+
+  @Test
+  void aStageWithNoCopyLeftIsRebuiltFromTheShards() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      for (int index : List.of(1, 0)) {
+        Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
+        Status.Stage stage = ring.stages().get(index);
+        List<Integer> holders =
+            Stream.concat(Stream.of(stage.host()), stage.keepers().stream()).toList();
+        long rebuilds = drill.nodes.logged(Drill.REBUILT_FROM_SHARDS);
+        holders.forEach(drill.nodes::kill);
+        for (int node : drill.nodes.all()) {
+          Folders.delete(
+              drill.nodes.data(node).resolve("stages/%d-%d.journal".formatted(ring.id(), index)));
+        }
+        holders.forEach(drill.nodes::restart);
+        drill.awaitWhole();
+        assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isGreaterThan(rebuilds);
+      }
+      drill.finish();
+    }
+  }
+
+  @Test
+  void aShardWithoutItsMajoritySaysSoAndTakesNothing() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      List<Integer> gone =
+          drill.awaitStatus("a whole cluster", Status::whole).nodes().stream()
+              .filter(node -> !node.control())
+              .map(Status.Node::id)
+              .toList();
+      gone.forEach(drill.nodes::kill);
+      drill.awaitStatus(
+          "a warning",
+          gone,
+          status -> status.warnings().toString().contains("has lost its majority"));
+      Instruction cut = drill.routine.nextCut();
+      drill.recorder.order(cut);
+      drill.watch(Drill.VIGIL, () -> drill.nodes.all().forEach(drill.recorder::interrogate));
+      gone.forEach(drill::bringBack);
+      drill.awaitDone(cut);
+      assertThat(drill.finish().sendings())
+          .as("refusals of batches")
+          .anyMatch(
+              sending -> sending.exchanges().stream().anyMatch(it -> it.reply().status() == 503));
+    }
+  }
+
+  /** Nobody can tell the restarted node from one whose disk was swapped for an older copy. */
+  @Test
+  void afterALossAndARestartOnlyTheOperatorCanVouchForTheDisk() {
+    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
+      List<Integer> gone = List.of(2);
+      drill.nodes.wipe(2);
+      drill.awaitServiceWithout(gone);
+      drill.nodes.kill(1);
+      drill.await("control to lose its leader", () -> drill.statusAt(0), Optional::isEmpty);
+      drill.nodes.restart(1);
+      Request status = Request.get("/v1/status");
+      drill.await(
+          "advice",
+          () -> drill.client().nodes().get(1).send(status),
+          reply -> reply.body().contains("trust-disk"));
+      drill.watch(
+          Drill.VIGIL,
+          () -> assertThat(drill.recorder.askAt(0, Drill.FRESH_SUMMARY).status()).isEqualTo(503));
+
+      Path settings = drill.nodes.folder(1).resolve("node.conf");
+      Io.run(() -> Files.writeString(settings, "trust-disk = true\n", StandardOpenOption.APPEND));
+      drill.nodes.restart(1);
+      drill.awaitServiceWithout(gone);
+      drill.bringBack(2);
+      drill.finish();
+    }
+  }
+
+  private static boolean hasAllCopiesWithout(List<Integer> gone, Status status) {
+    return status.nodes().stream()
+            .allMatch(node -> gone.contains(node.id()) ? !node.control() : node.caughtUp())
+        && status.shards().stream().allMatch(shard -> shard.copies() == 3)
+        && Ring.serving(status).stages().stream()
+            .allMatch(
+                stage ->
+                    !gone.contains(stage.host()) && Collections.disjoint(stage.keepers(), gone));
+  }
+}

@@ -1,0 +1,51 @@
+package io.ringstream.harness.faults;
+
+import io.ringstream.api.Status;
+import io.ringstream.harness.Ring;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A part that a node plays, as the status shows it. Most nodes play several. */
+enum Role {
+  /** Every node is one; this is the one that does least besides. */
+  GATEWAY,
+  SHARD_LEADER,
+  CONTROL_LEADER,
+  HEAD,
+  /** One between the head and the builder. */
+  SEALED_STAGE,
+  BUILDER,
+  /** It keeps a copy of the builder's journal. */
+  KEEPER;
+
+  Optional<Integer> in(Status status) {
+    return in(status, Ring.serving(status));
+  }
+
+  /** Empty if no node plays it just now. */
+  Optional<Integer> in(Status status, Status.Generation ring) {
+    List<Status.Stage> stages = ring.stages();
+    Stream<Integer> players =
+        switch (this) {
+          case GATEWAY ->
+              status.nodes().stream()
+                  .map(Status.Node::id)
+                  .filter(node -> !node.equals(status.controlLeader()))
+                  .sorted(Comparator.comparing(node -> hosts(ring).contains(node)));
+          case SHARD_LEADER -> Stream.ofNullable(status.shards().getLast().leader());
+          case CONTROL_LEADER -> Stream.ofNullable(status.controlLeader());
+          case HEAD -> hosts(ring).stream();
+          case SEALED_STAGE ->
+              stages.stream().skip(1).filter(Status.Stage::sealed).map(Status.Stage::host);
+          case BUILDER -> hosts(ring).reversed().stream();
+          case KEEPER -> stages.reversed().stream().flatMap(stage -> stage.keepers().stream());
+        };
+    return players.findFirst();
+  }
+
+  static List<Integer> hosts(Status.Generation ring) {
+    return ring.stages().stream().map(Status.Stage::host).toList();
+  }
+}
