@@ -211,6 +211,113 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/tree:
+    get:
+      operationId: tree
+      tags: [questions]
+      summary: One page of the spanning tree of an entity's group
+      description: |
+        All pages are of one watermark. Together they have each member once, and one stored link
+        fewer than members, which join them all. A link may name members of other pages.
+      parameters:
+        - $ref: "#/components/parameters/Entity"
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 2000, default: 1000}
+        - name: cursor
+          in: query
+          description: The `next` of the page before.
+          schema: {type: string}
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: A full page of members, unless it is the last.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tree"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/groups:
+    get:
+      operationId: groups
+      tags: [questions]
+      summary: The largest groups, or one page of the small ones
+      description: |
+        Without `max_size`, the largest groups, largest first; ties are in no set order.
+        With it, all groups of at most that size, in no set order, in pages of one watermark.
+        A cursor gets 409 after a cut or a repair, or once some 500,000 groups have changed.
+      parameters:
+        - name: max_size
+          in: query
+          schema: {type: integer, minimum: 1}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - name: cursor
+          in: query
+          description: The `next` of the page before.
+          schema: {type: string}
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The groups.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Groups"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/histogram:
+    get:
+      operationId: histogram
+      tags: [questions]
+      summary: How many groups there are of each size
+      description: |
+        Exact. The buckets are 1, 2 to 3, 4 to 7, and so on, up to that of the largest group.
+      parameters:
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The buckets.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Histogram"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/hubs:
+    get:
+      operationId: hubs
+      tags: [questions]
+      summary: The entities that most links name
+      description: |
+        Estimated from a sample of the links at the watermark, unless `approximate` is false.
+        Links that a cut has dropped, or a mute keeps out, are not counted.
+      parameters:
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 100, default: 20}
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The busiest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Hubs"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/lookup:
     post:
       operationId: lookup
@@ -839,6 +946,58 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Link"}
         truncated: {type: boolean, description: "Only the first `limit` links are given."}
+    Tree:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [group, size, members, links, next]
+      properties:
+        group: {$ref: "#/components/schemas/GroupId"}
+        size: {type: integer}
+        members: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
+    Groups:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [groups, truncated, next]
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/ListedGroup"}}
+        truncated:
+          type: boolean
+          description: Time ran out, so there are fewer than `limit`. Those given are right.
+        next: {type: [string, "null"], description: "With `max_size`, the next page's cursor."}
+    ListedGroup:
+      type: object
+      required: [group, size, member]
+      properties:
+        group: {type: string}
+        size: {type: integer}
+        member: {$ref: "#/components/schemas/Name"}
+    Histogram:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [buckets]
+      properties:
+        buckets: {type: array, items: {$ref: "#/components/schemas/Bucket"}}
+    Bucket:
+      type: object
+      required: [min_size, max_size, groups]
+      properties:
+        min_size: {type: integer}
+        max_size: {type: integer}
+        groups: {type: integer}
+    Hubs:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [approximate, sampled_links, hubs]
+      properties:
+        approximate:
+          type: boolean
+          description: The counts are estimates, and an entity may be missing.
+        sampled_links: {type: integer, description: "How many links were counted."}
+        hubs: {type: array, items: {$ref: "#/components/schemas/Hub"}}
+    Hub:
+      type: object
+      required: [entity, links]
+      properties:
+        entity: {$ref: "#/components/schemas/Name"}
+        links: {type: integer}
     Names:
       type: object
       required: [entities]

@@ -26,11 +26,12 @@ import java.lang.foreign.MemorySegment;
  */
 final class Blocks implements AutoCloseable {
   static final int NONE = -1;
+  static final int SIZE_BITS = 37;
   private static final int BLOCK_BYTES = 26;
   private static final int INDEX_BYTES = 5;
   private static final int NUMBER_BITS = 26;
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
-  private static final long SIZE_MASK = (1L << 37) - 1;
+  private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
   private static final long ROOT = Long.MIN_VALUE;
   private static final int WARM_AHEAD = 128;
 

@@ -22,7 +22,7 @@ public final class Evidence {
   }
 
   /** Breaks up this stage's portions, in order, as far as the first {@code limit} members reach. */
-  public List<Portion> unfold(List<Portion> portions, int limit) {
+  public List<Portion> unfold(List<Portion> portions, int limit, boolean withSeams) {
     var unfolded = new ArrayList<Portion>();
     long members = 0;
     for (Portion portion : portions) {
@@ -31,11 +31,14 @@ public final class Evidence {
         Portion head = portionOf(run.block());
         unfolded.add(head);
         members += head.size();
-        long left = run.size() - head.size();
-        rest =
-            left == 0
-                ? null
-                : new Portion.Run(stage, history.join(blocks.joinNumber(run.block())).next(), left);
+        rest = null;
+        if (run.size() > head.size()) {
+          History.Join seam = history.join(blocks.joinNumber(run.block()));
+          rest = new Portion.Run(stage, seam.next(), run.size() - head.size());
+          if (withSeams) {
+            unfolded.add(new Portion.Seam(seam.address()));
+          }
+        }
       }
       if (rest != null) {
         unfolded.add(rest);

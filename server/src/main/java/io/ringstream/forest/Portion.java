@@ -1,5 +1,7 @@
 package io.ringstream.forest;
 
+import io.ringstream.api.Link;
+
 /**
  * Some of a group's members, while they are being worked out stage by stage, from the last back.
  */
@@ -11,6 +13,18 @@ public sealed interface Portion {
     @Override
     public long size() {
       return 1;
+    }
+
+    public String nameIn(Link link) {
+      return Address.isDst(address) ? link.dst() : link.src();
+    }
+  }
+
+  /** No member, but the tree link that joined the list before it to the list after it. */
+  record Seam(long address) implements Portion {
+    @Override
+    public long size() {
+      return 0;
     }
   }
 

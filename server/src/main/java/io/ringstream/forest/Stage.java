@@ -8,10 +8,17 @@ import java.util.stream.Stream;
  * sealed, never changes again, and only relabels what passes through to the next.
  */
 public final class Stage implements AutoCloseable {
+  private static final int MAX_CHANGES = 1 << 19;
+
   private final int index;
   private final Blocks blocks;
   private final Journal journal;
   private final History history;
+  private final Changes changes;
+
+  /** What this stage adds to the number of groups in each of a census's buckets. */
+  private final long[] groups = new long[Census.BUCKETS];
+
   private boolean sealed;
   private long entities;
   private int joins;
@@ -23,6 +30,7 @@ public final class Stage implements AutoCloseable {
     this.blocks = new Blocks(capacity);
     this.journal = journal;
     this.history = new History(journal);
+    this.changes = new Changes(Math.min(2 * capacity, MAX_CHANGES));
   }
 
   /** How many blocks fit in that much memory. */
@@ -100,6 +108,13 @@ public final class Stage implements AutoCloseable {
     return new Sighting(new Label(blocks.high(root), blocks.low(root)), blocks.size(root), steps);
   }
 
+  public Census pass(Census census) {
+    if (!sealed) {
+      changes.watch(blocks.count());
+    }
+    return census.plus(groups, new Census.Moment(blocks.count(), changes.written()));
+  }
+
   /** Where the stage stands. Its journal can later be cut back to exactly this point. */
   public Tally tally() {
     history.closeFrame();
@@ -109,6 +124,11 @@ public final class Stage implements AutoCloseable {
   public Evidence evidence() {
     history.closeFrame();
     return new Evidence(index, blocks, history);
+  }
+
+  /** The moment must be of a census that passed this very object. */
+  public Sets setsAt(Census.Moment moment) {
+    return new Sets(blocks, changes, moment);
   }
 
   @Override
@@ -151,18 +171,29 @@ public final class Stage implements AutoCloseable {
   private int addBlock(long high, long low, long origin) {
     if (origin >= 0) {
       entities++;
+      groups[0]++;
       largest = Math.max(largest, 1);
     }
     return blocks.add(high, low, origin >= 0 ? 1 : -origin);
   }
 
   private void joinSets(int src, int srcRoot, int dst, int dstRoot) {
-    largest = Math.max(largest, blocks.size(srcRoot) + blocks.size(dstRoot));
+    long size = retire(srcRoot) + retire(dstRoot);
+    groups[Census.bucket(size)]++;
+    largest = Math.max(largest, size);
     if (blocks.smaller(srcRoot, dstRoot) == srcRoot) {
       blocks.join(srcRoot, src, dstRoot, dst, joins++);
     } else {
       blocks.join(dstRoot, dst, srcRoot, src, joins++);
     }
+  }
+
+  /** Takes a set that is about to be joined off the books, and returns its size. */
+  private long retire(int root) {
+    long size = blocks.size(root);
+    groups[Census.bucket(size)]--;
+    changes.beforeJoin(root, size);
+    return size;
   }
 
   /**

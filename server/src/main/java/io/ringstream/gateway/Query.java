@@ -56,6 +56,12 @@ final class Query {
     return value == null ? byDefault : (int) Text.whole("limit", value, 1, max);
   }
 
+  /** An empty cursor asks for the first page, as none does. */
+  @Nullable String cursor() {
+    String value = optional("cursor");
+    return value == null || value.isEmpty() ? null : value;
+  }
+
   /** Whether a parameter that has two values, and is {@code off} by default, is {@code on}. */
   boolean isOn(String name, String on, String off) {
     String value = optional(name);

@@ -1,8 +1,11 @@
 package io.ringstream.gateway;
 
 import static io.ringstream.service.Cluster.Questions.MAX_CHAIN;
+import static io.ringstream.service.Cluster.Questions.MAX_GROUPS;
+import static io.ringstream.service.Cluster.Questions.MAX_HUBS;
 import static io.ringstream.service.Cluster.Questions.MAX_LOOKUP;
 import static io.ringstream.service.Cluster.Questions.MAX_PAGE;
+import static io.ringstream.service.Cluster.Questions.MAX_TREE_PAGE;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
@@ -14,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 final class QuestionEndpoints {
   private static final int DEFAULT_PAGE = 1000;
   private static final int DEFAULT_CHAIN = 100;
+  private static final int DEFAULT_GROUPS = 100;
+  private static final int DEFAULT_HUBS = 20;
 
   private final Cluster cluster;
 
@@ -38,9 +43,37 @@ final class QuestionEndpoints {
     Query query = call.query();
     String entity = query.entity("entity");
     int limit = query.limit(DEFAULT_PAGE, MAX_PAGE);
-    String given = query.optional("cursor");
-    String cursor = given == null || given.isEmpty() ? null : given;
-    return cluster.questions().members(entity, limit, cursor, query.freshness());
+    return cluster.questions().members(entity, limit, query.cursor(), query.freshness());
+  }
+
+  CompletableFuture<Answer.Tree> tree(Call call) {
+    Query query = call.query();
+    String entity = query.entity("entity");
+    int limit = query.limit(DEFAULT_PAGE, MAX_TREE_PAGE);
+    return cluster.questions().tree(entity, limit, query.cursor(), query.freshness());
+  }
+
+  CompletableFuture<Answer.Groups> groups(Call call) {
+    Query query = call.query();
+    int limit = query.limit(DEFAULT_GROUPS, MAX_GROUPS);
+    String given = query.optional("max_size");
+    if (given != null) {
+      long maxSize = Text.whole("max_size", given, 1, Text.MAX_WHOLE);
+      return cluster.questions().smallGroups(maxSize, limit, query.cursor(), query.freshness());
+    }
+    if (query.cursor() != null) {
+      throw Text.invalid("cursor", "needs the max_size of the page before");
+    }
+    return cluster.questions().largestGroups(limit, query.freshness());
+  }
+
+  CompletableFuture<Answer.Histogram> histogram(Call call) {
+    return cluster.questions().histogram(call.query().freshness());
+  }
+
+  CompletableFuture<Answer.Hubs> hubs(Call call) {
+    Query query = call.query();
+    return cluster.questions().hubs(query.limit(DEFAULT_HUBS, MAX_HUBS), query.freshness());
   }
 
   CompletableFuture<Answer.Chain> path(Call call) {

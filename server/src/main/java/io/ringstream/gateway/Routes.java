@@ -36,6 +36,10 @@ final class Routes {
     add(GET, "/v1/members", 200, COSTLY, asking("entity", "limit", "cursor"), ask::members);
     add(GET, "/v1/path", 200, COSTLY, asking("a", "b", "limit"), ask::path);
     add(POST, "/v1/lookup", 200, COSTLY, asking(), ask::lookup);
+    add(GET, "/v1/tree", 200, COSTLY, asking("entity", "limit", "cursor"), ask::tree);
+    add(GET, "/v1/groups", 200, COSTLY, asking("max_size", "limit", "cursor"), ask::groups);
+    add(GET, "/v1/histogram", 200, LIGHT, asking(), ask::histogram);
+    add(GET, "/v1/hubs", 200, COSTLY, asking("limit"), ask::hubs);
 
     OrderEndpoints orders = new OrderEndpoints(cluster);
     add(GET, "/v1/cuts", 200, LIGHT, NONE, _ -> orders.list(Kind.CUT, "cuts"));

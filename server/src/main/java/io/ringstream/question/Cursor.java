@@ -1,89 +1,59 @@
 package io.ringstream.question;
 
-import io.ringstream.api.Code;
-import io.ringstream.api.Refusal;
-import io.ringstream.forest.Fingerprints;
 import io.ringstream.forest.Label;
 import io.ringstream.forest.Portion;
-import io.ringstream.plan.LayoutId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 
 /**
- * Where a listing of members goes on. It holds all that is needed, so any node can serve the next
+ * Where a listing of one group goes on. It holds all that is needed, so any node can serve the next
  * page, and no node keeps anything for it.
  *
  * <pre>
- * base64url( watermark i64 | stale u8 | generation i64 | layout i64 | group (16) | size i64 | for each run: stage u16, block i32, size i64 | seal (16) )
+ * edition | group (16) | size i64 | for each run: stage u16, block i32, size i64
+ *                                 | for each seam: 0xffff, 0 i32, address i64
  * </pre>
- *
- * The seal is a fingerprint of all that and of the entity, since the runs point into stages'
- * memory.
  */
-record Cursor(
-    long watermark, boolean stale, LayoutId layout, Label group, long size, List<Portion> rest) {
-  private static final int HEADER_BYTES = 49;
-  private static final int RUN_BYTES = 14;
-  private static final int SEAL_BYTES = 16;
+record Cursor(Edition edition, Label group, long size, List<Portion> rest) {
+  private static final int HEADER_BYTES = Edition.BYTES + 24;
+  private static final int PORTION_BYTES = 14;
+  private static final char SEAM = 0xffff;
 
-  String encode(Label key, String entity) {
-    var out = ByteBuffer.allocate(HEADER_BYTES + rest.size() * RUN_BYTES + SEAL_BYTES);
-    out.putLong(watermark)
-        .put((byte) (stale ? 1 : 0))
-        .putLong(layout.generation())
-        .putLong(layout.layout())
-        .putLong(group.high())
-        .putLong(group.low())
-        .putLong(size);
-    for (Portion portion : rest) {
-      var run = (Portion.Run) portion;
-      out.putChar((char) run.stage()).putInt(run.block()).putLong(run.size());
-    }
-    Label seal = seal(out.array(), key, entity);
-    return Base64.getUrlEncoder()
-        .withoutPadding()
-        .encodeToString(out.putLong(seal.high()).putLong(seal.low()).array());
+  Cursor withRest(List<Portion> portions) {
+    return new Cursor(edition, group, size, portions);
   }
 
-  static Cursor decode(String text, Label key, String entity) {
-    byte[] bytes;
-    try {
-      bytes = Base64.getUrlDecoder().decode(text);
-    } catch (IllegalArgumentException _) {
-      throw foreign();
+  byte[] encode() {
+    var out = ByteBuffer.allocate(HEADER_BYTES + rest.size() * PORTION_BYTES);
+    edition.write(out).putLong(group.high()).putLong(group.low()).putLong(size);
+    for (Portion portion : rest) {
+      switch (portion) {
+        case Portion.Run run ->
+            out.putChar((char) run.stage()).putInt(run.block()).putLong(run.size());
+        case Portion.Seam seam -> out.putChar(SEAM).putInt(0).putLong(seam.address());
+        case Portion.Entity _, Portion.Inherited _ ->
+            throw new IllegalStateException("a page was left half unfolded");
+      }
     }
-    var in = ByteBuffer.wrap(bytes);
-    int sealAt = bytes.length - SEAL_BYTES;
-    if (sealAt < HEADER_BYTES
-        || !seal(bytes, key, entity)
-            .equals(new Label(in.getLong(sealAt), in.getLong(sealAt + Long.BYTES)))) {
-      throw foreign();
-    }
+    return out.array();
+  }
+
+  static Cursor decode(ByteBuffer in) {
     var cursor =
         new Cursor(
-            in.getLong(),
-            in.get() != 0,
-            new LayoutId(in.getLong(), in.getLong()),
+            Edition.read(in),
             new Label(in.getLong(), in.getLong()),
             in.getLong(),
             new ArrayList<>());
-    while (in.position() < sealAt) {
-      cursor.rest().add(new Portion.Run(in.getChar(), in.getInt(), in.getLong()));
+    while (in.hasRemaining()) {
+      char stage = in.getChar();
+      int block = in.getInt();
+      long number = in.getLong();
+      cursor
+          .rest()
+          .add(stage == SEAM ? new Portion.Seam(number) : new Portion.Run(stage, block, number));
     }
     return cursor;
-  }
-
-  /** Under a key of the entity's own, so that no name can be made to have a seal's fingerprint. */
-  private static Label seal(byte[] bytes, Label key, String entity) {
-    Label ownKey = new Fingerprints(key).of("\0cursor\0" + entity);
-    return new Fingerprints(ownKey).of(Arrays.copyOf(bytes, bytes.length - SEAL_BYTES));
-  }
-
-  private static Refusal foreign() {
-    return new Refusal(
-        Code.INVALID_REQUEST, "That is not a cursor that this cluster gave for this entity.");
   }
 }

@@ -1,10 +1,11 @@
 package io.ringstream.question;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
+import io.ringstream.forest.Census;
 import io.ringstream.forest.Fingerprints;
 import io.ringstream.forest.Label;
 import io.ringstream.forest.Sighting;
@@ -14,11 +15,13 @@ import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
 import io.ringstream.ring.RingMessages.Ask;
+import io.ringstream.ring.RingMessages.Shape;
 import io.ringstream.ring.RingMessages.Sighted;
 import io.ringstream.ring.RingMessages.Vantage;
 import io.ringstream.service.Cluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ public final class Inquiry implements Cluster.Questions {
 
   /** The head gives up this much sooner than the asker, so that its reason gets back. */
   private static final long MARGIN_MILLIS = 400;
+
+  /** A search for groups ends this long before time is up, to put names to what it has found. */
+  private static final long NAMING_MILLIS = 1_200;
 
   private final Endpoint endpoint;
   private final Briefing briefing;
@@ -114,26 +120,23 @@ public final class Inquiry implements Cluster.Questions {
   @Override
   public CompletableFuture<Answer.Members> members(
       String entity, int limit, @Nullable String cursor, Freshness freshness) {
-    if (cursor != null) {
-      return insist(
-          left ->
-              ask(List.of(), Sighting::of, new Freshness(true, 0), left)
-                  .thenCompose(
-                      seen ->
-                          witnesses(seen.vantage())
-                              .thenCompose(
-                                  now -> MemberPages.next(now, entity, cursor, limit, freshness))));
-    }
-    return insist(
-        left ->
-            ask(List.of(entity), Sighting::traced, freshness, left)
-                .thenCompose(
-                    seen ->
-                        witnesses(seen.vantage())
-                            .thenCompose(
-                                at ->
-                                    MemberPages.first(
-                                        at, entity, seen.sightings().getFirst(), limit))));
+    return page(entity, limit, false, cursor, freshness)
+        .thenApply(
+            page ->
+                new Answer.Members(
+                    page.watermark(),
+                    page.stale(),
+                    page.mutes(),
+                    page.group(),
+                    page.size(),
+                    page.members(),
+                    page.next()));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Tree> tree(
+      String entity, int limit, @Nullable String cursor, Freshness freshness) {
+    return page(entity, limit, true, cursor, freshness);
   }
 
   @Override
@@ -142,10 +145,98 @@ public final class Inquiry implements Cluster.Questions {
         left ->
             ask(List.of(a, b), Sighting::traced, freshness, left)
                 .thenCompose(
-                    seen ->
-                        witnesses(seen.vantage())
-                            .thenCompose(
-                                at -> new PathFinder(at, limit).find(a, b, seen.sightings()))));
+                    seen -> new PathFinder(witnesses(seen), limit).find(a, b, seen.sightings())));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Histogram> histogram(Freshness freshness) {
+    return insist(left -> askShape(freshness, left).thenApply(Inquiry::histogram));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Groups> largestGroups(int limit, Freshness freshness) {
+    return insist(
+        left -> {
+          BooleanSupplier hasTime = searchTime(left);
+          return askShape(freshness, left)
+              .thenCompose(
+                  seen ->
+                      new LargestGroups(witnesses(seen), shape(seen).census(), limit, hasTime)
+                          .find());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Answer.Groups> smallGroups(
+      long maxSize, int limit, @Nullable String cursor, Freshness freshness) {
+    return insist(
+        left -> {
+          BooleanSupplier hasTime = searchTime(left);
+          return (cursor == null ? askShape(freshness, left) : askForRing(left))
+              .thenCompose(
+                  seen -> {
+                    var pages = new SmallGroups(witnesses(seen), maxSize, limit, hasTime);
+                    return cursor == null
+                        ? pages.first(shape(seen).census())
+                        : pages.next(cursor, freshness);
+                  });
+        });
+  }
+
+  @Override
+  public CompletableFuture<Answer.Hubs> hubs(int limit, Freshness freshness) {
+    return insist(
+        left ->
+            askShape(freshness, left)
+                .thenCompose(
+                    seen -> HubSearch.find(witnesses(seen), shape(seen).positions(), limit)));
+  }
+
+  private CompletableFuture<Answer.Tree> page(
+      String entity, int limit, boolean withLinks, @Nullable String cursor, Freshness freshness) {
+    return insist(
+        left ->
+            (cursor == null
+                    ? ask(List.of(entity), Sighting::traced, freshness, left)
+                    : askForRing(left))
+                .thenCompose(
+                    seen -> {
+                      var pages = new MemberPages(witnesses(seen), entity, limit, withLinks);
+                      return cursor == null
+                          ? pages.first(seen.sightings().getFirst())
+                          : pages.next(cursor, freshness);
+                    }));
+  }
+
+  private static Answer.Histogram histogram(Sighted seen) {
+    long[] groups = shape(seen).census().groups();
+    List<Answer.Bucket> buckets =
+        IntStream.rangeClosed(0, Census.bucket(seen.largest()))
+            .mapToObj(i -> new Answer.Bucket(Census.minSize(i), Census.maxSize(i), groups[i]))
+            .toList();
+    Vantage at = seen.vantage();
+    return new Answer.Histogram(at.watermark(), at.stale(), at.mutes(), buckets);
+  }
+
+  private static Shape shape(Sighted seen) {
+    return requireNonNull(seen.shape());
+  }
+
+  private BooleanSupplier searchTime(long leftMillis) {
+    long untilMillis = endpoint.loop().nowMillis() + leftMillis - NAMING_MILLIS;
+    return () -> endpoint.loop().nowMillis() < untilMillis;
+  }
+
+  /** A later page needs only to know which ring serves now. */
+  private CompletableFuture<Sighted> askForRing(long leftMillis) {
+    return ask(List.of(), Sighting::of, new Freshness(true, 0), leftMillis);
+  }
+
+  private CompletableFuture<Sighted> askShape(Freshness freshness, long leftMillis) {
+    return endpoint.call(
+        briefing.plan().serving().head(),
+        new Ask(List.of(), true, freshness, leftMillis - MARGIN_MILLIS),
+        leftMillis);
   }
 
   private CompletableFuture<Sighted> ask(
@@ -155,15 +246,14 @@ public final class Inquiry implements Cluster.Questions {
     List<Sighting> sightings = entities.stream().map(fingerprints::of).map(kind).toList();
     return endpoint.call(
         plan.serving().head(),
-        new Ask(sightings, freshness, leftMillis - MARGIN_MILLIS),
+        new Ask(sightings, false, freshness, leftMillis - MARGIN_MILLIS),
         leftMillis);
   }
 
   /** The evidence is where the plan says, so this node must know one as new as the answer's. */
-  private CompletableFuture<Witnesses> witnesses(Vantage vantage) {
-    return completedFuture(
-        new Witnesses(
-            endpoint, briefing.atLeast(vantage.planVersion()), briefing.ready(), vantage));
+  private Witnesses witnesses(Sighted seen) {
+    Vantage at = seen.vantage();
+    return new Witnesses(endpoint, briefing.atLeast(at.planVersion()), briefing.ready(), at);
   }
 
   /** Starts over whenever the ring changes under a question, until time is up. */

@@ -6,10 +6,12 @@ import io.ringstream.api.Link;
 import io.ringstream.forest.Address;
 import io.ringstream.forest.Evidence;
 import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.Label;
 import io.ringstream.forest.Portion;
 import io.ringstream.forest.Sighting;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Request;
 import io.ringstream.plan.Plan;
 import io.ringstream.ring.RingMessages.Trace;
 import io.ringstream.ring.RingMessages.Traced;
@@ -32,25 +34,37 @@ import java.util.concurrent.CompletableFuture;
 record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vantage) {
   private static final long CALL_MILLIS = 3_000;
 
-  CompletableFuture<List<Portion>> unfold(int stage, List<Portion> portions, int limit) {
-    return endpoint
-        .call(host(stage), new Unfold(vantage.layout(), stage, portions, limit), CALL_MILLIS)
+  <R> CompletableFuture<R> visit(int stage, Request<R> request) {
+    return endpoint.call(host(stage), request, CALL_MILLIS);
+  }
+
+  /** Tries the shard's copies in turn, those that are known to be ready first. */
+  <R> CompletableFuture<R> askShard(int shard, Request<R> request) {
+    List<Integer> copies =
+        plan.placement(shard).holders().stream()
+            .sorted(Comparator.comparing(node -> !ready.contains(node)))
+            .toList();
+    return endpoint.callAny(copies, request, CALL_MILLIS);
+  }
+
+  CompletableFuture<List<Portion>> unfold(
+      int stage, List<Portion> portions, int limit, boolean withSeams) {
+    return visit(stage, new Unfold(vantage.layout(), stage, portions, limit, withSeams))
         .thenApply(Unfolded::portions);
   }
 
   CompletableFuture<List<Evidence.Hop>> walk(int stage, int from, int to, int limit) {
-    return endpoint
-        .call(host(stage), new Walk(vantage.layout(), stage, from, to, limit), CALL_MILLIS)
-        .thenApply(Walked::hops);
+    return visit(stage, new Walk(vantage.layout(), stage, from, to, limit)).thenApply(Walked::hops);
   }
 
   CompletableFuture<List<Sighting>> trace(List<String> entities) {
     var fingerprints = new Fingerprints(plan.key());
-    List<Sighting> sightings =
-        entities.stream().map(fingerprints::of).map(Sighting::traced).toList();
-    return endpoint
-        .call(host(0), new Trace(vantage.layout(), sightings), CALL_MILLIS)
-        .thenApply(Traced::sightings);
+    return traceLabels(entities.stream().map(fingerprints::of).toList());
+  }
+
+  CompletableFuture<List<Sighting>> traceLabels(List<Label> labels) {
+    List<Sighting> sightings = labels.stream().map(Sighting::traced).toList();
+    return visit(0, new Trace(vantage.layout(), sightings)).thenApply(Traced::sightings);
   }
 
   /** The links at those addresses, in the same order. */
@@ -66,16 +80,10 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
     positionsByShard.forEach(
         (shard, wanted) -> {
           long[] positions = wanted.stream().mapToLong(Long::longValue).toArray();
-          List<Integer> copies =
-              plan.placement(shard).holders().stream()
-                  .sorted(Comparator.comparing(node -> !ready.contains(node)))
-                  .toList();
           fetches.add(
-              endpoint
-                  .callAny(
-                      copies,
-                      new Fetch(shard, positions, vantage.watermark(), vantage.planVersion()),
-                      CALL_MILLIS)
+              askShard(
+                      shard,
+                      new Fetch(shard, positions, vantage.watermark(), vantage.planVersion()))
                   .thenAccept(
                       fetched -> {
                         for (int i = 0; i < positions.length; i++) {

@@ -5,6 +5,7 @@ import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.forest.Census;
 import io.ringstream.forest.Sighting;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Checkpoint;
@@ -15,6 +16,7 @@ import io.ringstream.ring.Questions.Question;
 import io.ringstream.ring.RingMessages.Ask;
 import io.ringstream.ring.RingMessages.Parcel;
 import io.ringstream.ring.RingMessages.Returned;
+import io.ringstream.ring.RingMessages.Shape;
 import io.ringstream.ring.RingMessages.Sighted;
 import io.ringstream.ring.RingMessages.Trace;
 import io.ringstream.ring.RingMessages.Traced;
@@ -116,7 +118,7 @@ final class Head {
     if (point.watermark() > lastExact.watermark()) {
       lastExact = point;
     }
-    reply(sent, point, parcel.sightings());
+    reply(sent, point, parcel);
     proceed();
   }
 
@@ -188,12 +190,17 @@ final class Head {
     lastSent = load.point();
     underway.put(nextSequence, new Underway(load.point(), load.bytes(), boarding, traced));
     underwayBytes += load.bytes();
+    Census census =
+        boarding.stream().anyMatch(question -> question.ask.wantsShape()) ? Census.blank() : null;
     firstStage.accept(
-        new Parcel(layout, 0, nextSequence, nextSequence, load.bundles(), sightings, List.of()));
+        new Parcel(
+            layout, 0, nextSequence, nextSequence, load.bundles(), sightings, census, List.of()));
     nextSequence++;
   }
 
-  private void reply(Underway sent, Checkpoint point, List<Sighting> sightings) {
+  private void reply(Underway sent, Checkpoint point, Returned parcel) {
+    List<Sighting> sightings = parcel.sightings();
+    Shape shape = parcel.census() == null ? null : new Shape(parcel.census(), point.positions());
     int from = 0;
     for (Question question : sent.questions()) {
       int to = from + question.ask.sightings().size();
@@ -211,7 +218,8 @@ final class Head {
               point.links(),
               point.entities(),
               point.groups(),
-              point.largest()));
+              point.largest(),
+              question.ask.wantsShape() ? shape : null));
       from = to;
     }
     for (Tracing tracing : sent.tracings()) {

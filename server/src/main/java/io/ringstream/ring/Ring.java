@@ -7,8 +7,10 @@ import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.Vitals;
 import io.ringstream.disk.Durably;
+import io.ringstream.forest.Census;
 import io.ringstream.forest.DamagedJournal;
 import io.ringstream.forest.Evidence;
+import io.ringstream.forest.Sets;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loops;
 import io.ringstream.net.PeerFailure;
@@ -20,11 +22,15 @@ import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
 import io.ringstream.ring.RingMessages.Ask;
+import io.ringstream.ring.RingMessages.FindSets;
+import io.ringstream.ring.RingMessages.FindStrangers;
 import io.ringstream.ring.RingMessages.Follow;
+import io.ringstream.ring.RingMessages.FoundSets;
 import io.ringstream.ring.RingMessages.Overflow;
 import io.ringstream.ring.RingMessages.Parcel;
 import io.ringstream.ring.RingMessages.Recover;
 import io.ringstream.ring.RingMessages.Returned;
+import io.ringstream.ring.RingMessages.Strangers;
 import io.ringstream.ring.RingMessages.Trace;
 import io.ringstream.ring.RingMessages.Unfold;
 import io.ringstream.ring.RingMessages.Unfolded;
@@ -96,7 +102,7 @@ public final class Ring {
                 consult(
                     ask.layout(),
                     ask.stage(),
-                    evidence -> evidence.unfold(ask.portions(), ask.limit()))));
+                    evidence -> evidence.unfold(ask.portions(), ask.limit(), ask.withSeams()))));
     endpoint.answer(
         Walk.class,
         ask ->
@@ -105,6 +111,15 @@ public final class Ring {
                     ask.layout(),
                     ask.stage(),
                     evidence -> evidence.path(ask.from(), ask.to(), ask.limit()))));
+    endpoint.answer(
+        FindSets.class,
+        ask ->
+            new FoundSets(
+                sets(ask.layout(), ask.stage(), ask.moment()).find(ask.search()).orElse(null)));
+    endpoint.answer(
+        FindStrangers.class,
+        ask ->
+            new Strangers(sets(ask.layout(), ask.stage(), ask.moment()).strangers(ask.labels())));
     endpoint.answer(
         Follow.class, ask -> holding(ask.layout().generation(), ask.stage()).serve(ask));
     endpoint.answer(Recover.class, ask -> holding(ask.generation(), ask.stage()).serve(ask));
@@ -227,6 +242,10 @@ public final class Ring {
       station.damaged(damage);
       throw notHere();
     }
+  }
+
+  private Sets sets(LayoutId layout, int index, Census.Moment moment) {
+    return station(layout, index).stage().orElseThrow(Ring::notHere).setsAt(moment);
   }
 
   private Head head(LayoutId layout) {

@@ -1,10 +1,13 @@
 package io.ringstream.ring;
 
 import io.ringstream.api.Freshness;
+import io.ringstream.forest.Candidates;
+import io.ringstream.forest.Census;
 import io.ringstream.forest.Evidence;
 import io.ringstream.forest.Extent;
 import io.ringstream.forest.Journal;
 import io.ringstream.forest.Portion;
+import io.ringstream.forest.Sets;
 import io.ringstream.forest.Sighting;
 import io.ringstream.forest.Tally;
 import io.ringstream.net.Request;
@@ -23,6 +26,7 @@ public final class RingMessages {
    * @param sequence its number among all parcels of the layout
    * @param turn its number among those sent to this stage, which may have opened late
    * @param sightings those of all its questions, which come after all its links
+   * @param census only if one of its questions is about the shape of the graph
    */
   record Parcel(
       LayoutId layout,
@@ -31,6 +35,7 @@ public final class RingMessages {
       long turn,
       List<byte[]> bundles,
       List<Sighting> sightings,
+      @Nullable Census census,
       List<Tally> tallies)
       implements Request<Done> {
     @Override
@@ -40,14 +45,20 @@ public final class RingMessages {
   }
 
   /** From the builder to the head: the parcel has been round. */
-  record Returned(LayoutId layout, long sequence, List<Sighting> sightings, List<Tally> tallies)
+  record Returned(
+      LayoutId layout,
+      long sequence,
+      List<Sighting> sightings,
+      @Nullable Census census,
+      List<Tally> tallies)
       implements Request<Done> {}
 
   /** From the last stage to the head: there is no room for what it holds. */
   record Overflow(LayoutId layout) implements Request<Done> {}
 
   /** To the serving head: where are these entities, at one watermark? */
-  public record Ask(List<Sighting> sightings, Freshness freshness, long patienceMillis)
+  public record Ask(
+      List<Sighting> sightings, boolean wantsShape, Freshness freshness, long patienceMillis)
       implements Request<Sighted> {}
 
   /** To the head of that layout: where do its sealed stages have these? That never changes. */
@@ -62,14 +73,19 @@ public final class RingMessages {
       long links,
       long entities,
       long groups,
-      long largest) {}
+      long largest,
+      @Nullable Shape shape) {}
+
+  /** The whole graph at an answer's watermark: its groups, and how far each shard's links reach. */
+  public record Shape(Census census, long[] positions) {}
 
   /** The graph that an answer describes. */
   public record Vantage(
       long watermark, boolean stale, List<String> mutes, LayoutId layout, long planVersion) {}
 
   /** To a stage's host; see {@link Evidence#unfold}. */
-  public record Unfold(LayoutId layout, int stage, List<Portion> portions, int limit)
+  public record Unfold(
+      LayoutId layout, int stage, List<Portion> portions, int limit, boolean withSeams)
       implements Request<Unfolded> {}
 
   public record Unfolded(List<Portion> portions) {}
@@ -79,6 +95,18 @@ public final class RingMessages {
       implements Request<Walked> {}
 
   public record Walked(List<Evidence.Hop> hops) {}
+
+  /** To a stage's host; see {@link Sets#find}. */
+  public record FindSets(LayoutId layout, int stage, Census.Moment moment, Sets.Search search)
+      implements Request<FoundSets> {}
+
+  public record FoundSets(@Nullable Candidates candidates) {}
+
+  /** To a stage's host; see {@link Sets#strangers}. */
+  public record FindStrangers(LayoutId layout, int stage, Census.Moment moment, long[] labels)
+      implements Request<Strangers> {}
+
+  public record Strangers(int[] places) {}
 
   /** From a keeper to the host: what comes after {@code from}? */
   record Follow(LayoutId layout, int stage, Extent from) implements Request<Copied> {

@@ -3,6 +3,7 @@ package io.ringstream.ring;
 import io.ringstream.control.ControlMessages.Broken;
 import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.forest.Bundle;
+import io.ringstream.forest.Census;
 import io.ringstream.forest.Sighting;
 import io.ringstream.forest.Stage;
 import io.ringstream.forest.Tally;
@@ -112,6 +113,7 @@ final class Station {
               forwarded++,
               parcel.bundles(),
               parcel.sightings(),
+              parcel.census(),
               parcel.tallies()));
     }
   }
@@ -132,10 +134,11 @@ final class Station {
       }
     }
     List<Sighting> sightings = parcel.sightings().stream().map(stage::pass).toList();
+    Census census = parcel.census() == null ? null : stage.pass(parcel.census());
     List<Tally> tallies =
         Stream.concat(parcel.tallies().stream(), Stream.of(stage.tally())).toList();
     if (stage.isSealed()) {
-      outbox.add(new Parcel(layout, 0, parcel.sequence(), 0, onward, sightings, tallies));
+      outbox.add(new Parcel(layout, 0, parcel.sequence(), 0, onward, sightings, census, tallies));
       forward();
     } else {
       site.briefing()
@@ -143,7 +146,9 @@ final class Station {
           .generation(layout)
           .ifPresent(
               ring ->
-                  hop(ring.head(), new Returned(layout, parcel.sequence(), sightings, tallies)));
+                  hop(
+                      ring.head(),
+                      new Returned(layout, parcel.sequence(), sightings, census, tallies)));
     }
     if (inbox.containsKey(nextTurn)) {
       site.loop().execute(this::work);

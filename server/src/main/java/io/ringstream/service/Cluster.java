@@ -41,6 +41,9 @@ public interface Cluster {
     int MAX_PAGE = 10_000;
     int MAX_CHAIN = 1_000;
     int MAX_LOOKUP = 10_000;
+    int MAX_TREE_PAGE = 2_000;
+    int MAX_GROUPS = 1_000;
+    int MAX_HUBS = 100;
 
     CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness);
 
@@ -54,6 +57,18 @@ public interface Cluster {
         String entity, int limit, @Nullable String cursor, Freshness freshness);
 
     CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness);
+
+    CompletableFuture<Answer.Tree> tree(
+        String entity, int limit, @Nullable String cursor, Freshness freshness);
+
+    CompletableFuture<Answer.Histogram> histogram(Freshness freshness);
+
+    CompletableFuture<Answer.Groups> largestGroups(int limit, Freshness freshness);
+
+    CompletableFuture<Answer.Groups> smallGroups(
+        long maxSize, int limit, @Nullable String cursor, Freshness freshness);
+
+    CompletableFuture<Answer.Hubs> hubs(int limit, Freshness freshness);
   }
 
   /** Changes the graph in bulk. Predicates are checked here, before anything starts. */

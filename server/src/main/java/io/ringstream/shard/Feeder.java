@@ -7,18 +7,23 @@ import io.ringstream.forest.Address;
 import io.ringstream.forest.Bundle;
 import io.ringstream.forest.Bundler;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
+import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.shard.ShardMessages.Borrow;
+import io.ringstream.shard.ShardMessages.CountNames;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import io.ringstream.shard.ShardMessages.Fetch;
 import io.ringstream.shard.ShardMessages.Fetched;
 import io.ringstream.shard.ShardMessages.Lent;
+import io.ringstream.shard.ShardMessages.NamesCounted;
 import io.ringstream.shard.ShardMessages.Survey;
+import io.ringstream.shard.ShardMessages.Surveyed;
 import io.ringstream.store.LinkStore;
 import io.ringstream.store.MissingLinks;
 import io.ringstream.store.Span;
@@ -27,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 
@@ -56,18 +62,8 @@ final class Feeder {
                 (request.live() ? feed : scan).loop().submit(() -> completedFuture(feed(request))));
     feed.answer(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
-    scan.serve(
-        Survey.class,
-        request -> {
-          Plan plan = briefing.atLeast(request.planVersion());
-          ShardMachine copy = copies.apply(request.shard());
-          return new Surveyor(
-                  scan.loop(),
-                  copy.store(),
-                  rules(plan, request.shard(), plan.endedOrders(), copy),
-                  request)
-              .start();
-        });
+    scan.serve(Survey.class, request -> survey(scan.loop(), request));
+    scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
   }
 
@@ -82,12 +78,13 @@ final class Feeder {
   private Fed feed(Feed request) {
     Plan plan = briefing.plan();
     ShardMachine copy = copies.apply(request.shard());
-    Rules rules = rules(plan, request.shard(), generation(plan, request).ordersThrough(), copy);
+    Rules rules =
+        rules(plan, request.shard(), generation(plan, request.generation()).ordersThrough(), copy);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span = new Span(request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
     List<StoredChunk> chunks = read(copy.store(), span, Feed.MAX_LINKS);
     // A later cut is purged only after this generation has left the plan; so it was not, just now.
-    generation(briefing.plan(), request);
+    generation(briefing.plan(), request.generation());
 
     var bundler =
         new Bundler(
@@ -141,6 +138,32 @@ final class Feeder {
     return new Fetched(links);
   }
 
+  private CompletableFuture<Surveyed> survey(Loop loop, Survey request) {
+    Plan plan = briefing.atLeast(request.planVersion());
+    ShardMachine copy = copies.apply(request.shard());
+    Rules rules = rules(plan, request.shard(), plan.endedOrders(), copy);
+    var surveyor = new Surveyor(LinkPredicate.of(request.formula()));
+    return new Sampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
+        .feed(surveyor::count)
+        .thenApply(surveyor::result);
+  }
+
+  private CompletableFuture<NamesCounted> countNames(Loop loop, CountNames request) {
+    Plan plan = briefing.plan();
+    ShardMachine copy = copies.apply(request.shard());
+    int ordersThrough = generation(plan, request.generation()).ordersThrough();
+    Rules rules = rules(plan, request.shard(), ordersThrough, copy);
+    var counter = new NameCounter();
+    return new Sampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
+        .feed(sifted -> counter.count(sifted.chunk(), rules.unmuted(sifted)))
+        .thenApply(
+            seen -> {
+              // As for a feed, no later cut may have been purged meanwhile.
+              generation(briefing.plan(), request.generation());
+              return counter.busiest(request.limit(), seen);
+            });
+  }
+
   private Lent lend(Borrow request) {
     List<StoredChunk> chunks =
         read(
@@ -156,8 +179,8 @@ final class Feeder {
         key -> new Rules(plan, shard, ordersThrough, key.purgedThrough()));
   }
 
-  private static Generation generation(Plan plan, Feed request) {
-    return plan.generation(request.generation())
+  private static Generation generation(Plan plan, long id) {
+    return plan.generation(id)
         .orElseThrow(() -> PeerFailure.declined("this node's plan has no such generation"));
   }
 }

@@ -5,6 +5,7 @@ import io.ringstream.net.Request;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
 import java.util.List;
+import java.util.Map;
 
 /** All that can be asked of a shard. */
 public final class ShardMessages {
@@ -55,6 +56,18 @@ public final class ShardMessages {
    * @param matchingTimes the times of some of the matching links, drawn at random
    */
   public record Surveyed(long matching, long others, boolean exact, long[] matchingTimes) {}
+
+  /** To any copy: the busiest entities in that generation's links before {@code to}. */
+  public record CountNames(int shard, long to, long generation, int limit, long budgetMillis)
+      implements Request<NamesCounted> {}
+
+  /**
+   * How many links name each entity.
+   *
+   * @param sampled how many links were counted
+   * @param exact those were all, and no entity is left out
+   */
+  public record NamesCounted(Map<String, Long> links, long sampled, boolean exact) {}
 
   /** From a copy that has a gap, to one that may not. */
   record Borrow(int shard, long from, long to) implements Request<Lent> {

@@ -26,6 +26,9 @@ final class FakeCluster
   private static final List<String> MUTES = List.of("resolvers");
   private static final Roll ROLL =
       new Roll(List.of(new Roll.Node(0, "127.0.0.1:7400:7401", Roll.State.WORKING, true, 3)));
+  private static final Answer.Groups GROUPS =
+      new Answer.Groups(
+          WATERMARK, false, MUTES, List.of(new Answer.Listed("g", 3, "a")), false, null);
 
   final List<Batch> batches = new CopyOnWriteArrayList<>();
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
@@ -105,6 +108,38 @@ final class FakeCluster
     var links = List.of(new Link(a, b, TIME, "s-1", List.of("incident-7")));
     var chain = new Answer.Chain(WATERMARK, false, MUTES, true, links, false);
     return answer(chain, "path", a, b, limit, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Tree> tree(
+      String entity, int limit, String cursor, Freshness freshness) {
+    var links = List.of(new Link(entity, "b", TIME, "s-1", List.of()));
+    var page = new Answer.Tree(WATERMARK, false, MUTES, "g", 2, List.of(entity, "b"), links, null);
+    return answer(page, "tree", entity, limit, cursor, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Histogram> histogram(Freshness freshness) {
+    var buckets = List.of(new Answer.Bucket(1, 1, 1), new Answer.Bucket(2, 3, 1));
+    return answer(new Answer.Histogram(WATERMARK, false, MUTES, buckets), "histogram", freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Groups> largestGroups(int limit, Freshness freshness) {
+    return answer(GROUPS, "largestGroups", limit, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Groups> smallGroups(
+      long maxSize, int limit, String cursor, Freshness freshness) {
+    return answer(GROUPS, "smallGroups", maxSize, limit, cursor, freshness);
+  }
+
+  @Override
+  public CompletableFuture<Answer.Hubs> hubs(int limit, Freshness freshness) {
+    var hubs = List.of(new Answer.Hub("a", 7));
+    return answer(
+        new Answer.Hubs(WATERMARK, false, MUTES, true, 9, hubs), "hubs", limit, freshness);
   }
 
   @Override

@@ -1,0 +1,82 @@
+package io.ringstream.shard;
+
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.store.LinkStore;
+import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Goes through a shard's links in slices, in a scattered order, so that whatever it has got through
+ * when time runs out is a fair sample.
+ */
+final class Sampler {
+  private static final long SLICE_POSITIONS = 16_384;
+
+  /** A prime larger than any number of slices, so that its multiples visit each slice once. */
+  private static final long STRIDE = 2_654_435_761L;
+
+  private final CompletableFuture<Share> result = new CompletableFuture<>();
+  private final Loop loop;
+  private final LinkStore store;
+  private final Rules rules;
+  private final long end;
+  private final long slices;
+  private final long deadlineMillis;
+  private long slicesDone;
+  private long positionsDone;
+
+  /** How much of the store was seen. */
+  record Share(long positionsSeen, long positions) {
+    boolean isAll() {
+      return positionsSeen == positions;
+    }
+
+    long scaleUp(long count) {
+      return isAll() ? count : Math.round(count * ((double) positions / positionsSeen));
+    }
+  }
+
+  /** For the links before {@code end}. */
+  Sampler(Loop loop, LinkStore store, Rules rules, long end, long budgetMillis) {
+    this.loop = loop;
+    this.store = store;
+    this.rules = rules;
+    this.end = end;
+    this.slices = Math.ceilDiv(end, SLICE_POSITIONS);
+    this.deadlineMillis = loop.nowMillis() + budgetMillis;
+  }
+
+  CompletableFuture<Share> feed(Consumer<Rules.Sifted> counter) {
+    step(counter);
+    return result;
+  }
+
+  private void step(Consumer<Rules.Sifted> counter) {
+    if (slicesDone == slices || (slicesDone > 0 && loop.nowMillis() >= deadlineMillis)) {
+      result.complete(new Share(positionsDone, end));
+      return;
+    }
+    long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
+    long to = Math.min(end, from + SLICE_POSITIONS);
+    try {
+      for (long at = from; at < to; ) {
+        var span = new Span(at, to);
+        List<StoredChunk> chunks = Feeder.read(store, span, Integer.MAX_VALUE);
+        for (StoredChunk stored : chunks) {
+          if (stored.links() > 0) {
+            counter.accept(rules.sift(stored, span));
+          }
+        }
+        at = chunks.getLast().to();
+      }
+      positionsDone += to - from;
+      loop.execute(() -> step(counter));
+    } catch (PeerFailure incomplete) {
+      result.completeExceptionally(incomplete);
+    }
+  }
+}
