@@ -10,7 +10,8 @@ import java.util.List;
  * JVM        240    240   code, classes, stacks, native libraries, and slack
  * direct      64     64   socket and log buffers
  * heap       373    459   requests, queues, producers, parcels
- * forest     347   1285   two stages, so that there is always room for a second generation
+ * sieves      32     64   one for each generation
+ * forest     315   1221   two stages, so that there is always room for a second generation
  * </pre>
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
@@ -18,6 +19,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final long MIN_TOTAL_BYTES = 1024 * MIB;
   public static final long MIN_FOREST_BYTES = 4 * MIB;
   public static final int STAGES_PER_NODE = 2;
+  private static final int SIEVE_SHARE = 64;
   private static final long JVM_BYTES = 240 * MIB;
   private static final long DIRECT_BYTES = 64 * MIB;
 
@@ -30,8 +32,13 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
       throw new StartFailure("The forest needs at least 4m: raise the forest-memory setting.");
     }
     long heapBytes = Math.min(288 * MIB + totalBytes / 12, 1024 * MIB);
-    long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes;
+    long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes - 2 * (totalBytes / SIEVE_SHARE);
     return new MemoryBudget(totalBytes, heapBytes, Math.min(rest, forestLimitBytes));
+  }
+
+  /** For each of two sieves. A small forest has small ones: they would have little to remember. */
+  public long sieveBytes() {
+    return Math.min(totalBytes / SIEVE_SHARE, forestBytes / 2);
   }
 
   public long stageBytes() {

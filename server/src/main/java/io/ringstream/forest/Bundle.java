@@ -2,6 +2,7 @@ package io.ringstream.forest;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -95,19 +96,33 @@ public final class Bundle {
    * @param sameAs for each label, the first with the same value
    */
   void shed(int firstLink, int[] sameAs) {
-    int[] renumbered = new int[labelCount];
-    int kept = 0;
+    var leaving = new BitSet(linkCount);
+    leaving.set(0, firstLink);
     for (int link = firstLink; link < linkCount; link++) {
       int src = sameAs[ends[2 * link]];
       int dst = sameAs[ends[2 * link + 1]];
+      ends[2 * link] = (char) src;
+      ends[2 * link + 1] = (char) dst;
       // A link from an unknown entity to itself still has to create it.
-      if (src != dst || sizes[src] == 0) {
-        renumbered[src] = 1;
-        renumbered[dst] = 1;
-        ends[2 * kept] = (char) src;
-        ends[2 * kept + 1] = (char) dst;
-        offsets[kept++] = offsets[link];
+      if (src == dst && sizes[src] != 0) {
+        leaving.set(link);
       }
+    }
+    shed(leaving);
+  }
+
+  /** Lets those links leave, and with them the labels that nothing needs any more. */
+  void shed(BitSet leaving) {
+    int[] renumbered = new int[labelCount];
+    int kept = 0;
+    for (int link = leaving.nextClearBit(0);
+        link < linkCount;
+        link = leaving.nextClearBit(link + 1)) {
+      renumbered[ends[2 * link]] = 1;
+      renumbered[ends[2 * link + 1]] = 1;
+      ends[2 * kept] = ends[2 * link];
+      ends[2 * kept + 1] = ends[2 * link + 1];
+      offsets[kept++] = offsets[link];
     }
     linkCount = kept;
     int needed = 0;

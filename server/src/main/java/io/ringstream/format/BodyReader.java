@@ -68,7 +68,10 @@ public final class BodyReader {
     try (var objects = new JsonObjects()) {
       var json = new JsonRecords(window, packer, objects);
       switch (reading.format()) {
-        case LINKS -> json.readAll(new LinksFormat(packer, reading.nowMillis()));
+        case LINKS ->
+            json.readAll(
+                new LinksFormat(packer, reading.nowMillis()),
+                new UsualLink(packer, reading.nowMillis()));
         case ZEEK -> {
           window.skipSpace();
           var table = new ZeekTable(rules);

@@ -2,6 +2,7 @@ package io.ringstream.format;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the objects in a body, whether they come as lines, back to back or in arrays. It only
@@ -28,8 +29,16 @@ final class JsonRecords {
   }
 
   void readAll(JsonObjects.Reader reader) throws IOException {
+    readAll(reader, null);
+  }
+
+  /** {@code usual}, if there is one, gets the first try at each object outside an array. */
+  void readAll(JsonObjects.Reader reader, @Nullable UsualLink usual) throws IOException {
     int line = window.line();
     for (int next = window.skipSpace(); next != Window.END; next = window.skipSpace()) {
+      if (usual != null && place == Place.OUTSIDE_ARRAY && window.offer(usual)) {
+        continue;
+      }
       line = window.line();
       try {
         if (next == '{') {

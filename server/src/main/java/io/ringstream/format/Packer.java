@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers what the records of one body come to: labelled links, skips and problems. */
 final class Packer {
   static final int PROBLEMS_SHOWN = 5;
+  static final int NO_SENSOR = -1;
 
   /** A broken record costs far more time than a good one, and a body has room for millions. */
   static final int MAX_UNREADABLE = 50_000;
@@ -45,18 +46,37 @@ final class Packer {
   void link(Text src, Text dst, long timeMillis, @Nullable Text sensor, List<String> ownTags)
       throws Unreadable {
     List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
-    builder.add(
+    add(
         builder.name(src.bytes(), 0, src.length()),
         builder.name(dst.bytes(), 0, dst.length()),
         timeMillis,
         sensor == null || reading.sensor() != null
-            ? builder.sensor(requestSensor, 0, requestSensor.length)
+            ? requestSensor()
             : builder.sensor(sensor.bytes(), 0, sensor.length()),
-        builder.tagSet(tags));
-    links++;
-    if (builder.isFull()) {
-      pack();
-    }
+        tags);
+  }
+
+  /** The same, for fields that lie in one array as valid UTF-8. */
+  void link(
+      byte[] bytes,
+      int src,
+      int srcEnd,
+      int dst,
+      int dstEnd,
+      long timeMillis,
+      int sensor,
+      int sensorEnd,
+      List<String> ownTags)
+      throws Unreadable {
+    List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
+    add(
+        builder.name(bytes, src, srcEnd - src),
+        builder.name(bytes, dst, dstEnd - dst),
+        timeMillis,
+        sensor == NO_SENSOR || reading.sensor() != null
+            ? requestSensor()
+            : builder.sensor(bytes, sensor, sensorEnd - sensor),
+        tags);
   }
 
   void skip(Skip reason) {
@@ -103,6 +123,18 @@ final class Packer {
         Code.INVALID_LINK,
         preface + "Line " + problem.line() + ": " + problem.detail() + ".",
         Map.of("line", problem.line()));
+  }
+
+  private void add(int src, int dst, long timeMillis, int sensor, List<String> tags) {
+    builder.add(src, dst, timeMillis, sensor, builder.tagSet(tags));
+    links++;
+    if (builder.isFull()) {
+      pack();
+    }
+  }
+
+  private int requestSensor() {
+    return builder.sensor(requestSensor, 0, requestSensor.length);
   }
 
   private List<String> withRequestTags(List<String> ownTags) throws Unreadable {

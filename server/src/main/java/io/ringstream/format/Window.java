@@ -96,6 +96,23 @@ final class Window {
     } while (fill());
   }
 
+  /**
+   * Lets {@code usual} take the lines from here on, for as long as it will. True if it took any.
+   */
+  boolean offer(UsualLink usual) {
+    int start = position;
+    while (position < limit && bytes[position] == '{') {
+      int end = usual.read(bytes, position, limit);
+      if (end == UsualLink.DECLINED) {
+        break;
+      }
+      boolean endsLine = bytes[end] == '\n';
+      position = endsLine ? end + 1 : end;
+      line += endsLine ? 1 : 0;
+    }
+    return position > start;
+  }
+
   void beginRecord() {
     recordStart = position;
   }

@@ -24,6 +24,7 @@ public final class ChunkBuilder {
   private final long[] timeMillis = new long[Chunk.MAX_LINKS];
   private final int[] sensor = new int[Chunk.MAX_LINKS];
   private final int[] tagSet = new int[Chunk.MAX_LINKS];
+  private List<String> lastTags = List.of();
   private int tagBytes;
   private int size;
 
@@ -34,11 +35,18 @@ public final class ChunkBuilder {
 
   /** The number of a sensor in this chunk. Call it only for the link about to be added. */
   public int sensor(byte[] utf8, int offset, int length) {
-    return sensors.number(utf8, offset, length);
+    // Most batches have one sensor and one set of tags, so the last link's are tried first.
+    return size > 0 && sensors.is(sensor[size - 1], utf8, offset, length)
+        ? sensor[size - 1]
+        : sensors.number(utf8, offset, length);
   }
 
   /** The number of an immutable list of tags in this chunk, for the link about to be added. */
   public int tagSet(List<String> tags) {
+    if (size > 0 && tags == lastTags) {
+      return tagSet[size - 1];
+    }
+    lastTags = tags;
     Integer known = tagSets.get(tags);
     if (known != null) {
       return known;

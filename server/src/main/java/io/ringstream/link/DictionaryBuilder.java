@@ -27,10 +27,8 @@ final class DictionaryBuilder {
     int mask = slots.length - 1;
     int slot = (int) HASHER.hashBytesToLong(source, offset, length) & mask;
     for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int word = slots[slot] - 1;
-      int start = word == 0 ? 0 : ends[word - 1];
-      if (Arrays.equals(bytes, start, ends[word], source, offset, offset + length)) {
-        return word;
+      if (is(slots[slot] - 1, source, offset, length)) {
+        return slots[slot] - 1;
       }
     }
     if (used + length > bytes.length) {
@@ -42,6 +40,11 @@ final class DictionaryBuilder {
     slotOfWord[size] = slot;
     slots[slot] = ++size;
     return size - 1;
+  }
+
+  boolean is(int word, byte[] source, int offset, int length) {
+    return Arrays.equals(
+        bytes, word == 0 ? 0 : ends[word - 1], ends[word], source, offset, offset + length);
   }
 
   int usedBytes() {

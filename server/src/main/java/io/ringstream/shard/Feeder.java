@@ -37,13 +37,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 
 /**
- * Reads stored links for the ring, for questions and for other copies. It keeps no state between
+ * Reads stored links for the ring, for questions and for other copies. It needs no state between
  * requests, so any copy of a shard can go on where another stopped.
  */
 final class Feeder {
   private static final int LEND_LINKS = 200_000;
 
   private final Briefing briefing;
+  private final Sieves sieves;
+  private final Loop clock;
   private final IntFunction<ShardMachine> copies;
   private final Map<RulesKey, Rules> rulesCache = new ConcurrentHashMap<>();
 
@@ -52,7 +54,14 @@ final class Feeder {
   /**
    * Live feeds and questions have the feed loop; whatever goes through history has the scan loop.
    */
-  Feeder(Endpoint feed, Endpoint scan, Briefing briefing, IntFunction<ShardMachine> copies) {
+  Feeder(
+      Endpoint feed,
+      Endpoint scan,
+      Briefing briefing,
+      IntFunction<ShardMachine> copies,
+      Sieves sieves) {
+    this.sieves = sieves;
+    this.clock = feed.loop();
     this.briefing = briefing;
     this.copies = copies;
     feed.peers()
@@ -102,11 +111,9 @@ final class Feeder {
       }
     }
     Bundle bundle = bundler.bundle();
-    return new Fed(
-        Math.min(span.to(), chunks.getLast().to()),
-        links,
-        dropped,
-        bundle.links() == 0 ? new byte[0] : bundle.encode());
+    long reached = Math.min(span.to(), chunks.getLast().to());
+    sieves.thin(bundle, plan, request, reached, clock.nowMillis());
+    return new Fed(reached, links, dropped, bundle.links() == 0 ? new byte[0] : bundle.encode());
   }
 
   private Fetched fetch(Fetch request) {

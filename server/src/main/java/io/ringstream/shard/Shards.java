@@ -71,7 +71,8 @@ public final class Shards {
         new Endpoint(peers, loops.feed()),
         new Endpoint(peers, loops.scan()),
         briefing,
-        this::machine);
+        this::machine,
+        new Sieves(config.budget().sieveBytes()));
     main.serve(Save.class, this::save);
     briefing.watch(main.loop(), this::arrange);
     main.loop().every(TICK_MILLIS, () -> copies.forEach(this::tick));
