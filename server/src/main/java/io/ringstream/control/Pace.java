@@ -1,13 +1,16 @@
 package io.ringstream.control;
 
-/** How often a shard or control writes to its log, at most. */
+/**
+ * How often a log is written to, at most. An entry costs each copy about a millisecond however
+ * small it is, so a busy log waits and gathers; one that has been idle writes at once.
+ */
 public final class Pace {
+  public static final long SHARD_MILLIS = 60;
+
   private Pace() {}
 
-  /**
-   * A log costs by the entry, and control hears of every shard's; so more shards go more slowly.
-   */
-  public static long millis(int shards) {
-    return 15L + shards / 3;
+  /** Every question waits for a round, and every shard's report goes into one. */
+  static long controlMillis(int shards) {
+    return 25L + shards / 8;
   }
 }

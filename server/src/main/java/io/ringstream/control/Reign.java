@@ -95,7 +95,7 @@ final class Reign implements Rounds.Listener {
     this.stampedThrough = new long[shards];
     this.leaders = new int[shards];
     Arrays.fill(leaders, PeerFailure.NOBODY);
-    this.rounds = new Rounds(log, machine, loop, Pace.millis(shards), this);
+    this.rounds = new Rounds(log, machine, loop, Pace.controlMillis(shards), this);
   }
 
   boolean hasEnded() {

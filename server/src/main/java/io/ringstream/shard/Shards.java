@@ -170,7 +170,7 @@ public final class Shards {
               main,
               leading.get(),
               control,
-              new Intake.Limits(Pace.millis(shards), maxProducers, room));
+              new Intake.Limits(Pace.SHARD_MILLIS, maxProducers, room));
     }
     return Optional.ofNullable(copy.intake);
   }
