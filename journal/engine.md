@@ -51,3 +51,9 @@ follower is left with a gap, and one piece of code fills gaps. The copy is not `
   far, and spun for ever. It took a wipe and then a restart of everything to show. Hence `Snapshots`.
 - An unknown setting is ignored. We misspelt the one that stops it logging each commit index, and found
   out from a hex dump.
+- Two appends that overlap on a follower fail, and it chains every later append to the failed one. After
+  a partition healed, one copy refused everything for good while its heartbeats said that all was well.
+  Calls are now taken one at a time, and a copy that stays behind its leader is not counted as complete.
+- A leader that commits its own removal closes its server under a lock that its workers need. The main
+  loop waited on that too, and the node hung while still leading control. A leader now hands over first,
+  the main loop never calls Ratis where it can block, and a watchdog stops a node that hangs regardless.

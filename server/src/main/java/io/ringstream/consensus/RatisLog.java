@@ -23,7 +23,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,8 +41,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -58,7 +57,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private static final long RETRY_MILLIS = 100;
   private static final long CALL_MILLIS = 2_000;
   private static final long ERASE_MILLIS = 2 * RatisMachine.ERASE_DELAY_MILLIS;
-  private static final long HAND_OVER_EVERY_MILLIS = 10_000;
+  private static final long MAX_LAG_MILLIS = 5_000;
 
   private final int group;
   private final Endpoint endpoint;
@@ -69,9 +68,13 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final RaftServer server;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
-  private final AtomicBoolean steering = new AtomicBoolean();
+  private final Executor blocking;
+  private final Steering steering;
+  private final Semaphore following = new Semaphore(1);
   private volatile RaftServer.@Nullable Division division;
-  private volatile long nextHandOverMillis = Long.MIN_VALUE;
+  // A commit index that the leader has named, and since when this member has been short of it.
+  private volatile long owedIndex = -1;
+  private volatile long owedSinceMillis;
 
   RatisLog(
       int group,
@@ -79,8 +82,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       List<Integer> hint,
       long snapshotBytes,
       Machine<R> machine,
-      Endpoint endpoint)
+      Endpoint endpoint,
+      Executor blocking)
       throws IOException {
+    this.blocking = blocking;
     this.group = group;
     this.endpoint = endpoint;
     this.hint = hint;
@@ -88,7 +93,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.machine = new RatisMachine<>(machine, probation, snapshotBytes);
     this.groupId = RaftGroupId.valueOf(new UUID(1, Integer.toUnsignedLong(group)));
     // Ratis shuts a member down that stands for election and is not among the members it was given.
-    List<RaftPeer> members = hint.contains(endpoint.self()) ? peers(hint) : List.of();
+    List<RaftPeer> members = hint.contains(endpoint.self()) ? Steering.peers(hint) : List.of();
     this.server =
         RaftServer.newBuilder()
             .setServerId(RatisTransport.peerId(endpoint.self()))
@@ -100,6 +105,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
                     .asParameters())
             .setStateMachine(this.machine)
             .build();
+    this.steering = new Steering(server, groupId, blocking);
   }
 
   void start(boolean trustDisk) throws IOException {
@@ -137,7 +143,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   @Override
   public boolean isCaughtUp() {
-    return probation.isOver() && leader() != PeerFailure.NOBODY;
+    boolean lags =
+        !isLeader()
+            && isShortOf(owedIndex)
+            && endpoint.loop().nowMillis() - owedSinceMillis > MAX_LAG_MILLIS;
+    return probation.isOver() && leader() != PeerFailure.NOBODY && !lags;
   }
 
   @Override
@@ -152,35 +162,9 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   @Override
   public void steer(List<Integer> wanted, boolean firstIsReady) {
     Set<Integer> members = members();
-    if (!isLeader() || members.isEmpty() || !steering.compareAndSet(false, true)) {
-      return;
+    if (isLeader() && !members.isEmpty()) {
+      steering.steer(members, wanted, firstIsReady, endpoint.loop().nowMillis());
     }
-    CompletableFuture<?> change = completedFuture(true);
-    RaftPeerId self = server.getId();
-    try {
-      if (!members.equals(Set.copyOf(wanted))) {
-        change =
-            server.setConfigurationAsync(
-                new SetConfigurationRequest(
-                    client, self, groupId, calls.incrementAndGet(), peers(wanted)));
-      } else if (firstIsReady
-          && wanted.getFirst() != endpoint.self()
-          && endpoint.loop().nowMillis() >= nextHandOverMillis) {
-        nextHandOverMillis = endpoint.loop().nowMillis() + HAND_OVER_EVERY_MILLIS;
-        change =
-            server.transferLeadershipAsync(
-                new TransferLeadershipRequest(
-                    client,
-                    self,
-                    groupId,
-                    calls.incrementAndGet(),
-                    RatisTransport.peerId(wanted.getFirst()),
-                    1_000));
-      }
-    } catch (IOException notNow) {
-      LOG.debug("Group {} cannot change now", group, notNow);
-    }
-    change.whenComplete((_, _) -> steering.set(false));
   }
 
   @Override
@@ -237,12 +221,28 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     return new Vote(reply, free);
   }
 
+  /** Ratis breaks if two calls overlap, as a retry and its late original can after a partition. */
   RaftReply handle(RaftCall call) throws IOException {
+    if (!following.tryAcquire()) {
+      throw new IOException("still busy with the leader's last call");
+    }
+    try {
+      return handleAlone(call);
+    } finally {
+      following.release();
+    }
+  }
+
+  private RaftReply handleAlone(RaftCall call) throws IOException {
     MessageLite reply =
         switch (call.verb()) {
           case APPEND -> {
             var request = AppendEntriesRequestProto.parseFrom(call.proto());
             requireMayFollow(request.getLeaderTerm());
+            if (!isShortOf(owedIndex)) {
+              owedSinceMillis = endpoint.loop().nowMillis();
+              owedIndex = request.getLeaderCommit();
+            }
             yield server.appendEntries(request);
           }
           case INSTALL_SNAPSHOT -> {
@@ -270,11 +270,22 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             .setMessage(Message.valueOf(entry))
             .setType(RaftClientRequest.writeRequestType())
             .build();
+    // Despite its name, the call waits for the server's lock.
+    return completedFuture(request)
+        .thenComposeAsync(this::submitNow, blocking)
+        .handle(RatisLog::messageOf);
+  }
+
+  private CompletableFuture<RaftClientReply> submitNow(RaftClientRequest request) {
     try {
-      return server.submitClientRequestAsync(request).handle(RatisLog::messageOf);
+      return server.submitClientRequestAsync(request);
     } catch (IOException failure) {
-      return failedFuture(PeerFailure.unknown(failure.toString()));
+      return failedFuture(failure);
     }
+  }
+
+  private boolean isShortOf(long index) {
+    return division().getInfo().getLastAppliedIndex() < index;
   }
 
   /**
@@ -332,11 +343,5 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   private RaftServer.Division division() {
     return requireNonNull(division);
-  }
-
-  private static List<RaftPeer> peers(List<Integer> nodes) {
-    return nodes.stream()
-        .map(node -> RaftPeer.newBuilder().setId(RatisTransport.peerId(node)).build())
-        .toList();
   }
 }

@@ -61,7 +61,7 @@ public final class RatisLogs implements ReplicatedLog.Factory {
                     ask.group(),
                     log ->
                         log.submit(Entries.filler())
-                            .thenComposeAsync(_ -> log.submit(Entries.erase()), blocking))));
+                            .thenCompose(_ -> log.submit(Entries.erase())))));
   }
 
   /** A log that cannot be read is set aside and comes back from the others, as after a wipe. */
@@ -92,7 +92,7 @@ public final class RatisLogs implements ReplicatedLog.Factory {
       int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine)
       throws IOException {
     Durably.createDirectories(folder);
-    var log = new RatisLog<>(group, folder, members, snapshotBytes, machine, endpoint);
+    var log = new RatisLog<>(group, folder, members, snapshotBytes, machine, endpoint, blocking);
     try {
       log.start(trustDisk);
     } catch (IOException | RuntimeException failure) {

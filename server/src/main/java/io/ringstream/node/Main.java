@@ -11,6 +11,7 @@ import io.ringstream.net.Halt;
 import io.ringstream.net.Loops;
 import io.ringstream.net.TcpPeers;
 import io.ringstream.net.ThreadLoop;
+import io.ringstream.net.Watchdog;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -41,6 +42,7 @@ public final class Main {
 
   private static void start(NodeConfig config) {
     Loops loops = Loops.named(ThreadLoop::new);
+    Watchdog.watch(loops.main(), new ThreadLoop("watchdog"));
     var folder = new DataFolder(config, loops.upkeep());
     var peers = new TcpPeers(config);
     var logs = new RatisLogs(new Endpoint(peers, loops.main()), config.trustDisk());
