@@ -78,6 +78,7 @@ final class Intake {
     this.limits = limits;
     this.lobby = new Lobby(limits.room());
     this.lastEntryMillis = loop.nowMillis();
+    this.lastReportMillis = lastEntryMillis;
     // An empty entry ends any batch that an earlier leader left half written.
     appending = true;
     append();
