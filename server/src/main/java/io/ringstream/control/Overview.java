@@ -140,7 +140,10 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
   private List<String> warnings(
       List<Status.Node> nodes, List<Status.Shard> shards, Status.Generation ring) {
     var warnings = new ArrayList<String>();
-    if (ring.state() == Status.RingState.FULL) {
+    if (state.plan().serving().isStranded()) {
+      warnings.add(
+          "The ring is full, and filled while it was catching up. Links are still saved, but all questions are refused: order a cut, or add nodes.");
+    } else if (ring.state() == Status.RingState.FULL) {
       warnings.add(
           "The ring is full, and stands at watermark "
               + ring.watermark()

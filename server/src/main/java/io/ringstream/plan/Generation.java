@@ -35,6 +35,11 @@ public record Generation(
     return fullAt > 0;
   }
 
+  /** Whether it filled before it reached any watermark at which it may answer. */
+  public boolean isStranded() {
+    return isFull() && base.watermark() < floor;
+  }
+
   public int head() {
     return posts.isEmpty() ? PeerFailure.NOBODY : posts.getFirst().host();
   }

@@ -76,7 +76,7 @@ final class Head {
         plan.mutes(generation.ordersThrough()).stream().map(mute -> mute.terms().id()).toList();
     this.firstStage = firstStage;
     this.pump = new Pump(site, generation, this::proceed);
-    this.questions = new Questions(generation.isFull());
+    this.questions = new Questions(generation);
     this.lastExact = generation.base();
     this.lastSent = generation.base();
     // The first parcel is empty, and comes back when every stage has loaded.

@@ -5,6 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Role;
 import io.ringstream.net.PeerFailure;
+import io.ringstream.plan.Generation;
 import io.ringstream.ring.RingMessages.Ask;
 import io.ringstream.ring.RingMessages.Sighted;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class Questions {
   private static final int MAX_SIGHTINGS_A_PARCEL = 10_000;
 
   private final boolean full;
+  private final boolean stranded;
   private final List<Question> unread = new ArrayList<>();
   private final List<Question> waiting = new ArrayList<>();
   private int sightings;
@@ -42,8 +44,9 @@ final class Questions {
     }
   }
 
-  Questions(boolean full) {
-    this.full = full;
+  Questions(Generation generation) {
+    this.full = generation.isFull();
+    this.stranded = generation.isStranded();
   }
 
   CompletableFuture<Sighted> add(Ask ask, long nowMillis) {
@@ -127,6 +130,11 @@ final class Questions {
   }
 
   private Refusal whyNot() {
+    if (stranded) {
+      return new Refusal(
+          Code.RING_FULL,
+          "The ring filled while it was catching up, so it has no graph to answer from, though all links are saved. Order a cut or add nodes.");
+    }
     return full
         ? new Refusal(
             Code.RING_FULL,
