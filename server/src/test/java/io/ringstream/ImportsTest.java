@@ -1,0 +1,71 @@
+package io.ringstream;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.elements.ClassesShouldConjunction;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+class ImportsTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.ringstream");
+
+  @Test
+  void packagesImportInOneDirection() {
+    slices().matching("io.ringstream.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void linksAndTheForestKnowNoSocketThreadOrClock() {
+    noWorldIn("..link", "..forest")
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.ringstream.net", "java.util.concurrent..")
+        .check(PRODUCT);
+  }
+
+  /** Otherwise a seed would not replay its run. */
+  @Test
+  void theProtocolsTakeTheirTimeThreadsAndChanceFromOutside() {
+    noWorldIn("..control", "..shard", "..ring", "..question", "..cut", "..plan", "..store")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyConsensusKnowsRatis() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..consensus")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(PRODUCT);
+  }
+
+  private static ClassesShouldConjunction noWorldIn(String... packages) {
+    return noClasses()
+        .that()
+        .resideInAnyPackage(packages)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "io.netty..", "io.vertx..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, Executors.class, Clock.class, ThreadLocalRandom.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now");
+  }
+}

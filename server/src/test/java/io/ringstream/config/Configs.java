@@ -1,0 +1,30 @@
+package io.ringstream.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Configurations for tests that run parts of a node without a file. */
+public final class Configs {
+  private Configs() {}
+
+  public static NodeConfig of(
+      String cluster,
+      int id,
+      List<Member> members,
+      Path data,
+      Duration replaceAfter,
+      Duration scrubEvery) {
+    return new NodeConfig(
+        cluster,
+        id,
+        members,
+        "127.0.0.1",
+        data,
+        MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE),
+        replaceAfter,
+        scrubEvery,
+        Long.MAX_VALUE,
+        false);
+  }
+}

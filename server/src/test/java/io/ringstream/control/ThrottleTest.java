@@ -1,0 +1,52 @@
+package io.ringstream.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+  private static final long ROUND_MILLIS = 20;
+
+  private final Throttle throttle = new Throttle();
+  private long saved;
+  private long fed;
+  private long nowMillis;
+
+  @Test
+  void aRingThatKeepsUpHoldsNobodyBack() {
+    run(10, 900_000, 1_000_000);
+    assertThat(saved).isEqualTo(9_000_000);
+  }
+
+  @Test
+  void aSlowRingFallsAboutASecondBehindAndNoFurther() {
+    run(60, 5_000_000, 1_000_000);
+    assertThat(saved - fed).isBetween(500_000L, 1_100_000L);
+    assertThat(fed).isGreaterThan(55_000_000);
+  }
+
+  @Test
+  void afterARepairTheRingGainsWhileIngestGoesOn() {
+    saved = 10_000_000;
+    run(10, 5_000_000, 1_000_000);
+    assertThat(saved - 10_000_000).isBetween(7_000_000L, 8_000_000L);
+    run(40, 5_000_000, 1_000_000);
+    assertThat(saved - fed).isLessThan(1_100_000);
+  }
+
+  @Test
+  void aRingThatStandsStillThrottlesNobody() {
+    run(5, 1_000_000, 0);
+    assertThat(throttle.credit()).isZero();
+    throttle.ringStands();
+    assertThat(throttle.credit()).isEqualTo(Throttle.UNLIMITED);
+  }
+
+  private void run(int seconds, long offeredPerSecond, long ringPerSecond) {
+    for (long end = nowMillis + 1_000L * seconds; nowMillis < end; nowMillis += ROUND_MILLIS) {
+      saved += Math.min(throttle.credit(), offeredPerSecond * ROUND_MILLIS / 1_000);
+      fed = Math.min(saved, fed + ringPerSecond * ROUND_MILLIS / 1_000);
+      throttle.ringMoves(fed, saved, nowMillis);
+    }
+  }
+}

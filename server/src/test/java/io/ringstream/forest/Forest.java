@@ -1,0 +1,175 @@
+package io.ringstream.forest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import io.ringstream.api.Link;
+import io.ringstream.link.ChunkBuilder;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** A whole ring on one thread: stages in a row, with a new one whenever the last is sealed. */
+final class Forest implements AutoCloseable {
+  static final Label KEY = new Label(7, 11);
+
+  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
+  private final int capacity;
+  private final List<Stage> stages = new ArrayList<>();
+  private final List<Journal> journals = new ArrayList<>();
+  private final List<Link> stored = new ArrayList<>();
+  private final ChunkBuilder builder = new ChunkBuilder();
+
+  Forest(int capacity) {
+    this.capacity = capacity;
+    open();
+  }
+
+  static Link link(int src, int dst) {
+    return new Link(name(src), name(dst), Instant.EPOCH, "", List.of());
+  }
+
+  static String name(int entity) {
+    return "host:" + entity;
+  }
+
+  Path file(int stage) {
+    return disk.getPath("/" + stage + ".journal");
+  }
+
+  Stage stage(int index) {
+    return stages.get(index);
+  }
+
+  Journal journal(int stage) {
+    return journals.get(stage);
+  }
+
+  /** Sends the links round as one bundle, encoded between stages as it is on the wire. */
+  void add(List<Link> links) {
+    links.forEach(builder::add);
+    var rows = new BitSet();
+    rows.set(0, links.size());
+    var bundler = new Bundler(KEY, Address.of(3, stored.size()), links.size());
+    bundler.add(
+        builder.take(),
+        rows,
+        LongStream.range(stored.size(), stored.size() + links.size()).toArray());
+    stored.addAll(links);
+    Bundle bundle = bundler.bundle();
+    for (int index = 0; bundle.links() > 0; index++) {
+      if (index == stages.size()) {
+        open();
+      }
+      bundle = Bundle.decode(bundle.encode());
+      stages.get(index).pass(bundle);
+    }
+  }
+
+  List<Tally> tallies() {
+    return stages.stream().map(Stage::tally).toList();
+  }
+
+  /** Forgets every stage, and makes it again from its journal, a few frames at a time. */
+  void reload() {
+    List<Tally> before = tallies();
+    for (int index = 0; index < stages.size(); index++) {
+      journals.get(index).flush();
+      journals.get(index).close();
+      stages.get(index).close();
+      var journal = new Journal(file(index));
+      var stage = new Stage(index, capacity, journal);
+      Extent end = before.get(index).extent();
+      for (Extent at = Extent.EMPTY; !at.equals(end); ) {
+        Journal.Frames frames = journal.read(at, end.bytes(), 100);
+        assertThat(frames.bytes()).isNotEmpty();
+        assertThat(stage.replay(frames)).isTrue();
+        at = frames.end();
+      }
+      journal.keep(end);
+      stage.setSealed(index + 1 < stages.size());
+      journals.set(index, journal);
+      stages.set(index, stage);
+    }
+  }
+
+  Sighting sight(String entity) {
+    Sighting sighting = Sighting.traced(new Fingerprints(KEY).of(entity));
+    for (Stage stage : stages) {
+      sighting = stage.pass(sighting);
+    }
+    return sighting;
+  }
+
+  /** The members as they were when the entity was sighted, worked out a page at a time. */
+  List<String> members(Sighting seen, int page) {
+    Sighting.Step last = seen.steps().getLast();
+    List<Portion> rest = List.of(new Portion.Run(last.stage(), last.first(), seen.size()));
+    var names = new ArrayList<String>();
+    while (!rest.isEmpty()) {
+      for (Stage stage : stages.reversed()) {
+        rest = stage.evidence().unfold(rest, page);
+      }
+      int listed = (int) rest.stream().takeWhile(Portion.Entity.class::isInstance).count();
+      assertThat(listed).isEqualTo(Math.min(page, seen.size() - names.size()));
+      for (Portion portion : rest.subList(0, listed)) {
+        long address = ((Portion.Entity) portion).address();
+        names.add(Address.isDst(address) ? linkAt(address).dst() : linkAt(address).src());
+      }
+      rest = rest.subList(listed, rest.size());
+    }
+    return names;
+  }
+
+  /** The entities on the way between two connected ones, after the first. */
+  List<String> way(String from, String to) {
+    var way = new ArrayList<String>();
+    String at = from;
+    for (Evidence.Hop hop :
+        from.equals(to) ? List.<Evidence.Hop>of() : hops(from, to, Integer.MAX_VALUE)) {
+      Link link = linkAt(hop.address());
+      way.addAll(way(at, hop.forward() ? link.src() : link.dst()));
+      at = hop.forward() ? link.dst() : link.src();
+      way.add(at);
+    }
+    if (!at.equals(to)) {
+      way.addAll(way(at, to));
+    }
+    return way;
+  }
+
+  /** The tree links between two entities in the stage that joined them. */
+  List<Evidence.Hop> hops(String from, String to, int limit) {
+    List<Sighting.Step> others = sight(to).steps();
+    for (Sighting.Step one : sight(from).steps()) {
+      for (Sighting.Step other : others) {
+        if (one.stage() == other.stage() && one.root() == other.root()) {
+          return stages.get(one.stage()).evidence().path(one.block(), other.block(), limit);
+        }
+      }
+    }
+    throw new AssertionError(from + " and " + to + " are not connected");
+  }
+
+  @Override
+  public void close() throws IOException {
+    stages.forEach(Stage::close);
+    disk.close();
+  }
+
+  private Link linkAt(long address) {
+    assertThat(Address.shard(address)).isEqualTo(3);
+    return stored.get((int) Address.position(address));
+  }
+
+  private void open() {
+    journals.add(new Journal(file(stages.size())));
+    stages.add(new Stage(stages.size(), capacity, journals.getLast()));
+  }
+}

@@ -1,0 +1,167 @@
+package io.ringstream.net;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.config.Configs;
+import io.ringstream.config.Member;
+import io.ringstream.config.StartFailure;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TcpPeersTest {
+  private static final long FOR_EVER_MILLIS = 600_000;
+
+  private final List<TcpPeers> started = new ArrayList<>();
+  private final List<Member> members = new ArrayList<>();
+
+  record Echo(int number, byte[] bytes) implements Request<Echo> {}
+
+  @AfterEach
+  void stop() {
+    started.forEach(TcpPeers::close);
+  }
+
+  @Test
+  void requestsOfAnySizeArriveWholeAndInOrder() throws Exception {
+    var arrived = new CopyOnWriteArrayList<Integer>();
+    start("ours")
+        .serve(
+            Echo.class,
+            echo -> {
+              arrived.add(echo.number());
+              return completedFuture(echo);
+            });
+    TcpPeers caller = start("ours");
+    byte[] large = new byte[3 << 20];
+    new Random(1).nextBytes(large);
+    List<Echo> sent =
+        IntStream.range(0, 200)
+            .mapToObj(i -> new Echo(i, i % 100 == 7 ? large : new byte[i]))
+            .toList();
+    List<CompletableFuture<Echo>> replies =
+        sent.stream().map(echo -> caller.call(0, echo, FOR_EVER_MILLIS)).toList();
+    for (Echo echo : sent) {
+      assertThat(replies.get(echo.number()).get(1, TimeUnit.MINUTES).bytes())
+          .isEqualTo(echo.bytes());
+    }
+    assertThat(arrived).hasSize(200).isSorted();
+  }
+
+  @Test
+  void aRefusalAndAPointerToTheLeaderCrossTheWire() {
+    start("ours")
+        .serve(
+            Echo.class,
+            echo ->
+                failedFuture(
+                    echo.number() == 0
+                        ? new Refusal(Code.RING_FULL, "no room")
+                        : PeerFailure.notLeader(5)));
+    TcpPeers caller = start("ours");
+    assertThat(((Refusal) failureOf(caller.call(0, echo(0), FOR_EVER_MILLIS))).code())
+        .isEqualTo(Code.RING_FULL);
+    assertThat(((PeerFailure) failureOf(caller.call(0, echo(1), FOR_EVER_MILLIS))).askInstead())
+        .isEqualTo(5);
+  }
+
+  @Test
+  void aRequestWithoutAReplyIsInDoubtWhenTimeRunsOut() {
+    TcpPeers server = start("ours");
+    server.serve(Echo.class, _ -> new CompletableFuture<>());
+    assertThat(kindOf(start("ours").call(0, echo(0), 100))).isEqualTo(PeerFailure.Kind.UNKNOWN);
+    assertThat(kindOf(server.call(0, echo(0), 100))).isEqualTo(PeerFailure.Kind.UNKNOWN);
+  }
+
+  @Test
+  void whenANodeDiesWhatItWasSentIsInDoubtAndWhatComesLaterIsDeclined() throws Exception {
+    var arrived = new CompletableFuture<Echo>();
+    TcpPeers server = start("ours");
+    server.serve(
+        Echo.class,
+        echo -> {
+          arrived.complete(echo);
+          return new CompletableFuture<>();
+        });
+    TcpPeers caller = start("ours");
+    CompletableFuture<Echo> reply = caller.call(0, echo(0), FOR_EVER_MILLIS);
+    arrived.get(1, TimeUnit.MINUTES);
+    started.remove(server);
+    server.close();
+    assertThat(kindOf(reply)).isEqualTo(PeerFailure.Kind.UNKNOWN);
+    assertThat(kindOf(caller.call(0, echo(1), FOR_EVER_MILLIS)))
+        .isEqualTo(PeerFailure.Kind.DECLINED);
+  }
+
+  @Test
+  void aSilentNodeIsGivenUpLongBeforeTheRequestsOwnLimit() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      members.add(new Member(0, "127.0.0.1", 0, silent.getLocalPort()));
+      assertThat(kindOf(start("ours").call(0, echo(0), FOR_EVER_MILLIS)))
+          .isEqualTo(PeerFailure.Kind.DECLINED);
+    }
+  }
+
+  @Test
+  void aNodeOfAnotherClusterIsNotServed() {
+    start("ours").serve(Echo.class, CompletableFuture::completedFuture);
+    assertThat(kindOf(start("theirs").call(0, echo(0), FOR_EVER_MILLIS)))
+        .isEqualTo(PeerFailure.Kind.DECLINED);
+  }
+
+  /** Starts the next node, which knows of all before it. */
+  private TcpPeers start(String cluster) {
+    for (int tries = 0; ; tries++) {
+      int id = members.size();
+      members.add(
+          new Member(id, "127.0.0.1", 0, ThreadLocalRandom.current().nextInt(20_000, 32_000)));
+      try {
+        started.add(
+            new TcpPeers(
+                Configs.of(
+                    cluster,
+                    id,
+                    List.copyOf(members),
+                    Path.of("unused"),
+                    Duration.ofMinutes(2),
+                    Duration.ofHours(6))));
+        return started.getLast();
+      } catch (StartFailure portTaken) {
+        members.removeLast();
+        if (tries == 20) {
+          throw portTaken;
+        }
+      }
+    }
+  }
+
+  private static Echo echo(int number) {
+    return new Echo(number, new byte[0]);
+  }
+
+  private static PeerFailure.Kind kindOf(CompletableFuture<?> reply) {
+    return ((PeerFailure) failureOf(reply)).kind();
+  }
+
+  private static Throwable failureOf(CompletableFuture<?> reply) {
+    return assertThrows(ExecutionException.class, () -> reply.get(1, TimeUnit.MINUTES)).getCause();
+  }
+}

@@ -1,0 +1,95 @@
+package io.ringstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.control.Stamp;
+import io.ringstream.link.Batch;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ProducersTest {
+  private static final int SHARDS = 3;
+
+  private final Producers producers = new Producers(SHARDS);
+
+  @Test
+  void aRetryFindsWhereItsBatchEndsAndLaterItsWatermark() {
+    producers.remember(origin(0), 10);
+    producers.remember(origin(1), 20);
+    producers.stamp(new Stamp(0, 10, 7));
+    assertThat(producers.recall(origin(0))).isEqualTo(new Receipt.Stamped(7));
+    assertThat(producers.recall(origin(1))).isEqualTo(new Receipt.Stored(20));
+    assertThat(producers.recall(origin(2))).isNull();
+    assertThat(producers.recall(new Batch.Origin("another", 0, 0))).isNull();
+  }
+
+  @Test
+  void aKnownSequenceWithAnotherBodyIsRefused() {
+    producers.remember(origin(0), 10);
+    assertThat(codeOf(producers.recall(new Batch.Origin("sensor", 0, 1))))
+        .isEqualTo(Code.SEQUENCE_REUSED);
+  }
+
+  @Property(tries = 100)
+  void any64SequencesMayComeInAnyOrderAndNoneCountsTwice(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var shard = new Producers(SHARDS);
+    var ends = new TreeMap<Long, Long>();
+    for (int sent = 0; sent < 500; sent++) {
+      long newest = ends.isEmpty() ? 0 : ends.lastKey();
+      long sequence = Math.max(0, newest + random.nextInt(-70, 10));
+      Receipt receipt = shard.recall(origin(sequence));
+      if (sequence <= newest - 64) {
+        assertThat(codeOf(receipt)).isEqualTo(Code.SEQUENCE_TOO_OLD);
+      } else if (ends.containsKey(sequence)) {
+        assertThat(receipt).isEqualTo(new Receipt.Stored(ends.get(sequence)));
+      } else {
+        assertThat(receipt).isNull();
+        ends.put(sequence, sent + 1L);
+        shard.remember(origin(sequence), sent + 1);
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotKeepsWhatIsStampedAndWhatHasYetToBe() throws IOException {
+    producers.remember(origin(0), 10);
+    producers.remember(origin(1), 20);
+    producers.stamp(new Stamp(0, 10, 7));
+    var bytes = new ByteArrayOutputStream();
+    producers.write(new DataOutputStream(bytes));
+
+    var restored = new Producers(SHARDS);
+    restored.read(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    restored.stamp(new Stamp(10, 20, 9));
+    assertThat(restored.recall(origin(0))).isEqualTo(new Receipt.Stamped(7));
+    assertThat(restored.recall(origin(1))).isEqualTo(new Receipt.Stamped(9));
+  }
+
+  @Test
+  void aProducerThatSendsOnceAWeekIsRememberedByEveryShardAndASilentOneIsForgotten() {
+    producers.remember(origin(0), 10);
+    producers.age(Duration.ofDays(7L * SHARDS).toMillis());
+    assertThat(producers.knows("sensor")).isTrue();
+    producers.age(Duration.ofDays(8).toMillis());
+    assertThat(producers.size()).isZero();
+  }
+
+  private static Batch.Origin origin(long sequence) {
+    return new Batch.Origin("sensor", sequence, 1_000 + sequence);
+  }
+
+  private static Code codeOf(Receipt receipt) {
+    return ((Receipt.Refused) receipt).code();
+  }
+}
