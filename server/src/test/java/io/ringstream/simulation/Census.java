@@ -1,0 +1,78 @@
+package io.ringstream.simulation;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How often each thing happened that the simulation exists to bring about. */
+final class Census {
+  private final long[] counts = new long[Event.values().length];
+
+  enum Event {
+    CRASH,
+    POWER_LOSS,
+    PAUSE,
+    LONG_ABSENCE,
+    WIPE,
+    ROLL_BACK,
+    DAMAGED_FILE,
+    DAMAGED_JOURNAL,
+    FULL_DISK,
+    PARTITION,
+    CONNECTION_LOST,
+    LOG_STOPPED,
+    ELECTION,
+    APPEND_TO_DEPOSED_LEADER,
+    FAILED_APPEND_COMMITTED,
+    FAILED_APPEND_DROPPED,
+    SNAPSHOT_JUMP,
+    MEMBERS_CHANGED,
+    SEGMENT_BORROWED,
+    SEAL,
+    NEW_LAYOUT,
+    JOURNAL_RECOVERED,
+    FOREST_REBUILT,
+    RING_FULL,
+    FULL_RING_ANSWERS,
+    FULL_RING_STRANDED,
+    BATCH_SAVED,
+    BATCH_IN_PIECES,
+    BATCH_REPEATED,
+    FRESH_ANSWER,
+    STALE_ANSWER,
+    LATER_PAGE,
+    LONG_PATH,
+    CUT_DONE,
+    ORDER_FAILED,
+    ORDER_CANCELLED,
+    TAGGING_DONE,
+    MUTE_DONE,
+    MUTE_LIFTED
+  }
+
+  void count(Event event) {
+    counts[event.ordinal()]++;
+  }
+
+  void add(Census other) {
+    Arrays.setAll(counts, event -> counts[event] + other.counts[event]);
+  }
+
+  List<Event> neverSeen() {
+    return Stream.of(Event.values()).filter(event -> counts[event.ordinal()] == 0).toList();
+  }
+
+  @Override
+  public String toString() {
+    return Stream.of(Event.values())
+        .map(
+            event ->
+                "%,12d %s"
+                    .formatted(
+                        counts[event.ordinal()],
+                        event.name().toLowerCase(Locale.ROOT).replace('_', ' ')))
+        .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,133 @@
+package io.ringstream.simulation;
+
+import com.google.common.collect.Maps;
+import io.ringstream.disk.Durably;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A node's folder, in memory, with its part of each log; and all that can befall them. */
+final class Disk {
+  private final World world;
+  private final Path home;
+  private final Path data;
+  private Map<Integer, LogDisk> logs = new TreeMap<>();
+  private Map<Integer, LogDisk> backedUpLogs = Map.of();
+
+  Disk(World world, Path home) {
+    this.world = world;
+    this.home = home;
+    this.data = home.resolve("data");
+    Durably.createDirectories(data);
+    Durably.createDirectories(home.resolve("backup"));
+  }
+
+  Path data() {
+    return data;
+  }
+
+  /** A log lasts as long as its folder, which the node may delete. */
+  LogDisk log(int group, Path folder) {
+    if (!Files.exists(folder)) {
+      Durably.createDirectories(folder);
+      logs.put(group, new LogDisk());
+    }
+    return logs.get(group);
+  }
+
+  void wipe() {
+    Durably.deleteTree(data);
+    Durably.createDirectories(data);
+  }
+
+  void backUp() {
+    copy(data, home.resolve("backup"));
+    backedUpLogs = copyOf(logs);
+  }
+
+  void rollBack() {
+    copy(home.resolve("backup"), data);
+    logs = copyOf(backedUpLogs);
+  }
+
+  /** Journals lose their tails, which is worse than losing only what was not synced. */
+  void losePower() {
+    for (Path journal : files(Disk::isJournal)) {
+      byte[] bytes = read(journal);
+      write(journal, Arrays.copyOf(bytes, Math.max(0, bytes.length - (int) world.around(100))));
+    }
+  }
+
+  static boolean isJournal(Path file) {
+    return file.toString().endsWith(".journal");
+  }
+
+  /** The open segment is left alone: the node stops on finding it damaged, as it should. */
+  static boolean isClosed(Path file) {
+    return !file.endsWith("open");
+  }
+
+  /** Flips a bit of one file, or cuts it short. Null if there is no such file. */
+  Path damage(Predicate<Path> kind) {
+    List<Path> files = files(kind.and(file -> read(file).length > 0));
+    if (files.isEmpty()) {
+      return null;
+    }
+    Path file = world.oneOf(files);
+    byte[] bytes = read(file);
+    int at = world.between(0, bytes.length - 1);
+    bytes[at] ^= (byte) (1 << world.between(0, 7));
+    write(file, world.chance(0.7) ? bytes : Arrays.copyOf(bytes, at));
+    return file;
+  }
+
+  List<Path> files(Predicate<Path> kind) {
+    return tree(data).stream().filter(Files::isRegularFile).filter(kind).toList();
+  }
+
+  static byte[] read(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void write(Path file, byte[] bytes) {
+    try {
+      Files.write(file, bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void copy(Path from, Path to) {
+    Durably.deleteTree(to);
+    for (Path path : tree(from)) {
+      try {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private static List<Path> tree(Path root) {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.sorted().toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Map<Integer, LogDisk> copyOf(Map<Integer, LogDisk> logs) {
+    return new TreeMap<>(Maps.transformValues(logs, LogDisk::backUp));
+  }
+}

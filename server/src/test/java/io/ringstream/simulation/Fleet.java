@@ -1,0 +1,120 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.config.Member;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.service.Cluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The machines of one run, and how a client reaches them. */
+final class Fleet {
+  private static final long PATIENCE_MICROS = 5 * SECOND;
+
+  private final World world;
+  private final Shape shape;
+  private final Network network;
+  private final List<Host> hosts = new ArrayList<>();
+  private final Map<Integer, LogGroup> groups = new HashMap<>();
+  private boolean stormy = true;
+
+  Fleet(World world, Shape shape, Path root) {
+    this.world = world;
+    this.shape = shape;
+    this.network = new Network(world);
+    List<Member> members =
+        IntStream.range(0, shape.nodes())
+            .mapToObj(id -> new Member(id, "node-" + id, 1, 2))
+            .toList();
+    for (Member member : members) {
+      hosts.add(
+          new Host(
+              world, this, member.id(), members, new Disk(world, root.resolve(member.host()))));
+    }
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
+  Network network() {
+    return network;
+  }
+
+  List<Host> hosts() {
+    return hosts;
+  }
+
+  LogGroup group(int id, List<Integer> founders) {
+    return groups.computeIfAbsent(id, _ -> new LogGroup(world, network, id, founders));
+  }
+
+  /** Whether faults and new work are still to come. */
+  boolean isStormy() {
+    return stormy;
+  }
+
+  void calm() {
+    stormy = false;
+    network.heal();
+    for (Host host : hosts) {
+      host.fillDisk(0);
+      host.start();
+    }
+  }
+
+  /** Puts a request to any node. Whatever is not a reply is refused, as the gateway would. */
+  <T> void ask(
+      Function<Cluster, CompletableFuture<T>> request,
+      Consumer<T> replied,
+      Consumer<Refusal> refused) {
+    ask(world.oneOf(hosts), request, replied, refused);
+  }
+
+  <T> void ask(
+      Host host,
+      Function<Cluster, CompletableFuture<T>> request,
+      Consumer<T> replied,
+      Consumer<Refusal> refused) {
+    var reply = new CompletableFuture<T>();
+    if (host.isUp()) {
+      Cluster node = host.node();
+      host.port().loop().execute(() -> Loop.relay(request.apply(node), reply));
+    }
+    world.after(
+        host.isUp() ? PATIENCE_MICROS : MILLI,
+        () -> reply.completeExceptionally(Refusal.unavailable("no reply")));
+    reply.whenComplete(
+        (value, failure) ->
+            world.after(
+                network.delayMicros(),
+                () -> {
+                  world.note(
+                      failure == null ? value.toString().hashCode() : 0,
+                      () ->
+                          "a client hears from "
+                              + host.id()
+                              + " "
+                              + (failure == null ? value : failure));
+                  switch (failure) {
+                    case null -> replied.accept(value);
+                    case Refusal refusal -> refused.accept(refusal);
+                    case PeerFailure lost -> refused.accept(Refusal.unavailable(lost.getMessage()));
+                    default ->
+                        world.violated(
+                            "node " + host.id() + " failed on a client's request", failure);
+                  }
+                }));
+  }
+}

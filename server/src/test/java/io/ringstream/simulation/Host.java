@@ -1,0 +1,136 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+
+import io.ringstream.config.Configs;
+import io.ringstream.config.Member;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.consensus.Machine;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.control.Vitals;
+import io.ringstream.net.Loops;
+import io.ringstream.node.Node;
+import io.ringstream.node.Surroundings;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A machine: its disk, and the node that runs on it for now. */
+final class Host implements ReplicatedLog.Factory {
+  private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
+
+  private final World world;
+  private final Fleet fleet;
+  private final Shape shape;
+  private final NodeConfig config;
+  private final Disk disk;
+  private final List<LogMember<?>> logs = new ArrayList<>();
+  private Life life;
+  private Port port;
+  private Node node;
+  private long diskFullUntilMicros;
+
+  Host(World world, Fleet fleet, int id, List<Member> members, Disk disk) {
+    this.world = world;
+    this.fleet = fleet;
+    this.shape = fleet.shape();
+    this.disk = disk;
+    this.config =
+        Configs.of("simulated", id, members, disk.data(), shape.replaceAfter(), shape.scrubEvery());
+  }
+
+  int id() {
+    return config.id();
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  Life life() {
+    return life;
+  }
+
+  Port port() {
+    return port;
+  }
+
+  Node node() {
+    return node;
+  }
+
+  boolean isUp() {
+    return life != null && !life.isDead();
+  }
+
+  int snapshotEvery() {
+    return shape.snapshotEvery();
+  }
+
+  long latenessMicros() {
+    return world.around(
+        fleet.isStormy() && world.chance(shape.stallChance())
+            ? 300 * MILLI
+            : shape.meanLatenessMicros());
+  }
+
+  void start() {
+    if (isUp()) {
+      return;
+    }
+    world.note(id(), () -> "node " + id() + " starts");
+    life = new Life(world, "node " + id());
+    port = new Port(world, fleet.network(), id(), life);
+    port.meet(config.members());
+    fleet.network().plugIn(port);
+    Instant wrongStart = START.plusSeconds(world.between(-20_000, 20_000));
+    node =
+        new Node(
+            config,
+            new Surroundings(
+                port,
+                Loops.named(name -> life.newLoop(name, this::latenessMicros)),
+                this,
+                world.split(),
+                () -> wrongStart.plusMillis(world.nowMicros() / MILLI),
+                () ->
+                    world.nowMicros() < diskFullUntilMicros
+                        ? new Vitals.Disk(0.99, true)
+                        : new Vitals.Disk(0.1, false),
+                shape.stageCapacity()));
+  }
+
+  void kill(boolean powerLost) {
+    if (isUp()) {
+      life.end();
+      logs.forEach(LogMember::close);
+      logs.clear();
+      fleet.network().unplug(id(), powerLost);
+      if (powerLost) {
+        disk.losePower();
+      }
+    }
+  }
+
+  void fillDisk(long micros) {
+    diskFullUntilMicros = world.nowMicros() + micros;
+  }
+
+  /** As Ratis does after a long pause. */
+  void stopOneLog() {
+    logs.removeIf(log -> !log.isAlive());
+    if (!logs.isEmpty()) {
+      world.oneOf(logs).close();
+    }
+  }
+
+  @Override
+  public <R> ReplicatedLog<R> open(
+      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine) {
+    var log =
+        new LogMember<>(world, fleet.group(group, members), this, disk.log(group, folder), machine);
+    logs.add(log);
+    return log;
+  }
+}

@@ -1,0 +1,96 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+
+import io.ringstream.net.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+
+/** One run of a node's process, from its start to its death. Its threads are its loops. */
+final class Life {
+  private final World world;
+  private final String name;
+  private final long clockOffsetMillis;
+  private long asleepUntilMicros;
+  private boolean dead;
+
+  Life(World world, String name) {
+    this.world = world;
+    this.name = name;
+    this.clockOffsetMillis = world.between(-1_000_000_000, 1_000_000_000);
+  }
+
+  boolean isDead() {
+    return dead;
+  }
+
+  boolean isAwake() {
+    return !dead && world.nowMicros() >= asleepUntilMicros;
+  }
+
+  void pause(long micros) {
+    asleepUntilMicros = Math.max(asleepUntilMicros, world.nowMicros() + micros);
+  }
+
+  void end() {
+    dead = true;
+  }
+
+  /** A loop whose tasks keep their order, and wait {@code lateness} for their turn. */
+  Loop newLoop(String loopName, LongSupplier latenessMicros) {
+    return new Turns(loopName, latenessMicros);
+  }
+
+  private final class Turns implements Loop {
+    private final String loopName;
+    private final LongSupplier latenessMicros;
+    private final Deque<Runnable> ready = new ArrayDeque<>();
+
+    Turns(String loopName, LongSupplier latenessMicros) {
+      this.loopName = loopName;
+      this.latenessMicros = latenessMicros;
+    }
+
+    @Override
+    public long nowMillis() {
+      return clockOffsetMillis + world.nowMicros() / MILLI;
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {
+      if (millis <= 0) {
+        execute(task);
+      } else {
+        world.after(millis * MILLI, () -> execute(task));
+      }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (!dead && ready.add(task) && ready.size() == 1) {
+        awaitTurn();
+      }
+    }
+
+    private void awaitTurn() {
+      long asleepMicros = Math.max(0, asleepUntilMicros - world.nowMicros());
+      world.after(asleepMicros + latenessMicros.getAsLong(), this::takeTurn);
+    }
+
+    private void takeTurn() {
+      if (isAwake()) {
+        try {
+          ready.element().run();
+        } catch (RuntimeException failure) {
+          world.violated(
+              name + " stopped, because a task failed on its " + loopName + " loop", failure);
+        }
+        ready.remove();
+      }
+      if (!dead && !ready.isEmpty()) {
+        awaitTurn();
+      }
+    }
+  }
+}

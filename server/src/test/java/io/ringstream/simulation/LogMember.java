@@ -1,0 +1,285 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.consensus.Machine;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Request;
+import io.ringstream.simulation.Census.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** One member of a {@link LogGroup}: what it believes, and the machine that it runs. */
+final class LogMember<R> implements ReplicatedLog<R> {
+  private static final long TICK_MILLIS = 250;
+  private static final long ERASE_MILLIS = 600;
+  private static final long HAND_OVER_EVERY_MILLIS = 10_000;
+  private static final int NEVER = Integer.MAX_VALUE;
+
+  private final World world;
+  private final LogGroup group;
+  private final Host host;
+  private final Life life;
+  private final LogDisk disk;
+  private final Machine<R> machine;
+  private final Loop loop;
+  private final Map<Integer, CompletableFuture<R>> appended = new TreeMap<>();
+  private final List<CompletableFuture<R>> doomed = new ArrayList<>();
+  private int applied;
+  private int lastData;
+  private int leader = PeerFailure.NOBODY;
+  private int leadsFrom = NEVER;
+  private int probationEndsAt = NEVER;
+  private long patientUntilMicros;
+  private long nextHandOverMillis = Long.MIN_VALUE;
+  private boolean applying;
+  private boolean closed;
+
+  LogMember(World world, LogGroup group, Host host, LogDisk disk, Machine<R> machine) {
+    this.world = world;
+    this.group = group;
+    this.host = host;
+    this.life = host.life();
+    this.disk = disk;
+    this.machine = machine;
+    this.loop = life.newLoop("log", host::latenessMicros);
+    machine.open(disk.snapshot);
+    applied = disk.snapshotAt;
+    lastData = applied;
+    group.join(this);
+    // How far the log is committed is itself written late.
+    disk.knownCommitted = Math.max(applied, disk.knownCommitted - world.between(0, 2));
+    learnCommitted(applied);
+    loop.after(world.between(1, 3 * TICK_MILLIS), this::tick);
+  }
+
+  @Override
+  public CompletableFuture<R> append(byte[] entry) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      world.violated("an entry of " + entry.length + " bytes", null);
+    }
+    if (!isLeader()) {
+      return failedFuture(PeerFailure.notLeader(leader));
+    }
+    var result = new CompletableFuture<R>();
+    if (group.isLedBy(this)) {
+      appended.put(group.append(new LogGroup.Entry(entry, false)), result);
+    } else {
+      world.happened(Event.APPEND_TO_DEPOSED_LEADER, node());
+      doomed.add(result);
+    }
+    return result;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return applied >= leadsFrom;
+  }
+
+  @Override
+  public int leader() {
+    return leader;
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    return !isOnProbation() && leader != PeerFailure.NOBODY;
+  }
+
+  @Override
+  public Set<Integer> members() {
+    return group.membersKnownTo(disk);
+  }
+
+  @Override
+  public void steer(List<Integer> wanted, boolean firstIsReady) {
+    if (!isLeader() || !group.isLedBy(this) || members().isEmpty()) {
+      return;
+    }
+    if (!members().equals(Set.copyOf(wanted))) {
+      group.changeMembers(wanted);
+    } else if (firstIsReady
+        && wanted.getFirst() != node()
+        && loop.nowMillis() >= nextHandOverMillis) {
+      nextHandOverMillis = loop.nowMillis() + HAND_OVER_EVERY_MILLIS;
+      group.handOver(wanted.getFirst());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Request.Done> erase() {
+    var erased = new CompletableFuture<Request.Done>();
+    int through = lastData;
+    loop.after(
+        isLeader() ? ERASE_MILLIS / 2 : 2 * ERASE_MILLIS, () -> askUntilErased(through, erased));
+    return erased;
+  }
+
+  @Override
+  public boolean isAlive() {
+    return !closed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    stepDown();
+  }
+
+  int node() {
+    return host.id();
+  }
+
+  LogDisk disk() {
+    return disk;
+  }
+
+  long latenessMicros() {
+    return host.latenessMicros();
+  }
+
+  boolean isAwake() {
+    return !closed && life.isAwake();
+  }
+
+  boolean isOnProbation() {
+    return applied < probationEndsAt;
+  }
+
+  /** Whether it would turn a candidate down. */
+  boolean hasLeader() {
+    return leader != PeerFailure.NOBODY;
+  }
+
+  boolean needsMark() {
+    return probationEndsAt == NEVER;
+  }
+
+  void endProbationAt(int index) {
+    probationEndsAt = index;
+  }
+
+  /** Those entries were never committed, and others will take their places. */
+  void forgetAfter(int index) {
+    probationEndsAt = probationEndsAt > index ? NEVER : probationEndsAt;
+    for (int entry : List.copyOf(appended.keySet())) {
+      if (entry > index) {
+        doomed.add(appended.remove(entry));
+      }
+    }
+  }
+
+  void lead(int firstEntry) {
+    leader = node();
+    leadsFrom = firstEntry;
+    probationEndsAt = Math.min(probationEndsAt, firstEntry);
+    bePatient();
+  }
+
+  void follow(int newLeader, int committed) {
+    if (leader == node()) {
+      stepDown();
+    }
+    leader = newLeader;
+    bePatient();
+    learnCommitted(committed);
+  }
+
+  void stepDown() {
+    group.resign(this);
+    leader = PeerFailure.NOBODY;
+    leadsFrom = NEVER;
+    doomed.addAll(appended.values());
+    appended.clear();
+    for (CompletableFuture<R> result : doomed) {
+      loop.execute(
+          () -> result.completeExceptionally(PeerFailure.unknown("the entry was not confirmed")));
+    }
+    doomed.clear();
+  }
+
+  void install(LogDisk leaders) {
+    disk.snapshot = leaders.snapshot;
+    disk.snapshotAt = leaders.snapshotAt;
+    disk.trimmed = leaders.snapshotAt;
+    disk.held = leaders.snapshotAt;
+    learnCommitted(leaders.snapshotAt);
+  }
+
+  void learnCommitted(int committed) {
+    disk.knownCommitted = Math.max(disk.knownCommitted, committed);
+    if (!applying && applied < disk.knownCommitted) {
+      applying = true;
+      loop.execute(this::applyNext);
+    }
+  }
+
+  private void applyNext() {
+    if (closed) {
+      return;
+    }
+    applying = false;
+    if (applied < disk.snapshotAt) {
+      machine.jumpTo(disk.snapshot);
+      applied = disk.snapshotAt;
+      lastData = applied;
+    } else {
+      apply(group.entry(applied + 1));
+    }
+    learnCommitted(applied);
+  }
+
+  private void apply(LogGroup.Entry entry) {
+    R result = entry.data() == null ? null : machine.apply(entry.data());
+    applied++;
+    lastData = entry.data() == null ? lastData : applied;
+    if ((entry.erase() || applied - disk.snapshotAt >= host.snapshotEvery())
+        && machine.canSnapshot()) {
+      disk.trimmed = entry.erase() ? applied : disk.snapshotAt;
+      disk.snapshot = machine.snapshot();
+      disk.snapshotAt = applied;
+    }
+    CompletableFuture<R> waiting = appended.remove(applied);
+    if (waiting != null) {
+      waiting.complete(result);
+    }
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    if (group.isLedBy(this) && group.beat()) {
+      bePatient();
+    } else if (world.nowMicros() >= patientUntilMicros) {
+      stepDown();
+      group.stand(this);
+    }
+    loop.after(TICK_MILLIS, this::tick);
+  }
+
+  /** A leader that is cut off may hold on for longer than the others wait for it. */
+  private void bePatient() {
+    patientUntilMicros =
+        world.nowMicros() + world.between(500 * MILLI, leader == node() ? 4 * SECOND : SECOND);
+  }
+
+  private void askUntilErased(int through, CompletableFuture<Request.Done> erased) {
+    if (closed) {
+      erased.completeExceptionally(PeerFailure.declined("the log is closed"));
+    } else if (disk.trimmed >= through) {
+      erased.complete(Request.Done.DONE);
+    } else {
+      group.askToErase(this);
+      loop.after(ERASE_MILLIS, () -> askUntilErased(through, erased));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+
+import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.net.Request;
+import io.ringstream.plan.LayoutId;
+import io.ringstream.simulation.Census.Event;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Who can reach whom, and how quickly. */
+final class Network {
+  private final World world;
+  private final long meanDelayMicros;
+  private final Map<Integer, Port> ports = new TreeMap<>();
+  private final Set<Integer> unpowered = new HashSet<>();
+  private final List<Barrier> barriers = new ArrayList<>();
+  private final Set<LayoutId> layoutsSeen = new HashSet<>();
+
+  /** What any of {@code from} sends to any of {@code to} does not arrive. */
+  record Barrier(List<Integer> from, List<Integer> to) {}
+
+  Network(World world) {
+    this.world = world;
+    this.meanDelayMicros = world.oneOf(List.of(100L, 500L, 3 * MILLI, 10 * MILLI));
+  }
+
+  long delayMicros() {
+    return 20 + world.around(meanDelayMicros);
+  }
+
+  boolean carries(int from, int to) {
+    for (Barrier barrier : barriers) {
+      if (from != to && barrier.from().contains(from) && barrier.to().contains(to)) {
+        return false;
+      }
+    }
+    return !unpowered.contains(from) && !unpowered.contains(to);
+  }
+
+  boolean joins(int one, int other) {
+    return carries(one, other) && carries(other, one);
+  }
+
+  void block(Barrier barrier, long micros) {
+    barriers.add(barrier);
+    world.after(micros, () -> barriers.remove(barrier));
+  }
+
+  void heal() {
+    barriers.clear();
+  }
+
+  void plugIn(Port port) {
+    ports.put(port.self(), port);
+    unpowered.remove(port.self());
+  }
+
+  /** A killed process has its connections reset. A machine without power just falls silent. */
+  void unplug(int node, boolean silently) {
+    Port gone = ports.remove(node);
+    if (silently) {
+      unpowered.add(node);
+    } else {
+      ports.values().forEach(port -> port.resetLinesTo(gone));
+    }
+  }
+
+  /** Null if nothing listens there. */
+  Port port(int node) {
+    return ports.get(node);
+  }
+
+  /** Counts what the nodes' own requests reveal. */
+  void overhear(int from, int to, Request<?> request) {
+    String name = request.getClass().getSimpleName();
+    world.note(
+        name.hashCode() + 31L * from + to, () -> from + " asks " + to + " " + Words.of(request));
+    if (request instanceof Poll poll
+        && poll.layout().layout() > 1
+        && layoutsSeen.add(poll.layout())) {
+      world.happened(Event.NEW_LAYOUT, poll.layout());
+    }
+    switch (name) {
+      case "Extend" -> world.happened(Event.SEAL, from);
+      case "Lost" -> world.happened(Event.FOREST_REBUILT, from);
+      case "Overflowed" -> world.happened(Event.RING_FULL, from);
+      case "Recover" -> world.happened(Event.JOURNAL_RECOVERED, from);
+      case "Borrow" -> world.happened(Event.SEGMENT_BORROWED, from);
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.simulation.Census.Event;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The clients that order cuts, mutes and taggings, watch them, and change their minds. */
+final class Operators {
+  private static final List<Order.Kind> KINDS =
+      List.of(Order.Kind.CUT, Order.Kind.TAGGING, Order.Kind.MUTE);
+
+  private final World world;
+  private final Fleet fleet;
+  private final Oracle oracle;
+  private final Map<String, Criterion> criteria = new HashMap<>();
+  private final TreeMap<Long, Order> byScope = new TreeMap<>();
+  private final Set<String> withdrawn = new HashSet<>();
+  private int unconfirmed;
+
+  Operators(World world, Fleet fleet, Oracle oracle) {
+    this.world = world;
+    this.fleet = fleet;
+    this.oracle = oracle;
+  }
+
+  void start() {
+    world.repeat(
+        world.oneOf(List.of(2, 5, 5, 30)) * SECOND,
+        fleet::isStormy,
+        () ->
+            place(world.chance(0.4) ? Order.Kind.CUT : world.oneOf(KINDS), Criterion.draw(world)));
+    world.repeat(300 * MILLI, fleet::isStormy, this::watchOne);
+    world.repeat(4 * SECOND, fleet::isStormy, this::withdrawOne);
+  }
+
+  void place(Order.Kind kind, Criterion criterion) {
+    String id = "order-" + criteria.size();
+    criteria.put(id, criterion);
+    unconfirmed++;
+    place(
+        kind,
+        id,
+        kind == Order.Kind.TAGGING ? world.oneOf(Sensors.TAGS) : null,
+        oracle.highestSeen());
+  }
+
+  /** Reads every order, and says whether all have ended and every cut is purged. */
+  void review(Consumer<Boolean> settled) {
+    review(KINDS, unconfirmed == 0, settled);
+  }
+
+  /** Call it once all orders have ended, and the fate of every batch is known. */
+  void judge() {
+    long previous = 0;
+    for (Order order : byScope.values()) {
+      if (order.state() == Order.State.DONE) {
+        assertThat(order.watermark())
+            .as("the watermark of %s", order)
+            .isGreaterThan(previous)
+            .isGreaterThanOrEqualTo(order.scope());
+        previous = order.watermark();
+      }
+      if (order.dropped() != null) {
+        long doubt =
+            criteria.get(order.id()) == Criterion.EVERYTHING ? oracle.anonymousInDoubt() : 0;
+        assertThat(order.dropped() - oracle.droppedBy(order))
+            .as("surplus in %s", order)
+            .isBetween(0L, doubt);
+      }
+      if (order.state() == Order.State.FAILED) {
+        assertThat(2 * oracle.entitiesEver())
+            .as("the most blocks needed by %s", order)
+            .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull());
+      }
+    }
+  }
+
+  private void review(List<Order.Kind> kinds, boolean soFar, Consumer<Boolean> settled) {
+    if (kinds.isEmpty()) {
+      settled.accept(soFar && byScope.values().stream().allMatch(Operators::isSettled));
+      return;
+    }
+    var known = new TreeMap<>(byScope);
+    fleet.ask(
+        node -> node.orders().list(kinds.getFirst()),
+        orders -> {
+          orders.forEach(order -> hear(order, known.get(order.scope())));
+          review(kinds.subList(1, kinds.size()), soFar, settled);
+        },
+        _ -> settled.accept(false));
+  }
+
+  private void place(Order.Kind kind, String id, String tag, long seenBefore) {
+    fleet.ask(
+        node -> node.orders().place(kind, id, criteria.get(id).cel(), tag, "operator"),
+        order -> {
+          unconfirmed--;
+          assertThat(order.scope()).as("the scope of %s", order).isGreaterThan(seenBefore);
+          hear(order, null);
+        },
+        refusal -> {
+          assertThat(refusal.code().isTemporary())
+              .as("%s may be ordered: %s", id, refusal)
+              .isTrue();
+          world.after(world.around(300 * MILLI), () -> place(kind, id, tag, seenBefore));
+        });
+  }
+
+  private void watchOne() {
+    List<Order> open =
+        byScope.values().stream().filter(order -> !isSettled(order) || world.chance(0.02)).toList();
+    if (!open.isEmpty()) {
+      Order known = world.oneOf(open);
+      fleet.ask(
+          node -> node.orders().find(kindOf(known), known.id()),
+          order -> hear(order, order.scope() == known.scope() ? known : null),
+          refusal ->
+              assertThat(refusal.code()).as("asking after %s", known).isNotEqualTo(Code.NOT_FOUND));
+    }
+  }
+
+  private void withdrawOne() {
+    List<Order> open =
+        byScope.values().stream()
+            .filter(order -> !isSettled(order) || order.kind() == Order.Kind.MUTE)
+            .toList();
+    if (!open.isEmpty()) {
+      Order known = world.oneOf(open);
+      withdrawn.add(known.id());
+      fleet.ask(
+          node -> node.orders().withdraw(kindOf(known), known.id(), "operator"),
+          order -> hear(order, null),
+          refusal ->
+              assertThat(refusal.code()).as("withdrawing %s", known).isNotEqualTo(Code.NOT_FOUND));
+    }
+  }
+
+  /** {@code knownBefore} is what had been heard of the order before the request was sent. */
+  private void hear(Order order, Order knownBefore) {
+    oracle.saw(order.scope());
+    if (knownBefore != null && hasEnded(knownBefore)) {
+      assertThat(hasEnded(order)).as("%s stays ended", knownBefore).isTrue();
+    }
+    Order known = byScope.get(order.scope());
+    if (known == null || !hasEnded(known)) {
+      byScope.put(order.scope(), order);
+      noteEnd(order);
+    } else if (hasEnded(order)) {
+      assertThat(outcome(order)).isEqualTo(outcome(known));
+      byScope.put(order.scope(), known.purged() ? known : order);
+    }
+  }
+
+  private void noteEnd(Order order) {
+    switch (order.state()) {
+      case DONE -> {
+        oracle.tookEffect(order, criteria.get(order.id()));
+        world.happened(
+            switch (order.kind()) {
+              case CUT -> Event.CUT_DONE;
+              case TAGGING -> Event.TAGGING_DONE;
+              case MUTE -> Event.MUTE_DONE;
+              case UNMUTE -> Event.MUTE_LIFTED;
+            },
+            order);
+      }
+      case CANCELLED -> {
+        assertThat(withdrawn).contains(order.id());
+        world.happened(Event.ORDER_CANCELLED, order);
+      }
+      case FAILED -> world.happened(Event.ORDER_FAILED, order);
+      case QUEUED, RUNNING -> {}
+    }
+  }
+
+  private static List<Object> outcome(Order order) {
+    return Arrays.asList(
+        order.kind(), order.id(), order.state(), order.watermark(), order.dropped());
+  }
+
+  private static Order.Kind kindOf(Order order) {
+    return order.kind() == Order.Kind.UNMUTE ? Order.Kind.MUTE : order.kind();
+  }
+
+  private static boolean hasEnded(Order order) {
+    return order.state() != Order.State.QUEUED && order.state() != Order.State.RUNNING;
+  }
+
+  private static boolean isSettled(Order order) {
+    return hasEnded(order) && (order.dropped() == null || order.purged());
+  }
+}

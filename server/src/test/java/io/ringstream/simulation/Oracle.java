@@ -1,0 +1,165 @@
+package io.ringstream.simulation;
+
+import io.ringstream.api.Link;
+import io.ringstream.api.Order;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What the clients have been told, and what the contract makes of it. A batch's watermark may be
+ * learned long after answers that include it, so answers are judged at the end of the run.
+ */
+final class Oracle {
+  private final List<Saved> batches = new ArrayList<>();
+  private final TreeMap<Long, Effect> effectsByScope = new TreeMap<>();
+  private final List<Runnable> verdicts = new ArrayList<>();
+  private final Map<Long, Graph> graphs = new HashMap<>();
+  private final Map<Set<String>, String> groupIds = new HashMap<>();
+  private long highestSeen;
+  private long highestCutSeen;
+  private long highestAnswered = -1;
+  private int anonymousInDoubt;
+
+  private record Saved(long watermark, List<Link> links) {}
+
+  private record Effect(Order order, Criterion criterion) {}
+
+  /** No fresh answer to a question sent now may be below this, and no new batch may join it. */
+  long highestSeen() {
+    return highestSeen;
+  }
+
+  /** No answer at all may be below this. */
+  long highestCutSeen() {
+    return highestCutSeen;
+  }
+
+  void saw(long watermark) {
+    highestSeen = Math.max(highestSeen, watermark);
+  }
+
+  void answered(long watermark) {
+    saw(watermark);
+    highestAnswered = Math.max(highestAnswered, watermark);
+  }
+
+  boolean hasAnsweredSinceLastOrder() {
+    return highestAnswered
+        >= (effectsByScope.isEmpty()
+            ? 0
+            : effectsByScope.lastEntry().getValue().order().watermark());
+  }
+
+  void saved(long watermark, List<Link> links) {
+    saw(watermark);
+    batches.add(new Saved(watermark, links));
+  }
+
+  void tookEffect(Order order, Criterion criterion) {
+    saw(order.watermark());
+    effectsByScope.put(order.scope(), new Effect(order, criterion));
+    if (order.kind() == Order.Kind.CUT) {
+      highestCutSeen = Math.max(highestCutSeen, order.watermark());
+    }
+  }
+
+  /**
+   * It cannot be sent again, so it may count once or not at all. It is one link, of its own entity.
+   */
+  void lostTrackOfAnonymousBatch() {
+    anonymousInDoubt++;
+  }
+
+  int anonymousInDoubt() {
+    return anonymousInDoubt;
+  }
+
+  void judgeLater(Runnable verdict) {
+    verdicts.add(verdict);
+  }
+
+  void judge() {
+    verdicts.forEach(Runnable::run);
+  }
+
+  /** The id under which those members were first seen together. */
+  String idOf(Set<String> members, String seenNow) {
+    return members.isEmpty() ? null : groupIds.computeIfAbsent(members, _ -> seenNow);
+  }
+
+  /** Every entity that any link has named, and so a bound on any forest. */
+  long entitiesEver() {
+    return anonymousInDoubt
+        + batches.stream()
+            .flatMap(batch -> batch.links().stream())
+            .flatMap(link -> Stream.of(link.src(), link.dst()))
+            .distinct()
+            .count();
+  }
+
+  /** The links that a cut removed, and no earlier one had. */
+  long droppedBy(Order cut) {
+    List<Effect> effects = List.copyOf(effectsByScope.headMap(cut.scope(), true).values());
+    return survivors(cut.scope(), effects.subList(0, effects.size() - 1)).size()
+        - survivors(cut.scope(), effects).size();
+  }
+
+  Graph at(long watermark) {
+    return graphs.computeIfAbsent(watermark, this::workOut);
+  }
+
+  private Graph workOut(long watermark) {
+    List<Effect> effects =
+        effectsByScope.values().stream()
+            .filter(effect -> effect.order().watermark() <= watermark)
+            .toList();
+    var mutes = new LinkedHashMap<String, Criterion>();
+    for (Effect effect : effects) {
+      switch (effect.order().kind()) {
+        case MUTE -> mutes.put(effect.order().id(), effect.criterion());
+        case UNMUTE -> mutes.remove(effect.order().id());
+        case CUT, TAGGING -> {}
+      }
+    }
+    List<Link> links = survivors(watermark, effects);
+    var unmuted = new ArrayList<>(links);
+    mutes.values().forEach(mute -> unmuted.removeIf(mute.matches()));
+    return new Graph(links, unmuted, List.copyOf(mutes.keySet()));
+  }
+
+  private List<Link> survivors(long watermark, List<Effect> effects) {
+    var all = new ArrayList<Link>();
+    for (Saved batch : batches) {
+      var links = new ArrayList<>(batch.watermark() <= watermark ? batch.links() : List.of());
+      for (Effect effect : effects) {
+        if (batch.watermark() <= effect.order().scope()) {
+          apply(effect, links);
+        }
+      }
+      all.addAll(links);
+    }
+    return all;
+  }
+
+  private static void apply(Effect effect, List<Link> links) {
+    Predicate<Link> matches = effect.criterion().matches();
+    switch (effect.order().kind()) {
+      case CUT -> links.removeIf(matches);
+      case TAGGING ->
+          links.replaceAll(link -> matches.test(link) ? tagged(link, effect.order().tag()) : link);
+      case MUTE, UNMUTE -> {}
+    }
+  }
+
+  private static Link tagged(Link link, String tag) {
+    List<String> tags = Stream.concat(link.tags().stream(), Stream.of(tag)).distinct().toList();
+    return new Link(link.src(), link.dst(), link.time(), link.sensor(), tags);
+  }
+}

@@ -1,0 +1,161 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.reflect.TypeToken;
+import io.ringstream.api.Refusal;
+import io.ringstream.config.Member;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Peers;
+import io.ringstream.net.Request;
+import io.ringstream.net.Wire;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One process's view of the network. It behaves as {@code TcpPeers} does. */
+final class Port implements Peers {
+  private static final ClassValue<Class<?>> REPLY_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> request) {
+          return TypeToken.of(request)
+              .resolveType(Request.class.getTypeParameters()[0])
+              .getRawType();
+        }
+      };
+
+  private final World world;
+  private final Network network;
+  private final int self;
+  private final Life life;
+  private final Loop loop;
+  private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+  private final Map<Lane, Line> lines = new LinkedHashMap<>();
+  private final Set<Integer> known = new HashSet<>();
+
+  private record Lane(int node, boolean bulk) {}
+
+  Port(World world, Network network, int self, Life life) {
+    this.world = world;
+    this.network = network;
+    this.self = self;
+    this.life = life;
+    this.loop = life.newLoop("peers", () -> world.around(20));
+  }
+
+  @Override
+  public int self() {
+    return self;
+  }
+
+  @Override
+  public void meet(Collection<Member> members) {
+    members.forEach(member -> known.add(member.id()));
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void serve(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    handlers.put(type, request -> handler.apply(type.cast(request)));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+    network.overhear(self, node, request);
+    if (node == self) {
+      var reply = new CompletableFuture<R>();
+      Loop.relay((CompletableFuture<R>) handle(request), reply);
+      loop.after(
+          timeoutMillis,
+          () -> reply.completeExceptionally(PeerFailure.unknown("no reply in time")));
+      return reply;
+    }
+    var reply = new CompletableFuture<byte[]>();
+    var call =
+        new Line.Call(
+            request.getClass(), encode(request), world.nowMicros() + timeoutMillis * MILLI, reply);
+    loop.execute(() -> send(new Lane(node, request.bulk()), call));
+    return reply.thenApply(bytes -> (R) decode(bytes, REPLY_TYPES.get(request.getClass())));
+  }
+
+  Life life() {
+    return life;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  CompletableFuture<byte[]> handle(Line.Call call) {
+    return handle(decode(call.body(), call.type())).thenApply(this::encode);
+  }
+
+  void resetLinesTo(Port gone) {
+    lines.values().stream().filter(line -> line.leadsTo(gone)).forEach(Line::reset);
+  }
+
+  void loseOneLine() {
+    if (!lines.isEmpty()) {
+      world.oneOf(List.copyOf(lines.values())).reset();
+    }
+  }
+
+  private void send(Lane lane, Line.Call call) {
+    if (!known.contains(lane.node())) {
+      call.reply()
+          .completeExceptionally(PeerFailure.declined("node " + lane.node() + " is unknown"));
+      return;
+    }
+    lines
+        .computeIfAbsent(
+            lane, _ -> new Line(world, network, this, lane.node(), () -> lines.remove(lane)))
+        .send(call);
+  }
+
+  private CompletableFuture<?> handle(Object request) {
+    String name = request.getClass().getSimpleName();
+    return handlers
+        .getOrDefault(
+            request.getClass(),
+            _ -> failedFuture(PeerFailure.declined("the node does not serve " + name)))
+        .apply(request)
+        .whenComplete(
+            (reply, failure) -> {
+              Throwable cause = failure == null ? null : PeerFailure.cause(failure);
+              world.note(
+                  self,
+                  () -> self + " answers " + name + " " + Words.of(cause == null ? reply : cause));
+              if (cause != null && !(cause instanceof Refusal || cause instanceof PeerFailure)) {
+                world.violated("node " + self + " failed on " + Words.of(request), cause);
+              }
+            });
+  }
+
+  private byte[] encode(Object message) {
+    try {
+      return Wire.encode(message);
+    } catch (IllegalArgumentException failure) {
+      world.violated(message + " cannot be sent", failure);
+      throw failure;
+    }
+  }
+
+  private Object decode(byte[] bytes, Class<?> type) {
+    try {
+      return Wire.decode(bytes, type);
+    } catch (IllegalArgumentException failure) {
+      world.violated(type + " cannot be received", failure);
+      throw failure;
+    }
+  }
+}

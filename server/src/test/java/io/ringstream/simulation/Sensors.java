@@ -1,0 +1,238 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.Batch;
+import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.PackedChunk;
+import io.ringstream.simulation.Census.Event;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The clients that send batches, and send them again. */
+final class Sensors {
+  static final Instant EPOCH = Instant.parse("2025-06-01T00:00:00Z");
+  static final List<String> NAMES = List.of("zeek", "suricata", "dns");
+  static final List<String> TAGS = List.of("incident", "noise", "hold");
+
+  private static final int WINDOW = 64;
+  private static final ThreadLocal<ChunkBuilder> BUILDER =
+      ThreadLocal.withInitial(ChunkBuilder::new);
+
+  private final World world;
+  private final Fleet fleet;
+  private final Oracle oracle;
+  private final List<List<Sending>> byProducer = new ArrayList<>();
+  private int heavyBatchesLeft;
+  private int anonymous;
+  private int underway;
+
+  /** One batch, through all its tries. */
+  private static final class Sending {
+    final List<Link> links;
+    final Batch batch;
+    final long seenBefore;
+    final List<Sending> siblings;
+    long watermark;
+    boolean settled;
+    boolean inDoubt;
+
+    Sending(List<Link> links, Batch batch, long seenBefore, List<Sending> siblings) {
+      this.links = links;
+      this.batch = batch;
+      this.seenBefore = seenBefore;
+      this.siblings = siblings;
+    }
+  }
+
+  Sensors(World world, Fleet fleet, Oracle oracle) {
+    this.world = world;
+    this.fleet = fleet;
+    this.oracle = oracle;
+    this.heavyBatchesLeft = world.chance(0.05) ? 3 : 0;
+    for (int producers = world.between(1, 4); producers > 0; producers--) {
+      byProducer.add(new ArrayList<>());
+    }
+  }
+
+  static String entity(int number) {
+    return "host:" + number;
+  }
+
+  void start() {
+    world.repeat(
+        world.oneOf(List.of(60, 200, 200, 1_000)) * MILLI, fleet::isStormy, this::sendNext);
+    world.repeat(SECOND, fleet::isStormy, this::repeatOne);
+    world.repeat(8 * SECOND, fleet::isStormy, this::sendAnonymously);
+  }
+
+  /** Whether the fate of every batch is known. */
+  boolean areSettled() {
+    return underway == 0;
+  }
+
+  void sendNext() {
+    int producer = world.between(0, byProducer.size() - 1);
+    List<Sending> sent = byProducer.get(producer);
+    if (sent.size() >= WINDOW && !sent.get(sent.size() - WINDOW).settled) {
+      return;
+    }
+    List<Link> links = heavyBatchesLeft > 0 && world.chance(0.05) ? heavyLinks() : someLinks();
+    var origin = new Batch.Origin("producer-" + producer, sent.size(), links.hashCode());
+    var sending =
+        new Sending(
+            links, new Batch(origin, origin.producer(), pack(links)), oracle.highestSeen(), sent);
+    sent.add(sending);
+    underway++;
+    if (world.chance(0.1)) {
+      sending.inDoubt = true;
+      send(sending);
+    }
+    send(sending);
+  }
+
+  /** No drawn predicate touches it, so that not knowing its fate blurs nothing else. */
+  Link anonymousLink() {
+    String name = "lone:" + anonymous++ + ".";
+    return new Link(name, name, EPOCH.plus(Duration.ofDays(1)), "", List.of());
+  }
+
+  private void send(Sending sending) {
+    fleet.ask(
+        node -> node.links().save(sending.batch),
+        watermark -> acknowledged(sending, watermark),
+        refusal -> refused(sending, refusal));
+  }
+
+  private void acknowledged(Sending sending, long watermark) {
+    if (sending.settled) {
+      world.happened(Event.BATCH_REPEATED, sending.batch.origin());
+      assertThat(watermark)
+          .as("the watermark of %s, sent again", sending.batch.origin())
+          .isEqualTo(sending.watermark);
+      return;
+    }
+    world.happened(Event.BATCH_SAVED, sending.batch.origin() + " at " + watermark);
+    assertThat(watermark)
+        .as("the watermark of %s", sending.batch.origin())
+        .isGreaterThan(sending.seenBefore);
+    sending.watermark = watermark;
+    settle(sending);
+    oracle.saved(watermark, sending.links);
+  }
+
+  private void refused(Sending sending, Refusal refusal) {
+    boolean old = sending.siblings.size() - sending.batch.origin().sequence() > WINDOW;
+    if (!refusal.code().isTemporary() && !(old && refusal.code() == Code.SEQUENCE_TOO_OLD)) {
+      throw new AssertionError(sending.batch.origin() + " was refused for good", refusal);
+    }
+    sending.inDoubt |= refusal.code().status() != 429;
+    if (!sending.inDoubt && !sending.settled && world.chance(0.5)) {
+      settle(sending); // Nothing was saved, and the answers had better agree.
+    } else if (!sending.settled) {
+      world.after(world.around(300 * MILLI), () -> send(sending));
+    }
+  }
+
+  private void settle(Sending sending) {
+    sending.settled = true;
+    underway--;
+  }
+
+  private void repeatOne() {
+    List<Sending> saved =
+        world.oneOf(byProducer).stream().filter(sending -> sending.watermark > 0).toList();
+    if (saved.isEmpty()) {
+      return;
+    }
+    Sending sending = world.oneOf(saved);
+    if (world.chance(0.8)) {
+      send(sending);
+      return;
+    }
+    Batch.Origin first = sending.batch.origin();
+    var forged =
+        new Batch(
+            new Batch.Origin(first.producer(), first.sequence(), first.bodyHash() + 1),
+            first.producer(),
+            pack(someLinks()));
+    fleet.ask(
+        node -> node.links().save(forged),
+        _ -> fail(first + " was accepted with another body"),
+        _ -> {});
+  }
+
+  private void sendAnonymously() {
+    List<Link> links = List.of(anonymousLink());
+    underway++;
+    fleet.ask(
+        node -> node.links().save(new Batch(null, "somebody", pack(links))),
+        watermark -> {
+          underway--;
+          oracle.saved(watermark, links);
+        },
+        refusal -> {
+          underway--;
+          if (refusal.code().status() != 429) {
+            oracle.lostTrackOfAnonymousBatch();
+          }
+        });
+  }
+
+  private List<Link> someLinks() {
+    int most = 1 + fleet.shape().entities() / world.oneOf(List.of(10, 40, 100));
+    return Stream.generate(() -> link(TAGS.stream().filter(_ -> world.chance(0.2)).toList()))
+        .limit(world.chance(0.05) ? 0 : world.between(1, most))
+        .toList();
+  }
+
+  /** With tags that do not compress, a few hundred links need several messages and log entries. */
+  private List<Link> heavyLinks() {
+    heavyBatchesLeft--;
+    world.happened(Event.BATCH_IN_PIECES, "");
+    SplittableRandom noise = world.split();
+    Supplier<String> tag =
+        () -> {
+          byte[] bytes = new byte[90];
+          noise.nextBytes(bytes);
+          return Base64.getEncoder().encodeToString(bytes);
+        };
+    return Stream.generate(() -> link(Stream.generate(tag).limit(12).toList()))
+        .limit(world.between(500, 1_600))
+        .toList();
+  }
+
+  /** Half join near neighbours, which makes long chains. */
+  private Link link(List<String> tags) {
+    int entities = fleet.shape().entities();
+    int src = world.between(0, entities - 1);
+    int dst =
+        world.chance(0.5) ? (src + world.between(0, 2)) % entities : world.between(0, entities - 1);
+    Instant time = EPOCH.plusMillis(world.nowMicros() / MILLI - world.between(0, 3_000));
+    return new Link(entity(src), entity(dst), time, world.oneOf(NAMES), tags);
+  }
+
+  private List<PackedChunk> pack(List<Link> links) {
+    ChunkBuilder builder = BUILDER.get();
+    var chunks = new ArrayList<PackedChunk>();
+    for (int i = 0; i < links.size(); i++) {
+      builder.add(links.get(i));
+      if (builder.isFull() || i == links.size() - 1 || world.chance(0.05)) {
+        chunks.add(PackedChunk.of(builder.take()));
+      }
+    }
+    return chunks;
+  }
+}

@@ -1,0 +1,43 @@
+package io.ringstream.simulation;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What kind of cluster a seed makes.
+ *
+ * @param stageCapacity in blocks: tiny, so that stages seal and rings fill all the time
+ * @param entities how many names the sensors draw from
+ * @param snapshotEvery in log entries
+ * @param stallChance how often a loop is held up for a good part of a second
+ */
+record Shape(
+    int nodes,
+    int stageCapacity,
+    int entities,
+    int snapshotEvery,
+    Duration replaceAfter,
+    Duration scrubEvery,
+    long meanLatenessMicros,
+    double stallChance) {
+
+  static Shape draw(World world) {
+    int nodes = world.oneOf(List.of(1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7));
+    int capacity = world.between(4, world.oneOf(List.of(8, 30, 30, 100, 300)));
+    int percentOfRoom = world.oneOf(List.of(30, 45, 45, 70, 100, 200));
+    return new Shape(
+        nodes,
+        capacity,
+        Math.max(2, Math.max(1, nodes - 1) * capacity * percentOfRoom / 100),
+        world.oneOf(List.of(4, 20, 100, 10_000)),
+        Duration.ofSeconds(world.oneOf(List.of(3, 8, 120))),
+        Duration.ofSeconds(world.oneOf(List.of(2, 10))),
+        world.oneOf(List.of(20L, 200L, 1_000L)),
+        world.oneOf(List.of(0.0, 0.0002, 0.002)));
+  }
+
+  /** The fewest blocks in a ring that is full: a stage seals when it has no room for two more. */
+  long leastBlocksWhenFull() {
+    return Math.max(1, nodes - 1) * (stageCapacity - 1L);
+  }
+}

@@ -1,0 +1,182 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
+import io.ringstream.service.Cluster;
+import io.ringstream.simulation.Census.Event;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** One seed's run: a storm of faults and work, a calm in which all must mend, and the verdict. */
+final class Simulation {
+  private static final long MEND_WITHIN_MICROS = 90 * SECOND;
+
+  private final World world;
+  private final Fleet fleet;
+  private final Oracle oracle = new Oracle();
+  private final Sensors sensors;
+  private final Analysts analysts;
+  private final Operators operators;
+  private Object lastWord;
+
+  /** {@code trace} digests every message and reply, with its time. */
+  record Outcome(long trace, Census census) {}
+
+  private Simulation(World world, Path root) {
+    this.world = world;
+    this.fleet = new Fleet(world, Shape.draw(world), root);
+    this.sensors = new Sensors(world, fleet, oracle);
+    this.analysts = new Analysts(world, fleet, oracle);
+    this.operators = new Operators(world, fleet, oracle);
+  }
+
+  /** {@code narrator} may be null. */
+  static Outcome run(long seed, Consumer<String> narrator) {
+    var world = new World(seed, narrator);
+    try (FileSystem disks = Jimfs.newFileSystem(Configuration.unix())) {
+      new Simulation(world, disks.getPath("/")).run();
+    } catch (IOException | RuntimeException | Error failure) {
+      throw new AssertionError(
+          "Seed %d fails at %.3f s; replay it with: bin/simulate %d%n%s"
+              .formatted(seed, world.nowMicros() / (double) SECOND, seed, failure.getMessage()),
+          failure);
+    }
+    return new Outcome(world.trace(), world.census());
+  }
+
+  private void run() {
+    world.note(0, () -> fleet.shape().toString());
+    fleet.hosts().forEach(host -> world.after(world.around(100 * MILLI), host::start));
+    new Storm(world, fleet).start();
+    sensors.start();
+    analysts.start();
+    operators.start();
+    world.runFor(world.between(10 * SECOND, 45 * SECOND));
+
+    world.note(0, () -> "the storm is over");
+    fleet.calm();
+    settle();
+    if (!answersFreshly()) {
+      demandStaleAnswers();
+      operators.place(Order.Kind.CUT, Criterion.EVERYTHING);
+      settle();
+    }
+    demandEveryKindOfAnswer(Freshness.FRESH);
+
+    oracle.judge();
+    operators.judge();
+  }
+
+  private void settle() {
+    demand("every batch is acknowledged", met -> met.accept(sensors.areSettled()));
+    // A request to lift a mute may still be on its way.
+    world.runFor(3 * SECOND);
+    demand("every order has ended, and every cut is purged", operators::review);
+    for (Host host : fleet.hosts()) {
+      demand(
+          "node " + host.id() + " says that the cluster is whole",
+          met ->
+              fleet.ask(
+                  host,
+                  Cluster::status,
+                  status -> tell(met, status, status.whole()),
+                  refusal -> tell(met, refusal, false)));
+    }
+  }
+
+  /** False if the ring is full, and has reason to be. */
+  private boolean answersFreshly() {
+    demand(
+        "a fresh answer, or a full ring",
+        met ->
+            analysts
+                .summary()
+                .ask(
+                    Freshness.FRESH,
+                    answer -> tell(met, answer, true),
+                    refusal -> tell(met, refusal, refusal.code() == Code.RING_FULL)));
+    if (lastWord instanceof Answer) {
+      return true;
+    }
+    // Each entity makes at most one block of its own, and one for the set that it joins.
+    long mostBlocks = 2 * (oracle.at(Long.MAX_VALUE).entities() + oracle.anonymousInDoubt());
+    assertThat(mostBlocks)
+        .as("the most blocks that a full ring can have")
+        .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull());
+    return false;
+  }
+
+  /**
+   * A full ring answers about the past. But answers never go back, so it has none to give if it
+   * filled while catching up, after a repair or a switch; and then it must not offer any.
+   */
+  private void demandStaleAnswers() {
+    if (((Refusal) lastWord).detail().contains("allow_stale")) {
+      world.happened(Event.FULL_RING_ANSWERS, "");
+      demandEveryKindOfAnswer(new Freshness(true, 0));
+      return;
+    }
+    world.happened(Event.FULL_RING_STRANDED, "");
+    demand(
+        "a status",
+        met ->
+            fleet.ask(
+                Cluster::status,
+                status -> tell(met, status, status.whole()),
+                refusal -> tell(met, refusal, false)));
+    boolean repaired = ((Status) lastWord).generations().getFirst().layout() > 2;
+    assertThat(repaired || !oracle.hasAnsweredSinceLastOrder())
+        .as("a full ring has reason to give no stale answers")
+        .isTrue();
+  }
+
+  private void demandEveryKindOfAnswer(Freshness freshness) {
+    for (Analysts.Question question : analysts.questions()) {
+      demand(
+          "an answer with " + freshness,
+          met ->
+              question.ask(
+                  freshness,
+                  answer -> tell(met, answer, true),
+                  refusal -> tell(met, refusal, false)));
+    }
+  }
+
+  private void tell(Consumer<Boolean> met, Object word, boolean isMet) {
+    lastWord = word;
+    met.accept(isMet);
+  }
+
+  /** Tries again and again, until the attempt reports success. */
+  private void demand(String what, Consumer<Consumer<Boolean>> attempt) {
+    var met = new AtomicBoolean();
+    lastWord = "nothing";
+    insist(attempt, met);
+    if (!world.runUntil(met::get, MEND_WITHIN_MICROS)) {
+      throw new AssertionError("No progress towards: " + what + "\nLast heard: " + lastWord);
+    }
+  }
+
+  private void insist(Consumer<Consumer<Boolean>> attempt, AtomicBoolean met) {
+    attempt.accept(
+        success -> {
+          met.set(success);
+          if (!success) {
+            world.after(500 * MILLI, () -> insist(attempt, met));
+          }
+        });
+  }
+}

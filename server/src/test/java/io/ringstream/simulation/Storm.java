@@ -1,0 +1,192 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+
+import io.ringstream.service.Cluster;
+import io.ringstream.simulation.Census.Event;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The faults. Any number of nodes may be down or cut off at once, but only one at a time loses what
+ * it had on disk: the next may only once the cluster has said that it is whole again.
+ */
+final class Storm {
+  private final World world;
+  private final Fleet fleet;
+  private final List<Consumer<Host>> faults = new ArrayList<>();
+  private boolean mayLoseDisk;
+  private long mendedAfterMicros;
+
+  /** Each run has only some kinds of fault, so that the others do not always get in their way. */
+  Storm(World world, Fleet fleet) {
+    this.world = world;
+    this.fleet = fleet;
+    List<Consumer<Host>> all =
+        List.of(
+            this::crash,
+            this::losePower,
+            this::loseAllPower,
+            this::pause,
+            this::stayAway,
+            this::wipe,
+            this::rollBack,
+            this::damageFile,
+            this::damageJournal,
+            this::fillDisk,
+            this::isolate,
+            this::partition,
+            this::loseConnection,
+            this::stopLog);
+    all.stream().filter(_ -> world.chance(0.4)).forEach(faults::add);
+  }
+
+  void start() {
+    if (!faults.isEmpty()) {
+      world.repeat(
+          world.between(SECOND, 6 * SECOND),
+          fleet::isStormy,
+          () -> world.oneOf(faults).accept(world.oneOf(fleet.hosts())));
+    }
+    world.repeat(SECOND, fleet::isStormy, this::awaitRepair);
+    world.repeat(4 * SECOND, fleet::isStormy, () -> world.oneOf(fleet.hosts()).disk().backUp());
+  }
+
+  private void crash(Host host) {
+    strike(Event.CRASH, host);
+    bringDown(host, false, aWhile());
+  }
+
+  private void losePower(Host host) {
+    strike(Event.POWER_LOSS, host);
+    bringDown(host, true, aWhile());
+  }
+
+  private void loseAllPower(Host host) {
+    (world.chance(0.3) ? fleet.hosts() : List.of(host)).forEach(this::losePower);
+  }
+
+  private void stayAway(Host host) {
+    strike(Event.LONG_ABSENCE, host);
+    bringDown(host, world.chance(0.5), world.between(10 * SECOND, 30 * SECOND));
+  }
+
+  private void pause(Host host) {
+    if (host.isUp()) {
+      strike(Event.PAUSE, host);
+      host.life().pause(aWhile());
+    }
+  }
+
+  private void wipe(Host host) {
+    if (takeDisk(Event.WIPE, host, 0)) {
+      bringDown(host, false, aWhile());
+      host.disk().wipe();
+    }
+  }
+
+  private void rollBack(Host host) {
+    if (takeDisk(Event.ROLL_BACK, host, 0)) {
+      bringDown(host, false, aWhile());
+      host.disk().rollBack();
+    }
+  }
+
+  /** Until the scrub finds it, the cluster takes itself for whole; so no disk is lost after it. */
+  private void damageFile(Host host) {
+    if (takeDisk(Event.DAMAGED_FILE, host, 3_600 * SECOND)) {
+      Path file = host.disk().damage(Disk::isClosed);
+      world.note(0, () -> file + " is damaged");
+    }
+  }
+
+  /** The shards can rebuild the forest, so any number of journals may be damaged. */
+  private void damageJournal(Host host) {
+    for (Host struck : world.chance(0.5) ? fleet.hosts() : List.of(host)) {
+      Path file = struck.disk().damage(Disk::isJournal);
+      if (file != null) {
+        world.happened(Event.DAMAGED_JOURNAL, file);
+      }
+    }
+  }
+
+  private void fillDisk(Host host) {
+    strike(Event.FULL_DISK, host);
+    host.fillDisk(aWhile());
+  }
+
+  private void isolate(Host host) {
+    block(List.of(host.id()), ids().filter(id -> id != host.id()).toList());
+  }
+
+  private void partition(Host host) {
+    List<Integer> side = ids().filter(id -> id == host.id() || world.chance(0.3)).toList();
+    block(side, ids().filter(id -> !side.contains(id) && world.chance(0.8)).toList());
+  }
+
+  private void loseConnection(Host host) {
+    if (host.isUp()) {
+      strike(Event.CONNECTION_LOST, host);
+      for (int lines = world.between(1, 6); lines > 0; lines--) {
+        host.port().loseOneLine();
+      }
+    }
+  }
+
+  private void stopLog(Host host) {
+    strike(Event.LOG_STOPPED, host);
+    host.stopOneLog();
+  }
+
+  private void block(List<Integer> side, List<Integer> others) {
+    long micros = aWhile();
+    var out = new Network.Barrier(side, others);
+    var in = new Network.Barrier(others, side);
+    List<Network.Barrier> barriers =
+        world.oneOf(List.of(List.of(out), List.of(in), List.of(out, in), List.of(out, in)));
+    world.happened(Event.PARTITION, barriers + " for " + micros / MILLI + " ms");
+    barriers.forEach(barrier -> fleet.network().block(barrier, micros));
+  }
+
+  private void bringDown(Host host, boolean powerLost, long micros) {
+    host.kill(powerLost);
+    world.after(micros, host::start);
+  }
+
+  private boolean takeDisk(Event how, Host host, long hiddenMicros) {
+    if (!mayLoseDisk || fleet.hosts().size() == 1) {
+      return false;
+    }
+    strike(how, host);
+    mayLoseDisk = false;
+    // Control believes a node's last heartbeat for two seconds.
+    mendedAfterMicros = world.nowMicros() + 3 * SECOND + hiddenMicros;
+    return true;
+  }
+
+  private void awaitRepair() {
+    long askedMicros = world.nowMicros();
+    if (!mayLoseDisk && askedMicros >= mendedAfterMicros) {
+      fleet.ask(
+          Cluster::status,
+          status -> mayLoseDisk |= status.whole() && askedMicros >= mendedAfterMicros,
+          _ -> {});
+    }
+  }
+
+  private void strike(Event fault, Host host) {
+    world.happened(fault, "at node " + host.id());
+  }
+
+  private long aWhile() {
+    return world.between(MILLI, world.oneOf(List.of(300 * MILLI, 3 * SECOND, 10 * SECOND)));
+  }
+
+  private Stream<Integer> ids() {
+    return fleet.hosts().stream().map(Host::id);
+  }
+}

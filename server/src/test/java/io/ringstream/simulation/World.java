@@ -1,0 +1,130 @@
+package io.ringstream.simulation;
+
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One run's time and chance, and its notes of what happened. */
+final class World {
+  static final long MILLI = 1_000;
+  static final long SECOND = 1_000 * MILLI;
+
+  private final SplittableRandom random;
+  private final Consumer<String> narrator;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Census census = new Census();
+  private long nowMicros;
+  private long scheduled;
+  private long trace;
+  private AssertionError violation;
+
+  private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return atMicros != other.atMicros
+          ? Long.compare(atMicros, other.atMicros)
+          : Long.compare(order, other.order);
+    }
+  }
+
+  /** {@code narrator} is null if nobody listens. */
+  World(long seed, Consumer<String> narrator) {
+    this.random = new SplittableRandom(seed);
+    this.narrator = narrator;
+  }
+
+  long nowMicros() {
+    return nowMicros;
+  }
+
+  void after(long micros, Runnable action) {
+    events.add(new Event(nowMicros + micros, scheduled++, action));
+  }
+
+  /** Does {@code action} at random times, {@code meanMicros} apart, while {@code wanted}. */
+  void repeat(long meanMicros, BooleanSupplier wanted, Runnable action) {
+    after(
+        around(meanMicros),
+        () -> {
+          if (wanted.getAsBoolean()) {
+            action.run();
+            repeat(meanMicros, wanted, action);
+          }
+        });
+  }
+
+  /** False if the time passed first. */
+  boolean runUntil(BooleanSupplier done, long micros) {
+    long deadline = nowMicros + micros;
+    while (!done.getAsBoolean()) {
+      if (events.isEmpty() || events.element().atMicros() > deadline) {
+        nowMicros = deadline;
+        return false;
+      }
+      Event next = events.remove();
+      nowMicros = next.atMicros();
+      next.action().run();
+      if (violation != null) {
+        throw violation;
+      }
+    }
+    return true;
+  }
+
+  void runFor(long micros) {
+    runUntil(() -> false, micros);
+  }
+
+  /** Ends the run, even from inside a future's callback, where a throw would be swallowed. */
+  void violated(String what, Throwable cause) {
+    if (violation == null) {
+      violation = new AssertionError(what, cause);
+    }
+  }
+
+  /** Adds to the trace, by which two runs of one seed are compared. */
+  void note(long mark, Supplier<String> words) {
+    trace = Long.rotateLeft(trace * 0x9E3779B97F4A7C15L + nowMicros, 23) ^ mark;
+    if (narrator != null) {
+      narrator.accept("%10.4f %s".formatted(nowMicros / (double) SECOND, words.get()));
+    }
+  }
+
+  void happened(Census.Event event, Object where) {
+    census.count(event);
+    note(event.ordinal(), () -> event + " " + where);
+  }
+
+  long trace() {
+    return trace;
+  }
+
+  Census census() {
+    return census;
+  }
+
+  SplittableRandom split() {
+    return random.split();
+  }
+
+  boolean chance(double probability) {
+    return random.nextDouble() < probability;
+  }
+
+  /** Both ends included. */
+  int between(long lowest, long highest) {
+    return Math.toIntExact(random.nextLong(lowest, highest + 1));
+  }
+
+  /** Mostly less than the mean, and now and then several times as much. */
+  long around(long mean) {
+    return (long) (-mean * StrictMath.log(1 - random.nextDouble()));
+  }
+
+  <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
