@@ -18,6 +18,12 @@ info:
 
     A body must arrive within a minute and without stalling. A connection is closed after two idle
     minutes, or sooner if the node has too many.
+
+    Everything under `/v1` needs a bearer token: 401 without a valid one, and 403 if its role falls
+    short. A *sensor* sends links. A *viewer* asks questions, and reads orders, policies and status.
+    An *analyst* also tags, mutes, cuts and makes dry runs. An *admin* does everything.
+security:
+  - token: []
 servers:
   - url: http://127.0.0.1:7400
     description: Any node
@@ -28,6 +34,7 @@ tags:
   - {name: mutes, description: Keeping noisy links out of the groups}
   - {name: taggings, description: Tagging stored links}
   - {name: policies, description: Cuts that the cluster orders by itself}
+  - {name: access, description: Who may do what}
   - {name: cluster, description: The health of the cluster}
 
 paths:
@@ -45,7 +52,7 @@ paths:
       parameters:
         - name: Ringstream-Producer
           in: header
-          description: Who sends, in 1 to 128 bytes. It is remembered for a week after its last batch.
+          description: Who sends, in 1 to 128 bytes. Each token has its own, and each is remembered for a week after its last batch.
           schema: {type: string, minLength: 1, maxLength: 128}
         - name: Ringstream-Sequence
           in: header
@@ -730,6 +737,74 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [access]
+      summary: Every token
+      responses:
+        "200":
+          description: The tokens, by name.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tokens"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tokens/{id}:
+    put:
+      operationId: setToken
+      tags: [access]
+      summary: Create a token, give it a new secret, or retire its old one
+      description: |
+        The caller makes the secret, which is `rs_` and 64 random lower-case hexadecimal digits, and
+        sends only its SHA-256. To rotate, give the present hash as `previous_sha256`: both secrets
+        then work, until a request without that field retires the old one. A name has up to 32
+        characters, and its role never changes.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role, sha256]
+              properties:
+                role: {$ref: "#/components/schemas/Role"}
+                sha256: {$ref: "#/components/schemas/Sha256"}
+                previous_sha256: {$ref: "#/components/schemas/Sha256"}
+            example: {"role": "sensor", "sha256": "9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08"}
+      responses:
+        "200":
+          description: All the tokens that are now in force.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tokens"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: revokeToken
+      tags: [access]
+      summary: Revoke a token, unless it is the last admin
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: All the tokens that are still in force.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tokens"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -748,6 +823,9 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
 
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
   parameters:
     A:
       name: a
@@ -837,6 +915,23 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
+    Role: {enum: [sensor, viewer, analyst, admin]}
+    Sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Token:
+      type: object
+      required: [name, role, sha256, created_by, created_at]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        sha256: {$ref: "#/components/schemas/Sha256"}
+        previous_sha256: {type: [string, "null"]}
+        created_by: {type: string}
+        created_at: {type: string, format: date-time}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
     Watermark: {type: integer, minimum: 0, maximum: 9007199254740992}
     Name:
       description: An entity's name, in 1 to 512 bytes of UTF-8 without control characters.

@@ -3,6 +3,7 @@ package io.ringstream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.cli.access.TokenCommand;
 import io.ringstream.cli.ask.ConnectedCommand;
 import io.ringstream.cli.ask.GroupCommand;
 import io.ringstream.cli.ask.MembersCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PolicyCommand.class,
       StatusCommand.class,
       NodesCommand.class,
+      TokenCommand.class,
       LocalCommand.class,
       NodeCommand.class,
       CheckCommand.class

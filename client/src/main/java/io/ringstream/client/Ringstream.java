@@ -191,6 +191,10 @@ public final class Ringstream implements AutoCloseable {
     return new Nodes(transport, patience);
   }
 
+  public Tokens tokens() {
+    return new Tokens(transport, patience);
+  }
+
   public Map<String, Policy> policies() {
     return call(get("/v1/policies"), Policies.class).policies();
   }

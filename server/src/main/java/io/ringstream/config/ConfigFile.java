@@ -1,5 +1,6 @@
 package io.ringstream.config;
 
+import io.ringstream.api.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +90,8 @@ public final class ConfigFile {
         required(Setting.REPLACE_AFTER, Units::duration),
         required(Setting.SCRUB_EVERY, Units::duration),
         optional(Setting.DISK_LIMIT, Units::bytes, Long.MAX_VALUE),
-        required(Setting.TRUST_DISK, ConfigFile::flag));
+        required(Setting.TRUST_DISK, ConfigFile::flag),
+        security());
   }
 
   /** Replaces the file in one step. Every setting is explained, and unset ones are comments. */
@@ -102,6 +104,13 @@ public final class ConfigFile {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Files.writeString(draft, text);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Security security() {
+    return new Security(
+        isSet(Setting.ADMIN_TOKEN_SHA256)
+            ? required(Setting.ADMIN_TOKEN_SHA256, ConfigFile::sha256)
+            : null);
   }
 
   private boolean isSet(Setting setting) {
@@ -184,5 +193,12 @@ public final class ConfigFile {
       case "false" -> false;
       default -> throw new IllegalArgumentException("write true or false");
     };
+  }
+
+  private static String sha256(String text) {
+    if (!Secrets.isSha256(text)) {
+      throw new IllegalArgumentException("write a SHA-256 as 64 lower-case hexadecimal digits");
+    }
+    return text;
   }
 }

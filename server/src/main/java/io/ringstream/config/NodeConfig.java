@@ -26,7 +26,8 @@ public record NodeConfig(
     Duration replaceAfter,
     Duration scrubEvery,
     long diskLimitBytes,
-    boolean trustDisk) {
+    boolean trustDisk,
+    Security security) {
 
   public Member self() {
     return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();

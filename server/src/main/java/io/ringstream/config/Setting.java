@@ -10,6 +10,7 @@ public enum Setting {
   ID("", "Which of the members this node is."),
   MEMBERS("", "This node and the others, each as id@host:http-port:peer-port, between commas."),
   LISTEN("", "The address to bind. By default, this node's host among the members."),
+  ADMIN_TOKEN_SHA256("", "The hash of the token \"admin\". A new value replaces that token, once."),
   DATA("data", "The folder for all of this node's state, counted from this file's folder."),
   MEMORY("2g", "All that the process may hold resident: 1g or more."),
   FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),

@@ -12,6 +12,7 @@ import io.ringstream.plan.Placement;
 import io.ringstream.plan.Plan;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ public final class ControlClient {
   private int outsider;
   private int informant;
   private volatile boolean inTouch;
+  private volatile OptionalLong briefedAtMillis = OptionalLong.empty();
 
   public ControlClient(NodeConfig config, Endpoint endpoint, Briefing briefing) {
     this.config = config;
@@ -51,6 +53,11 @@ public final class ControlClient {
     return inTouch;
   }
 
+  /** When, by the main loop's clock, the briefing was last known to be the leader's own plan. */
+  public OptionalLong briefedAtMillis() {
+    return briefedAtMillis;
+  }
+
   int leader() {
     return search.likely();
   }
@@ -58,6 +65,8 @@ public final class ControlClient {
   private void beat(Supplier<Vitals> vitals) {
     Plan plan = briefing.latest();
     var beat = new Heartbeat(config.self(), plan == null ? 0 : plan.settledOrders(), vitals.get());
+    long sentMillis = endpoint.loop().nowMillis();
+
     endpoint
         .loop()
         .when(
@@ -66,6 +75,7 @@ public final class ControlClient {
               inTouch = true;
               briefing.noteReady(news.ready());
               Optional.ofNullable(news.revision()).ifPresent(briefing::adopt);
+              briefedAtMillis = OptionalLong.of(sentMillis);
               beat(vitals);
             },
             _ -> {

@@ -3,11 +3,13 @@ package io.ringstream.control;
 import io.ringstream.api.Order;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.api.Token;
 import io.ringstream.config.Member;
 import io.ringstream.net.Request;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.Keyring;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Revision;
 import io.ringstream.plan.StandingPolicy;
@@ -109,6 +111,16 @@ public final class ControlMessages {
       implements Request<Policies> {}
 
   public record Policies(Map<String, StandingPolicy> policies) {}
+
+  /** Creates a token, gives it a new secret or retires its old one. */
+  public record SetToken(Token token) implements Request<Keyring> {}
+
+  /** From a node whose settings name a first token that the plan has never seen. */
+  public record OfferToken(Token token) implements Request<Keyring> {}
+
+  public record RevokeToken(String name, String by, long atMillis) implements Request<Keyring> {}
+
+  public record ListTokens() implements Request<Keyring> {}
 
   /** A fresh read of the newest watermark. */
   public record Read() implements Request<Present> {}

@@ -14,14 +14,18 @@ import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Hearsay;
 import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.ListTokens;
 import io.ringstream.control.ControlMessages.Lost;
+import io.ringstream.control.ControlMessages.OfferToken;
 import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.Read;
 import io.ringstream.control.ControlMessages.Remove;
+import io.ringstream.control.ControlMessages.RevokeToken;
 import io.ringstream.control.ControlMessages.SetPolicy;
+import io.ringstream.control.ControlMessages.SetToken;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.forest.Label;
 import io.ringstream.net.Endpoint;
@@ -101,6 +105,14 @@ public final class ControlSeat {
     endpoint.serve(
         Remove.class, ask -> reign().changeMembers((all, draft) -> all.remove(draft, ask.node())));
     endpoint.serve(AskRoll.class, _ -> reign().changeMembers((_, _) -> {}));
+    endpoint.serve(
+        SetToken.class, set -> reign().tokens(draft -> TokenSteward.set(draft, set.token())));
+    endpoint.serve(
+        OfferToken.class,
+        offer -> reign().tokens(draft -> TokenSteward.offer(draft, offer.token())));
+    endpoint.serve(
+        RevokeToken.class, revoke -> reign().tokens(draft -> TokenSteward.revoke(draft, revoke)));
+    endpoint.serve(ListTokens.class, _ -> reign().tokens(_ -> {}));
     endpoint.serve(Read.class, _ -> reign().read());
     endpoint.serve(AskStatus.class, request -> reign().status(request));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);

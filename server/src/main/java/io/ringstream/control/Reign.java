@@ -32,6 +32,7 @@ import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.Keyring;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -225,6 +227,10 @@ final class Reign implements Rounds.Listener {
   CompletableFuture<Roll> changeMembers(BiConsumer<MemberSteward, Draft> change) {
     return rounds.petition(
         draft -> change.accept(members, draft), state -> members.roll(state.plan()));
+  }
+
+  CompletableFuture<Keyring> tokens(Consumer<Draft> change) {
+    return rounds.petition(change, state -> state.plan().keyring());
   }
 
   CompletableFuture<Present> read() {

@@ -2,6 +2,8 @@ package io.ringstream.gateway;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.fair.FairShare;
+import io.ringstream.fair.Sender;
 
 /**
  * Decides which requests the node has room for. It does no I/O, and any thread may call it.
@@ -36,7 +38,7 @@ final class Admission {
   }
 
   /** Opens an empty claim, unless a body of the declared length would be refused anyway. */
-  synchronized Claim admit(String sender, Cost cost, long declaredBytes) {
+  synchronized Claim admit(Sender sender, Cost cost, long declaredBytes) {
     requireAllowedLength(declaredBytes);
     if (declaredBytes > 0) {
       requireMemory(sender, 0, declaredBytes + REQUEST_BYTES);
@@ -57,7 +59,7 @@ final class Admission {
     }
   }
 
-  private void requireMemory(String sender, long heldBytes, long wantedBytes) {
+  private void requireMemory(Sender sender, long heldBytes, long wantedBytes) {
     if (!memory.everAllows(wantedBytes)) {
       throw new Refusal(
           Code.TOO_LARGE, "This batch needs more memory than a node has. Send it in parts.");
@@ -69,13 +71,13 @@ final class Admission {
 
   /** All that one request holds, from its first byte to its reply. */
   final class Claim implements AutoCloseable {
-    private final String sender;
+    private final Sender sender;
     private final Cost cost;
     private long heldBytes;
     private boolean placed;
     private boolean closed;
 
-    private Claim(String sender, Cost cost) {
+    private Claim(Sender sender, Cost cost) {
       this.sender = sender;
       this.cost = cost;
     }

@@ -1,6 +1,7 @@
 package io.ringstream.gateway;
 
 import io.ringstream.api.Link;
+import io.ringstream.fair.Sender;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -14,13 +15,15 @@ final class Call {
 
   private final HttpServerRequest request;
   private final Route route;
+  private final String token;
   private final Query query;
   private final @Nullable String producer;
   private final Admission.Claim claim;
   private final RawBody body = new RawBody();
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
-  Call(HttpServerRequest request, Route route, Admission admission) {
+  Call(HttpServerRequest request, Route route, String token, Admission admission) {
+    this.token = token;
     this.request = request;
     this.route = route;
     this.query = new Query(request.query(), route.parameters());
@@ -55,13 +58,13 @@ final class Call {
   }
 
   /** Whom to hold to a fair share. */
-  String sender() {
-    return producer != null ? producer : caller();
+  Sender sender() {
+    return new Sender(token, producer != null ? producer : request.remoteAddress().hostAddress());
   }
 
-  /** Whom to record as the author of an order. */
+  /** The name of the request's token. */
   String caller() {
-    return request.remoteAddress().hostAddress();
+    return token;
   }
 
   /** The last segment of the path, as the id of an order or a policy. */

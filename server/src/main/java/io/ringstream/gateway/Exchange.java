@@ -8,6 +8,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class Exchange {
   private @Nullable Future<Void> written;
 
   private long receivedBytes;
+  private long waitedAtDoorMillis;
 
   Exchange(HttpServerRequest request, Connection connection, Limits limits) {
     this.request = request;
@@ -41,26 +43,24 @@ final class Exchange {
     this.limits = limits;
   }
 
-  void begin(Routes routes, Admission admission) {
+  void begin(Routes routes, Door door, Admission admission) {
     if (request.decoderResult().isFailure()) {
       String fault = request.decoderResult().cause().getMessage();
       refuseAndClose(new Refusal(Code.INVALID_REQUEST, "This is not valid HTTP: " + fault));
       return;
     }
     request.handler(this::receive).endHandler(_ -> end());
-    boolean waitsToSend = request.headers().contains(HttpHeaders.EXPECT, "100-continue", true);
     try {
-      arriving = new Call(request, routes.find(request.method(), request.path()), admission);
-      if (waitsToSend) {
-        request.response().writeContinue();
+      Route route = routes.find(request.method(), request.path());
+      CompletableFuture<String> token =
+          door.admit(route.permission(), request.headers().getAll(HttpHeaders.AUTHORIZATION));
+      if (token.isDone()) {
+        enter(route, token, admission);
+      } else {
+        waitAtDoor(token, () -> enter(route, token, admission));
       }
     } catch (RuntimeException e) {
-      if (waitsToSend) {
-        // Nobody can tell whether the next bytes would be this body or another request.
-        refuseAndClose(e);
-      } else {
-        refuse(e);
-      }
+      turnAway(e);
     }
   }
 
@@ -97,6 +97,44 @@ final class Exchange {
       arriving.claim().close();
       arriving = null;
     }
+  }
+
+  private void waitAtDoor(CompletableFuture<String> token, Runnable then) {
+    long sinceNanos = System.nanoTime();
+    request.pause();
+    token.whenCompleteAsync(
+        (_, _) -> {
+          waitedAtDoorMillis = Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
+          if (written == null && connection.isOpen()) {
+            then.run();
+          }
+          request.resume();
+        },
+        connection.loop());
+  }
+
+  private void enter(Route route, CompletableFuture<String> token, Admission admission) {
+    try {
+      arriving = new Call(request, route, token.join(), admission);
+      if (waitsToSend()) {
+        request.response().writeContinue();
+      }
+    } catch (RuntimeException e) {
+      turnAway(e);
+    }
+  }
+
+  private void turnAway(RuntimeException why) {
+    if (waitsToSend()) {
+      // Nobody can tell whether the next bytes would be this body or another request.
+      refuseAndClose(why);
+    } else {
+      refuse(why);
+    }
+  }
+
+  private boolean waitsToSend() {
+    return request.headers().contains(HttpHeaders.EXPECT, "100-continue", true);
   }
 
   private void receive(Buffer piece) {
@@ -151,7 +189,9 @@ final class Exchange {
   }
 
   private ScheduledFuture<?> afterReplyTime(Runnable task) {
-    return connection.loop().schedule(task, limits.replyMillis(), MILLISECONDS);
+    return connection
+        .loop()
+        .schedule(task, limits.replyMillis() - waitedAtDoorMillis, MILLISECONDS);
   }
 
   private static Reply answer(Call call, Object value) {

@@ -33,6 +33,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private final Limits limits;
+  private final Door door;
   private final Admission admission;
   private final Ingest ingest;
   private final Routes routes;
@@ -43,6 +44,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(Cluster cluster, Limits limits) {
     ParseQueue<Runnable> parseQueue = new ParseQueue<>();
     this.limits = limits;
+    this.door = new Door(cluster.tokens());
     this.admission = new Admission(limits, parseQueue);
     this.ingest = new Ingest(cluster, parseQueue);
     this.routes = new Routes(cluster, ingest);
@@ -112,7 +114,8 @@ public final class Gateway implements AutoCloseable {
     if (connection != null) {
       Exchange exchange = new Exchange(request, connection, limits);
       if (connection.requestBegan(exchange) && !console.serve(request, exchange)) {
-        exchange.begin(routes, admission);
+
+        exchange.begin(routes, door, admission);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.api.Receipt;
+import io.ringstream.fair.Sender;
 import io.ringstream.format.Body;
 import io.ringstream.format.BodyReader;
 import io.ringstream.format.Format;
@@ -78,7 +79,7 @@ final class Ingest implements AutoCloseable {
   /** All that the parser's thread needs of a request, taken from it on the event loop. */
   private final class Job {
     private final long queuedNanos = System.nanoTime();
-    private final String sender;
+    private final Sender sender;
     private final @Nullable String producer;
     private final long sequence;
     private final @Nullable String encoding;
@@ -119,7 +120,9 @@ final class Ingest implements AutoCloseable {
 
     CompletableFuture<Receipt> save(Body body) {
       Batch.Origin origin =
-          producer == null ? null : new Batch.Origin(producer, sequence, body.hash());
+          producer == null
+              ? null
+              : Batch.Origin.of(sender.token(), producer, sequence, body.hash());
       List<Receipt.Problem> problems =
           body.firstProblems().stream()
               .map(problem -> new Receipt.Problem(problem.line(), problem.detail()))

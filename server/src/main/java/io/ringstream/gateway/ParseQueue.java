@@ -2,10 +2,9 @@ package io.ringstream.gateway;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.SequencedMap;
+import io.ringstream.fair.FairShare;
+import io.ringstream.fair.Sender;
+import io.ringstream.fair.Turns;
 
 /**
  * Bodies that wait for the parser: about a second's work at most, shared fairly, and served one
@@ -22,36 +21,32 @@ final class ParseQueue<T> {
 
   private static final double DECAY = 0.99;
 
-  private record Waiting<T>(T body, long estimateNanos) {}
+  private record Waiting<T>(Sender sender, T body, long weight) implements Turns.Item {}
 
   private final FairShare time = new FairShare(CAPACITY_NANOS);
-  private final SequencedMap<String, Queue<Waiting<T>>> turns = new LinkedHashMap<>();
+  private final Turns<Waiting<T>> turns = new Turns<>();
 
   // A first guess of 100 MB/s, heavy enough that loading the parser's classes does not swamp it.
   private double recentBytes = 4e6;
   private double recentNanos = 4e7;
 
-  synchronized void requireRoom(String sender, long bytes) {
+  synchronized void requireRoom(Sender sender, long bytes) {
     if (!time.allows(sender, estimateNanos(bytes))) {
       throw tooSlow();
     }
   }
 
-  synchronized void add(String sender, long bytes, T body) {
+  synchronized void add(Sender sender, long bytes, T body) {
     requireRoom(sender, bytes);
-    Waiting<T> waiting = new Waiting<>(body, estimateNanos(bytes));
-    time.add(sender, waiting.estimateNanos());
-    turns.computeIfAbsent(sender, _ -> new ArrayDeque<>(2)).add(waiting);
+    Waiting<T> waiting = new Waiting<>(sender, body, estimateNanos(bytes));
+    time.add(sender, waiting.weight());
+    turns.add(waiting);
   }
 
   /** Takes the oldest body of the sender whose turn it is. There must be one. */
   synchronized T next() {
-    var turn = turns.pollFirstEntry();
-    Waiting<T> waiting = turn.getValue().remove();
-    if (!turn.getValue().isEmpty()) {
-      turns.putLast(turn.getKey(), turn.getValue());
-    }
-    time.add(turn.getKey(), -waiting.estimateNanos());
+    Waiting<T> waiting = turns.takeNext();
+    time.add(waiting.sender(), -waiting.weight());
     return waiting.body();
   }
 

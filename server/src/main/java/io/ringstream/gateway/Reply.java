@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
 import io.ringstream.net.PeerFailure;
@@ -80,6 +81,9 @@ record Reply(int status, Map<String, String> headers, byte[] body) {
 
     Map<String, String> headers = new HashMap<>();
     headers.put("content-type", "application/problem+json");
+    if (refusal.code() == Code.UNAUTHENTICATED) {
+      headers.put("www-authenticate", "Bearer");
+    }
     if (refusal.code().isTemporary()) {
       headers.put("retry-after", "1");
     }

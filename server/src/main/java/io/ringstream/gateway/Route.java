@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 record Route(
     HttpMethod method,
     String path,
+    Permission permission,
     int status,
     Admission.Cost cost,
     List<String> parameters,

@@ -3,6 +3,11 @@ package io.ringstream.gateway;
 import static io.ringstream.gateway.Admission.Cost.BATCH;
 import static io.ringstream.gateway.Admission.Cost.COSTLY;
 import static io.ringstream.gateway.Admission.Cost.LIGHT;
+import static io.ringstream.gateway.Permission.ADMINISTER;
+import static io.ringstream.gateway.Permission.ASK;
+import static io.ringstream.gateway.Permission.ORDER;
+import static io.ringstream.gateway.Permission.SEND;
+import static io.ringstream.gateway.Permission.WATCH;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -27,47 +32,52 @@ final class Routes {
   private final Map<String, List<Route>> byPath;
 
   Routes(Cluster cluster, Ingest ingest) {
-    add(POST, "/v1/links", 200, BATCH, Ingest.PARAMETERS, ingest::save);
+    add(POST, "/v1/links", SEND, 200, BATCH, Ingest.PARAMETERS, ingest::save);
 
     QuestionEndpoints ask = new QuestionEndpoints(cluster);
-    add(GET, "/v1/connected", 200, LIGHT, asking("a", "b"), ask::connected);
-    add(GET, "/v1/group", 200, LIGHT, asking("entity"), ask::group);
-    add(GET, "/v1/summary", 200, LIGHT, asking(), ask::summary);
-    add(GET, "/v1/members", 200, COSTLY, asking("entity", "limit", "cursor"), ask::members);
-    add(GET, "/v1/path", 200, COSTLY, asking("a", "b", "limit"), ask::path);
-    add(POST, "/v1/lookup", 200, COSTLY, asking(), ask::lookup);
-    add(GET, "/v1/tree", 200, COSTLY, asking("entity", "limit", "cursor"), ask::tree);
-    add(GET, "/v1/groups", 200, COSTLY, asking("max_size", "limit", "cursor"), ask::groups);
-    add(GET, "/v1/histogram", 200, LIGHT, asking(), ask::histogram);
-    add(GET, "/v1/hubs", 200, COSTLY, asking("limit"), ask::hubs);
+    add(GET, "/v1/connected", ASK, 200, LIGHT, asking("a", "b"), ask::connected);
+    add(GET, "/v1/group", ASK, 200, LIGHT, asking("entity"), ask::group);
+    add(GET, "/v1/summary", ASK, 200, LIGHT, asking(), ask::summary);
+    add(GET, "/v1/members", ASK, 200, COSTLY, asking("entity", "limit", "cursor"), ask::members);
+    add(GET, "/v1/path", ASK, 200, COSTLY, asking("a", "b", "limit"), ask::path);
+    add(POST, "/v1/lookup", ASK, 200, COSTLY, asking(), ask::lookup);
+    add(GET, "/v1/tree", ASK, 200, COSTLY, asking("entity", "limit", "cursor"), ask::tree);
+    add(GET, "/v1/groups", ASK, 200, COSTLY, asking("max_size", "limit", "cursor"), ask::groups);
+    add(GET, "/v1/histogram", ASK, 200, LIGHT, asking(), ask::histogram);
+    add(GET, "/v1/hubs", ASK, 200, COSTLY, asking("limit"), ask::hubs);
 
     OrderEndpoints orders = new OrderEndpoints(cluster);
-    add(GET, "/v1/cuts", 200, LIGHT, NONE, _ -> orders.list(Kind.CUT, "cuts"));
-    add(PUT, "/v1/cuts/{id}", 202, LIGHT, NONE, orders::cut);
-    add(GET, "/v1/cuts/{id}", 200, LIGHT, NONE, orders.finding(Kind.CUT));
-    add(DELETE, "/v1/cuts/{id}", 200, LIGHT, NONE, orders.withdrawing(Kind.CUT));
-    add(POST, "/v1/dry-runs", 200, COSTLY, NONE, orders::dryRun);
+    add(GET, "/v1/cuts", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.CUT, "cuts"));
+    add(PUT, "/v1/cuts/{id}", ORDER, 202, LIGHT, NONE, orders::cut);
+    add(GET, "/v1/cuts/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.CUT));
+    add(DELETE, "/v1/cuts/{id}", ORDER, 200, LIGHT, NONE, orders.withdrawing(Kind.CUT));
+    add(POST, "/v1/dry-runs", ORDER, 200, COSTLY, NONE, orders::dryRun);
 
-    add(GET, "/v1/mutes", 200, LIGHT, NONE, _ -> orders.list(Kind.MUTE, "mutes"));
-    add(PUT, "/v1/mutes/{id}", 202, LIGHT, NONE, orders::mute);
-    add(GET, "/v1/mutes/{id}", 200, LIGHT, NONE, orders.finding(Kind.MUTE));
-    add(DELETE, "/v1/mutes/{id}", 202, LIGHT, NONE, orders.withdrawing(Kind.MUTE));
+    add(GET, "/v1/mutes", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.MUTE, "mutes"));
+    add(PUT, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, orders::mute);
+    add(GET, "/v1/mutes/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.MUTE));
+    add(DELETE, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, orders.withdrawing(Kind.MUTE));
 
-    add(GET, "/v1/taggings", 200, LIGHT, NONE, _ -> orders.list(Kind.TAGGING, "taggings"));
-    add(PUT, "/v1/taggings/{id}", 202, LIGHT, NONE, orders::tag);
-    add(GET, "/v1/taggings/{id}", 200, LIGHT, NONE, orders.finding(Kind.TAGGING));
-    add(DELETE, "/v1/taggings/{id}", 200, LIGHT, NONE, orders.withdrawing(Kind.TAGGING));
+    add(GET, "/v1/taggings", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.TAGGING, "taggings"));
+    add(PUT, "/v1/taggings/{id}", ORDER, 202, LIGHT, NONE, orders::tag);
+    add(GET, "/v1/taggings/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.TAGGING));
+    add(DELETE, "/v1/taggings/{id}", ORDER, 200, LIGHT, NONE, orders.withdrawing(Kind.TAGGING));
 
-    add(GET, "/v1/policies", 200, LIGHT, NONE, _ -> orders.policies());
-    add(PUT, "/v1/policies/{id}", 200, LIGHT, NONE, orders::setPolicy);
-    add(DELETE, "/v1/policies/{id}", 200, LIGHT, NONE, orders::removePolicy);
+    add(GET, "/v1/policies", ASK, 200, LIGHT, NONE, _ -> orders.policies());
+    add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::setPolicy);
+    add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::removePolicy);
 
     NodeEndpoints nodes = new NodeEndpoints(cluster);
-    add(GET, "/v1/nodes", 200, LIGHT, NONE, _ -> cluster.nodes().roll());
-    add(PUT, "/v1/nodes/{id}", 200, LIGHT, NONE, nodes::set);
-    add(DELETE, "/v1/nodes/{id}", 200, LIGHT, NONE, nodes::remove);
+    add(GET, "/v1/nodes", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().roll());
+    add(PUT, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::set);
+    add(DELETE, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::remove);
 
-    add(GET, "/v1/status", 200, LIGHT, NONE, _ -> cluster.status());
+    TokenEndpoints tokens = new TokenEndpoints(cluster);
+    add(GET, "/v1/tokens", ADMINISTER, 200, LIGHT, NONE, _ -> tokens.list());
+    add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
+    add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
+
+    add(GET, "/v1/status", WATCH, 200, LIGHT, NONE, _ -> cluster.status());
 
     byPath = all.stream().collect(groupingBy(Route::path));
   }
@@ -98,11 +108,12 @@ final class Routes {
   private void add(
       HttpMethod method,
       String path,
+      Permission permission,
       int status,
       Admission.Cost cost,
       List<String> parameters,
       Route.Endpoint endpoint) {
-    all.add(new Route(method, path, status, cost, parameters, endpoint));
+    all.add(new Route(method, path, permission, status, cost, parameters, endpoint));
   }
 
   private static List<String> asking(String... own) {

@@ -1,5 +1,6 @@
 package io.ringstream.link;
 
+import io.ringstream.fair.Sender;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,12 +8,22 @@ import org.jspecify.annotations.Nullable;
  * The links of one request, checked and packed. It is saved whole or not at all.
  *
  * @param origin absent if the sender gave no producer and sequence
- * @param sender whom to hold to a fair share: the producer, or else the client's address
  */
-public record Batch(@Nullable Origin origin, String sender, List<PackedChunk> chunks) {
+public record Batch(@Nullable Origin origin, Sender sender, List<PackedChunk> chunks) {
 
   /** What tells a retry from a new batch. {@code bodyHash} is of the body once decompressed. */
-  public record Origin(String producer, long sequence, long bodyHash) {}
+  public record Origin(String producer, long sequence, long bodyHash) {
+    /**
+     * Each token has producers of its own. It goes by the token's name, which outlasts its secrets.
+     */
+    public static Origin of(String token, String producer, long sequence, long bodyHash) {
+      return new Origin(token + "/" + producer, sequence, bodyHash);
+    }
+
+    public static String tokenOf(String producer) {
+      return producer.substring(0, Math.max(0, producer.indexOf('/')));
+    }
+  }
 
   public int links() {
     return chunks.stream().mapToInt(PackedChunk::links).sum();

@@ -15,6 +15,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 
 /** A node's folder: locked, known to be this node's own, and watched for space. */
@@ -36,6 +37,7 @@ final class DataFolder {
     Path data = config.data();
     try {
       Durably.createDirectories(data);
+      Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
       FileLock taken =
           FileChannel.open(
                   data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)

@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import io.ringstream.access.TokenDesk;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.config.NodeConfig;
@@ -45,6 +46,7 @@ public final class Node implements Cluster {
   private final Inquiry inquiry;
   private final OrderDesk desk;
   private String lastAdvice = "";
+  private final TokenDesk tokens;
 
   public Node(NodeConfig config, Surroundings world) {
     Loops loops = world.loops();
@@ -73,6 +75,7 @@ public final class Node implements Cluster {
     this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());
     new PolicyRunner(loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
     briefing.watch(loops.main(), this::advise);
+    this.tokens = new TokenDesk(config, loops.main(), briefing, control, world.calendar());
     control.startHeartbeats(this::vitals);
   }
 
@@ -94,6 +97,11 @@ public final class Node implements Cluster {
   @Override
   public Nodes nodes() {
     return asMember(new MemberDesk(control));
+  }
+
+  @Override
+  public Tokens tokens() {
+    return tokens;
   }
 
   @Override

@@ -33,7 +33,8 @@ public record Plan(
     Generation serving,
     @Nullable Generation building,
     List<Directive> orders,
-    Map<String, StandingPolicy> policies) {
+    Map<String, StandingPolicy> policies,
+    Keyring keyring) {
 
   /** The number of control's group; each shard's group has the shard's number. */
   public static final int CONTROL_GROUP = -1;
@@ -57,7 +58,8 @@ public record Plan(
         Generation.empty(1, 0, shards.size()),
         null,
         List.of(),
-        Map.of());
+        Map.of(),
+        Keyring.EMPTY);
   }
 
   public static Placement foundingPlacement(List<Member> founders, int first) {
@@ -145,8 +147,8 @@ public record Plan(
 
   public Plan withVersion(long next) {
     return new Plan(
-        next, key, members, draining, removed, control, shards, serving, building, orders,
-        policies);
+        next, key, members, draining, removed, control, shards, serving, building, orders, policies,
+        keyring);
   }
 
   public Plan withMembers(List<Member> all, List<Integer> leaving) {
@@ -154,7 +156,8 @@ public record Plan(
         memberIds().stream().filter(id -> all.stream().noneMatch(member -> member.id() == id));
     List<Integer> gone = Stream.concat(removed.stream(), leftOut).toList();
     return new Plan(
-        version, key, all, leaving, gone, control, shards, serving, building, orders, policies);
+        version, key, all, leaving, gone, control, shards, serving, building, orders, policies,
+        keyring);
   }
 
   public Plan withPlacement(int group, Placement placement) {
@@ -173,13 +176,14 @@ public record Plan(
         serving,
         building,
         orders,
-        policies);
+        policies,
+        keyring);
   }
 
   public Plan withGenerations(Generation answering, @Nullable Generation next) {
     return new Plan(
         version, key, members, draining, removed, control, shards, answering, next, orders,
-        policies);
+        policies, keyring);
   }
 
   /** Replaces the generation that has the same id. */
@@ -201,7 +205,8 @@ public record Plan(
         serving,
         building,
         List.copyOf(all),
-        policies);
+        policies,
+        keyring);
   }
 
   /** Replaces the order that has the same number, or adds the next one. */
@@ -217,6 +222,13 @@ public record Plan(
 
   public Plan withPolicies(Map<String, StandingPolicy> all) {
     return new Plan(
-        version, key, members, draining, removed, control, shards, serving, building, orders, all);
+        version, key, members, draining, removed, control, shards, serving, building, orders, all,
+        keyring);
+  }
+
+  public Plan withKeyring(Keyring tokens) {
+    return new Plan(
+        version, key, members, draining, removed, control, shards, serving, building, orders,
+        policies, tokens);
   }
 }

@@ -7,9 +7,11 @@ import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.api.Token;
 import io.ringstream.link.Batch;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ public interface Cluster {
   Orders orders();
 
   Nodes nodes();
+
+  Tokens tokens();
 
   /** Never fails: a node that is out of touch says so. */
   CompletableFuture<Status> status();
@@ -106,5 +110,27 @@ public interface Cluster {
     CompletableFuture<Roll> drain(int node, String by);
 
     CompletableFuture<Roll> remove(int node, String by);
+  }
+
+  /** Says who is calling. Changes return all the tokens that are then in force. */
+  interface Tokens {
+    /** A node that has not heard from control for this long stops trusting the tokens it knows. */
+    long LEASE_MILLIS = 10_000;
+
+    /** The same for its status and metrics, which operators need most when control is down. */
+    long HEALTH_LEASE_MILLIS = 3_600_000;
+
+    /** The token, if this node can vouch for it by itself. Otherwise {@link #confirm} knows. */
+    Optional<Token> recognise(String sha256, boolean forHealth);
+
+    /** Asks control, so it sees every change that was made before. Takes two seconds at most. */
+    CompletableFuture<Optional<Token>> confirm(String sha256);
+
+    CompletableFuture<List<Token>> list();
+
+    CompletableFuture<List<Token>> set(
+        String name, Token.Role role, String sha256, @Nullable String previousSha256, String by);
+
+    CompletableFuture<List<Token>> revoke(String name, String by);
   }
 }

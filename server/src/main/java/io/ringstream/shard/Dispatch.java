@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.fair.Sender;
 import io.ringstream.link.Batch;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.LeaderSearch;
@@ -84,7 +85,7 @@ public final class Dispatch implements Cluster.Links {
   }
 
   private CompletableFuture<Saved> send(
-      int node, int shard, String sender, List<Piece> pieces, long timeoutMillis) {
+      int node, int shard, Sender sender, List<Piece> pieces, long timeoutMillis) {
     CompletableFuture<Saved> reply =
         endpoint.peers().call(node, new Save(shard, sender, pieces.getFirst()), timeoutMillis);
     if (pieces.size() == 1) {

@@ -13,7 +13,6 @@ import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Wire;
-import io.ringstream.shard.FairQueue.Waiting;
 import io.ringstream.shard.ShardMessages.Save;
 import io.ringstream.shard.ShardMessages.Saved;
 import java.util.ArrayDeque;

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.fair.Turns;
 import io.ringstream.net.PeerFailure;
-import io.ringstream.shard.FairQueue.Waiting;
 import io.ringstream.shard.ShardMessages.Save;
 import io.ringstream.shard.ShardMessages.Saved;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ final class Lobby {
   private static final long MAX_ARRIVAL_MILLIS = 4_000;
 
   private final Room room;
-  private final FairQueue queue = new FairQueue();
+  private final Turns<Waiting> queue = new Turns<>();
   private final Map<Long, Arriving> arriving = new HashMap<>();
 
   /** The memory that all of a node's lobbies share. */
@@ -96,7 +96,9 @@ final class Lobby {
   }
 
   void expire(long nowMillis, Supplier<RuntimeException> why) {
-    queue.takeOlderThan(nowMillis - MAX_WAIT_MILLIS).forEach(batch -> refuse(batch, why.get()));
+    queue
+        .takeWhile(batch -> batch.sinceMillis() < nowMillis - MAX_WAIT_MILLIS)
+        .forEach(batch -> refuse(batch, why.get()));
     List.copyOf(arriving.keySet()).stream()
         .filter(
             batch ->

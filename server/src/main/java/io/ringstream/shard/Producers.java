@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Producers {
   static final int WINDOW = 64;
+
+  /** A token may have this many producers for each place that it leaves to other tokens. */
+  private static final int HELD_PER_FREE = 8;
+
   private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SWEEP_EVERY_MILLIS = Duration.ofHours(1).toMillis();
   private static final int SEQUENCE = 0;
@@ -34,6 +38,7 @@ final class Producers {
 
   private final long memoryMillis;
   private final Map<String, Producer> byName = new HashMap<>();
+  private final Map<String, Integer> countByToken = new HashMap<>();
   private final TreeMap<Long, Producer> unstampedByEnd = new TreeMap<>();
   private long clockMillis;
 
@@ -71,12 +76,11 @@ final class Producers {
     return 160 + (long) FIELDS * Long.BYTES * Math.ceilDiv(WINDOW, shards);
   }
 
-  int size() {
-    return byName.size();
-  }
-
-  boolean knows(String producer) {
-    return byName.containsKey(producer);
+  /** Whether it is known, or its token has yet to use up its share of {@code places}. */
+  boolean hasPlaceFor(String producer, long places) {
+    return byName.containsKey(producer)
+        || countByToken.getOrDefault(Batch.Origin.tokenOf(producer), 0)
+            < HELD_PER_FREE * (places - byName.size() - 1);
   }
 
   /** Null if the batch is new. */
@@ -110,7 +114,7 @@ final class Producers {
   }
 
   void remember(Batch.Origin origin, long end) {
-    Producer producer = byName.computeIfAbsent(origin.producer(), _ -> new Producer());
+    Producer producer = byName.computeIfAbsent(origin.producer(), this::enrol);
     long oldest = Math.max(producer.newest(), origin.sequence()) - WINDOW + 1;
     long[] kept = new long[producer.receipts.length + FIELDS];
     int length = 0;
@@ -147,6 +151,8 @@ final class Producers {
     clockMillis += elapsedMillis;
     if (sweep) {
       byName.values().removeIf(producer -> clockMillis - producer.lastSeenMillis > memoryMillis);
+      countByToken.clear();
+      byName.keySet().forEach(this::count);
     }
   }
 
@@ -165,6 +171,7 @@ final class Producers {
 
   void clear() {
     byName.clear();
+    countByToken.clear();
     unstampedByEnd.clear();
     clockMillis = 0;
   }
@@ -173,8 +180,7 @@ final class Producers {
     clear();
     clockMillis = in.readLong();
     for (int left = in.readInt(); left > 0; left--) {
-      var producer = new Producer();
-      byName.put(in.readUTF(), producer);
+      Producer producer = byName.computeIfAbsent(in.readUTF(), this::enrol);
       producer.lastSeenMillis = in.readLong();
       producer.receipts = new long[FIELDS * in.readUnsignedByte()];
       for (int at = 0; at < producer.receipts.length; at++) {
@@ -184,5 +190,14 @@ final class Producers {
         }
       }
     }
+  }
+
+  private Producer enrol(String name) {
+    count(name);
+    return new Producer();
+  }
+
+  private void count(String name) {
+    countByToken.merge(Batch.Origin.tokenOf(name), 1, Integer::sum);
   }
 }

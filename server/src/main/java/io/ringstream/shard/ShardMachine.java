@@ -88,10 +88,10 @@ public final class ShardMachine implements Machine<List<Receipt>> {
 
   /** Null if the batch is new, and there is room to remember it. */
   synchronized @Nullable Receipt recall(Batch.Origin origin, long maxProducers) {
-    return producers.size() >= maxProducers && !producers.knows(origin.producer())
+    return !producers.hasPlaceFor(origin.producer(), maxProducers)
         ? new Receipt.Refused(
             Code.TOO_MANY_PRODUCERS,
-            "The cluster remembers as many producers as it can: use a known producer, or give the nodes more memory.")
+            "The cluster remembers as many of this token's producers as it can: use a known producer, or give the nodes more memory.")
         : producers.recall(origin);
   }
 

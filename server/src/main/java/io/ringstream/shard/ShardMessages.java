@@ -1,6 +1,7 @@
 package io.ringstream.shard;
 
 import io.ringstream.api.Link;
+import io.ringstream.fair.Sender;
 import io.ringstream.net.Request;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
@@ -12,7 +13,7 @@ public final class ShardMessages {
   private ShardMessages() {}
 
   /** To the leader. Only the reply to a batch's last piece has a watermark. */
-  record Save(int shard, String sender, Piece piece) implements Request<Saved> {
+  record Save(int shard, Sender sender, Piece piece) implements Request<Saved> {
     @Override
     public boolean bulk() {
       return piece.bytes() > 64 * 1024;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.fair.Sender;
 import io.ringstream.gateway.Admission.Claim;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,23 +30,23 @@ class AdmissionTest {
 
   @Test
   void aBatchThatUnpacksTo64MibFitsAQuietNode() {
-    Claim claim = admission.admit("s", BATCH, 16 * MIB);
+    Claim claim = admission.admit(client("s"), BATCH, 16 * MIB);
 
     assertThat(refusalOf(() -> claim.growTo(64 * MIB))).isNull();
   }
 
   @Test
   void whatCouldNeverFitIsNotWorthSendingAgain() {
-    assertThat(refusalOf(() -> admission.admit("s", BATCH, 16 * MIB + 1)))
+    assertThat(refusalOf(() -> admission.admit(client("s"), BATCH, 16 * MIB + 1)))
         .isEqualTo(Code.TOO_LARGE);
-    assertThat(refusalOf(() -> admission.admit("s", BATCH, 0).growTo(ROOM)))
+    assertThat(refusalOf(() -> admission.admit(client("s"), BATCH, 0).growTo(ROOM)))
         .isEqualTo(Code.TOO_LARGE);
   }
 
   @Test
   void aDeclaredLengthReservesNothing() {
     for (int i = 0; i < 100; i++) {
-      admission.admit("slow", BATCH, 16 * MIB);
+      admission.admit(client("slow"), BATCH, 16 * MIB);
     }
     assertThat(admission.heldBytes()).isZero();
   }
@@ -54,7 +55,8 @@ class AdmissionTest {
   void aFloodIsRefusedByItsHeadAndLeavesRoomForOthers() {
     takeAll("flood");
 
-    assertThat(refusalOf(() -> admission.admit("flood", BATCH, MIB))).isEqualTo(Code.BACKPRESSURE);
+    assertThat(refusalOf(() -> admission.admit(client("flood"), BATCH, MIB)))
+        .isEqualTo(Code.BACKPRESSURE);
     assertThat(takeAll("other").size()).isGreaterThanOrEqualTo(6);
   }
 
@@ -73,26 +75,30 @@ class AdmissionTest {
 
   @Test
   void aLongParseQueueRefusesBatchesButNotQuestions() {
-    while (refusalOf(() -> queue.add("flood", MIB, "body")) == null) {}
+    while (refusalOf(() -> queue.add(client("flood"), MIB, "body")) == null) {}
 
-    assertThat(refusalOf(() -> admission.admit("flood", BATCH, MIB))).isEqualTo(Code.BACKPRESSURE);
-    assertThat(refusalOf(() -> admission.admit("flood", COSTLY, MIB))).isNull();
+    assertThat(refusalOf(() -> admission.admit(client("flood"), BATCH, MIB)))
+        .isEqualTo(Code.BACKPRESSURE);
+    assertThat(refusalOf(() -> admission.admit(client("flood"), COSTLY, MIB))).isNull();
   }
 
   @Test
   void questionsHaveACapAndCostlyOnesALowerOne() {
-    Claim first = admission.admit("a", COSTLY, 0);
+    Claim first = admission.admit(client("a"), COSTLY, 0);
     first.start();
-    admission.admit("a", COSTLY, 0).start();
-    assertThat(refusalOf(admission.admit("a", COSTLY, 0)::start)).isEqualTo(Code.BACKPRESSURE);
-    admission.admit("a", LIGHT, 0).start();
-    assertThat(refusalOf(admission.admit("a", LIGHT, 0)::start)).isEqualTo(Code.BACKPRESSURE);
-    assertThat(refusalOf(admission.admit("a", BATCH, 0)::start)).isNull();
+    admission.admit(client("a"), COSTLY, 0).start();
+    assertThat(refusalOf(admission.admit(client("a"), COSTLY, 0)::start))
+        .isEqualTo(Code.BACKPRESSURE);
+    admission.admit(client("a"), LIGHT, 0).start();
+    assertThat(refusalOf(admission.admit(client("a"), LIGHT, 0)::start))
+        .isEqualTo(Code.BACKPRESSURE);
+    assertThat(refusalOf(admission.admit(client("a"), BATCH, 0)::start)).isNull();
 
     first.close();
     first.close();
-    assertThat(refusalOf(admission.admit("a", COSTLY, 0)::start)).isNull();
-    assertThat(refusalOf(admission.admit("a", LIGHT, 0)::start)).isEqualTo(Code.BACKPRESSURE);
+    assertThat(refusalOf(admission.admit(client("a"), COSTLY, 0)::start)).isNull();
+    assertThat(refusalOf(admission.admit(client("a"), LIGHT, 0)::start))
+        .isEqualTo(Code.BACKPRESSURE);
   }
 
   @Property(tries = 100)
@@ -100,7 +106,7 @@ class AdmissionTest {
     Random random = new Random(seed);
     List<Claim> claims = new ArrayList<>();
     for (int step = 0; step < 300; step++) {
-      claims.add(admission.admit("s" + random.nextInt(5), BATCH, 0));
+      claims.add(admission.admit(client("s" + random.nextInt(5)), BATCH, 0));
       Claim claim = claims.get(random.nextInt(claims.size()));
       long bytes = random.nextLong(1L << random.nextInt(1, 27));
       switch (random.nextInt(5)) {
@@ -118,7 +124,7 @@ class AdmissionTest {
   private List<Claim> takeAll(String sender) {
     List<Claim> claims = new ArrayList<>();
     while (true) {
-      Claim claim = admission.admit(sender, BATCH, 0);
+      Claim claim = admission.admit(client(sender), BATCH, 0);
       if (refusalOf(() -> claim.growTo(MIB)) != null) {
         return claims;
       }
@@ -133,5 +139,9 @@ class AdmissionTest {
     } catch (Refusal refusal) {
       return refusal.code();
     }
+  }
+
+  private static Sender client(String name) {
+    return new Sender("sensors", name);
   }
 }

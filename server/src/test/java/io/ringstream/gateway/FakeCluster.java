@@ -1,5 +1,7 @@
 package io.ringstream.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ringstream.api.Answer;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
@@ -7,20 +9,31 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Roll;
+import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
+import io.ringstream.api.Token;
 import io.ringstream.link.Batch;
 import io.ringstream.service.Cluster;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Records what the gateway asks, and gives made-up answers once {@link #gate} lets it. */
 final class FakeCluster
-    implements Cluster, Cluster.Links, Cluster.Questions, Cluster.Orders, Cluster.Nodes {
+    implements Cluster,
+        Cluster.Links,
+        Cluster.Questions,
+        Cluster.Orders,
+        Cluster.Nodes,
+        Cluster.Tokens {
   static final long WATERMARK = 42;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00.125Z");
   private static final List<String> MUTES = List.of("resolvers");
@@ -29,6 +42,14 @@ final class FakeCluster
   private static final Answer.Groups GROUPS =
       new Answer.Groups(
           WATERMARK, false, MUTES, List.of(new Answer.Listed("g", 3, "a")), false, null);
+
+  /** The secret of each role's token, which has the role's name. */
+  static final Map<Token.Role, String> SECRETS =
+      Stream.of(Token.Role.values())
+          .collect(Collectors.toMap(role -> role, _ -> Secrets.generate()));
+
+  /** If set, the node knows no token by itself, and control answers once this completes. */
+  volatile CompletableFuture<Void> confirmation;
 
   final List<Batch> batches = new CopyOnWriteArrayList<>();
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
@@ -193,6 +214,61 @@ final class FakeCluster
   @Override
   public CompletableFuture<Map<String, Policy>> setPolicy(String id, Policy policy, String by) {
     return answer(policy == null ? Map.of() : Map.of(id, policy), "setPolicy", id, policy, by);
+  }
+
+  @Override
+  public Tokens tokens() {
+    return this;
+  }
+
+  @Override
+  public Optional<Token> recognise(String sha256, boolean forHealth) {
+    return confirmation == null ? accepting(sha256) : Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Token>> confirm(String sha256) {
+    return confirmation == null
+        ? completedFuture(accepting(sha256))
+        : confirmation.thenApply(_ -> accepting(sha256));
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> list() {
+    return answer(List.of(token(Token.Role.ADMIN)), "tokens");
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> set(
+      String name, Token.Role role, String sha256, String previousSha256, String by) {
+    return answer(
+        List.of(new Token(name, role, sha256, previousSha256, by, TIME)),
+        "setToken",
+        name,
+        role,
+        by);
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> revoke(String name, String by) {
+    return answer(List.of(), "revoke", name, by);
+  }
+
+  private static Optional<Token> accepting(String sha256) {
+    return SECRETS.keySet().stream()
+        .map(FakeCluster::token)
+        .filter(token -> token.accepts(sha256))
+        .findFirst();
+  }
+
+  private static Token token(Token.Role role) {
+    return new Token(
+        role.name().toLowerCase(Locale.ROOT),
+        role,
+        Secrets.sha256(SECRETS.get(role)),
+        null,
+        "me",
+        TIME);
   }
 
   private static Order done(Order.Kind kind, String id) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.fair.Sender;
 import io.ringstream.gateway.Wire.Response;
 import io.ringstream.link.Batch;
 import io.ringstream.link.Chunk;
@@ -34,7 +35,7 @@ class LinksOverHttpTest extends GatewayFixture {
     assertThat(reply.status()).isEqualTo(200);
     assertThat(reply.json()).hasToString("{\"watermark\":42,\"links\":3}");
     assertThat(cluster.batches.getFirst().origin()).isNull();
-    assertThat(cluster.batches.getFirst().sender()).isEqualTo("127.0.0.1");
+    assertThat(cluster.batches.getFirst().sender()).isEqualTo(new Sender("admin", "127.0.0.1"));
   }
 
   @Test
@@ -52,7 +53,7 @@ class LinksOverHttpTest extends GatewayFixture {
     assertThat(cluster.batches)
         .hasSize(3)
         .extracting(Batch::origin)
-        .containsOnly(new Batch.Origin("café", 1L << 53, hash));
+        .containsOnly(new Batch.Origin("admin/café", 1L << 53, hash));
   }
 
   @Test

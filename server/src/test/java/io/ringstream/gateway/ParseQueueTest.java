@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static io.ringstream.gateway.AdmissionTest.refusalOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.fair.Sender;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,7 @@ class ParseQueueTest {
   @Test
   void sendersTakeTurns() {
     Stream.of("a1", "a2", "a3", "b1", "c1", "b2")
-        .forEach(body -> queue.add(body.substring(0, 1), BODY_BYTES, body));
+        .forEach(body -> queue.add(client(body.substring(0, 1)), BODY_BYTES, body));
 
     assertThat(Stream.generate(queue::next).limit(6))
         .containsExactly("a1", "b1", "c1", "a2", "b2", "a3");
@@ -35,7 +36,7 @@ class ParseQueueTest {
   @Test
   void aNewcomerGetsInBehindOneBodyOfAFlood() {
     fill("flood");
-    queue.add("newcomer", BODY_BYTES, "newcomer");
+    queue.add(client("newcomer"), BODY_BYTES, "newcomer");
 
     assertThat(Stream.generate(queue::next).limit(2)).containsExactly("flood", "newcomer");
   }
@@ -44,7 +45,7 @@ class ParseQueueTest {
   void anEmptyQueueTakesAnyBodyHoweverSlowTheParser() {
     eachBodyTakesMillis(5000);
     for (int i = 0; i < 3; i++) {
-      queue.add("s", Limits.MAX_BODY_BYTES, "large");
+      queue.add(client("s"), Limits.MAX_BODY_BYTES, "large");
       assertThat(queue.next()).isEqualTo("large");
     }
   }
@@ -57,9 +58,13 @@ class ParseQueueTest {
 
   private int fill(String sender) {
     int bodies = 0;
-    while (refusalOf(() -> queue.add(sender, BODY_BYTES, sender)) == null) {
+    while (refusalOf(() -> queue.add(client(sender), BODY_BYTES, sender)) == null) {
       bodies++;
     }
     return bodies;
+  }
+
+  private static Sender client(String name) {
+    return new Sender("sensors", name);
   }
 }

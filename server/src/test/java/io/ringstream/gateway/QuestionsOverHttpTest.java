@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order.Kind;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Token;
 import io.ringstream.config.MemoryBudget;
 import io.ringstream.config.StartFailure;
 import io.ringstream.gateway.Wire.Response;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class QuestionsOverHttpTest extends GatewayFixture {
-  private static final String ME = "127.0.0.1";
+  private static final String ME = "admin";
   private Wire wire;
 
   @BeforeEach
@@ -134,10 +135,14 @@ class QuestionsOverHttpTest extends GatewayFixture {
 
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+    String rest =
+        " HTTP/1.1\r\nHost: t\r\nAuthorization: Bearer "
+            + FakeCluster.SECRETS.get(Token.Role.ADMIN)
+            + "\r\n";
     wire.write(
-        "GET /v1/summary HTTP/1.1\r\nHost: t\r\n\r\n"
+        ("GET /v1/summary" + rest + "\r\n")
             + "POST /nothing HTTP/1.1\r\nHost: t\r\nContent-Length: 2\r\n\r\n{}"
-            + ("POST /v1/links HTTP/1.1\r\nHost: t\r\nContent-Length: " + LINK.length())
+            + ("POST /v1/links" + rest + "Content-Length: " + LINK.length())
             + ("\r\n\r\n" + LINK));
 
     assertThat(wire.read().json().has("largest")).isTrue();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ringstream.api.Json;
+import io.ringstream.api.Token;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,12 +25,19 @@ final class Wire implements AutoCloseable {
 
   private final Socket socket;
   private final InputStream in;
+  private String secret = FakeCluster.SECRETS.get(Token.Role.ADMIN);
 
   Wire(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(30_000);
     socket.setTcpNoDelay(true);
     in = new BufferedInputStream(socket.getInputStream());
+  }
+
+  /** Null sends no token. */
+  Wire bearing(String token) {
+    secret = token;
+    return this;
   }
 
   Response get(String target) throws IOException {
@@ -48,6 +56,9 @@ final class Wire implements AutoCloseable {
 
   Wire head(String methodAndTarget, String... headers) throws IOException {
     StringBuilder head = new StringBuilder(methodAndTarget).append(" HTTP/1.1\r\nHost: test\r\n");
+    if (secret != null) {
+      head.append("Authorization: Bearer ").append(secret).append("\r\n");
+    }
     for (String header : headers) {
       head.append(header).append("\r\n");
     }

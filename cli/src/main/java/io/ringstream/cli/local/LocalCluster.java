@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.api.Secrets;
 import io.ringstream.client.Ringstream;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -150,9 +152,13 @@ public final class LocalCluster {
   /** Writes every node's settings, once all have been checked. */
   private Manifest configure(Plan plan) throws IOException {
     Manifest before = Manifest.isIn(dir) ? Manifest.read(dir) : null;
+    String token = before == null || before.token() == null ? Secrets.generate() : before.token();
     var files = new ArrayList<ConfigFile>();
     var nodes = new ArrayList<Manifest.Node>();
     for (ConfigFile file : before == null ? founders(plan) : settingsOf(before)) {
+      if (before == null || before.token() == null) {
+        file = file.with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(token));
+      }
       for (var setting : plan.settings().entrySet()) {
         file = file.with(setting.getKey(), setting.getValue());
       }
@@ -164,11 +170,12 @@ public final class LocalCluster {
     }
     for (int id = 0; id < files.size(); id++) {
       Files.createDirectories(Path.of(nodes.get(id).data()));
+      node(id).makeFolder();
       files.get(id).write();
     }
     return before == null
-        ? new Manifest(null, plan.pin(), nodes)
-        : new Manifest(before.token(), plan.pin() == null ? before.pin() : plan.pin(), nodes);
+        ? new Manifest(token, plan.pin(), nodes)
+        : new Manifest(token, plan.pin() == null ? before.pin() : plan.pin(), nodes);
   }
 
   /** Every node is told of the newcomer, so that none could found a second cluster after a wipe. */
@@ -183,7 +190,7 @@ public final class LocalCluster {
                 .max()
                 .orElseThrow();
     members.add(new Member(id, LOOPBACK, port, port + 1));
-    Files.createDirectories(node(id).folder());
+    node(id).makeFolder();
     ConfigFile added =
         files
             .getLast()

@@ -1,5 +1,7 @@
 package io.ringstream.cli.local;
 
+import java.nio.file.attribute.PosixFilePermissions;
+
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -28,7 +30,12 @@ record LocalNode(Path dir, int id) {
     return dir.resolve("node-" + id);
   }
 
-  Path configFile() {
+  /** For its owner alone: without TLS, the cluster's name in the settings is all that a peer shows. */
+void makeFolder() throws IOException {
+ Files.setPosixFilePermissions(Files.createDirectories(folder()), PosixFilePermissions.fromString("rwx------"));
+}
+
+Path configFile() {
     return folder().resolve("node.conf");
   }
 

@@ -1,5 +1,7 @@
 package io.ringstream.harness.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.api.Json;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
@@ -90,6 +92,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path dir() {
     return dir;
+  }
+
+  /** The secret of the admin token. */
+  public String token() {
+    return requireNonNull(listing().token());
   }
 
   public Client client() {

@@ -1,0 +1,76 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** The cluster's tokens, for an admin. Secrets are made here, and only their hashes are sent. */
+public final class Tokens {
+  private static final String PATH = "/v1/tokens";
+
+  private final Transport transport;
+  private final Duration patience;
+
+  private record Listing(List<Token> tokens) {}
+
+  Tokens(Transport transport, Duration patience) {
+    this.transport = transport;
+    this.patience = patience;
+  }
+
+  public List<Token> list() {
+    return call(new Request("GET", PATH));
+  }
+
+  /** Returns its secret, which nobody can find out again. */
+  public String create(String name, Token.Role role) {
+    String secret = Secrets.generate();
+    set(name, Map.of("role", role, "sha256", Secrets.sha256(secret)));
+    return secret;
+  }
+
+  /** Returns a new secret. The present one works too, until it is retired. */
+  public String rotate(String name) {
+    Token token = find(name);
+    String secret = Secrets.generate();
+    set(
+        name,
+        Map.of(
+            "role",
+            token.role(),
+            "sha256",
+            Secrets.sha256(secret),
+            "previous_sha256",
+            token.sha256()));
+    return secret;
+  }
+
+  /** Ends the secret that the last rotation left in force. */
+  public void retire(String name) {
+    Token token = find(name);
+    set(name, Map.of("role", token.role(), "sha256", token.sha256()));
+  }
+
+  public void revoke(String name) {
+    call(new Request("DELETE", PATH, find(name).name()));
+  }
+
+  private Token find(String name) {
+    return list().stream()
+        .filter(token -> token.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new Refusal(Code.NOT_FOUND, "There is no token named " + name + "."));
+  }
+
+  private void set(String name, Map<String, Object> body) {
+    call(new Request("PUT", PATH, name).json(body));
+  }
+
+  private List<Token> call(Request request) {
+    return transport.call(request, Listing.class, patience).tokens();
+  }
+}

@@ -1,0 +1,80 @@
+package io.ringstream.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token;
+import io.ringstream.service.Cluster;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Lets a request in, or not, by its token. Nothing of its body has been read yet. */
+final class Door {
+  /** Who calls an open route. No token can have this name. */
+  private static final String ANYONE = "(anyone)";
+
+  private static final String SCHEME = "Bearer ";
+
+  /** Anyone can make a request wait here, and each may hold a few read buffers while it does. */
+  private static final int MAX_WAITING = 16;
+
+  private final Cluster.Tokens tokens;
+  private final Semaphore places = new Semaphore(MAX_WAITING);
+
+  Door(Cluster.Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  /**
+   * The token's name. It is there at once, unless control must be asked. It may throw a refusal.
+   */
+  CompletableFuture<String> admit(Permission needed, List<String> authorization) {
+    if (needed == Permission.OPEN) {
+      return completedFuture(ANYONE);
+    }
+    String sha256 = Secrets.sha256(secret(authorization));
+    Optional<Token> known = tokens.recognise(sha256, needed.isForHealth());
+    if (known.isPresent()) {
+      return completedFuture(permitted(known.get(), needed));
+    }
+    if (!places.tryAcquire()) {
+      throw Refusal.unavailable("This node cannot check that token just now. Send it again.");
+    }
+    return tokens
+        .confirm(sha256)
+        .whenComplete((_, _) -> places.release())
+        .thenApply(token -> permitted(token.orElseThrow(Door::unknown), needed));
+  }
+
+  private static String secret(List<String> authorization) {
+    if (authorization.size() != 1
+        || !authorization.getFirst().regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw new Refusal(
+          Code.UNAUTHENTICATED, "This needs a token, sent as Authorization: Bearer TOKEN.");
+    }
+    String secret = authorization.getFirst().substring(SCHEME.length()).strip();
+    if (!Secrets.isWellFormed(secret)) {
+      throw unknown();
+    }
+    return secret;
+  }
+
+  private static String permitted(Token token, Permission needed) {
+    if (!needed.isHeldBy(token.role())) {
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "The token %s has the role %s, which may not do this."
+              .formatted(token.name(), token.role().name().toLowerCase(Locale.ROOT)));
+    }
+    return token.name();
+  }
+
+  private static Refusal unknown() {
+    return new Refusal(Code.UNAUTHENTICATED, "That token is unknown, or has been revoked.");
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token;
+import io.ringstream.service.Cluster;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Lists, sets and revokes tokens. The caller makes the secret, so a retry sets the same one. */
+final class TokenEndpoints {
+  /** It is part of each of its producers' names, which shards keep in memory. */
+  private static final int MAX_NAME_CHARS = 32;
+
+  record Listing(List<Token> tokens) {}
+
+  private final Cluster cluster;
+
+  TokenEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<Listing> list() {
+    return cluster.tokens().list().thenApply(Listing::new);
+  }
+
+  CompletableFuture<Listing> set(Call call) {
+    String name = Text.label("id", call.id(), 1, MAX_NAME_CHARS);
+    JsonBody body = call.json().only("role", "sha256", "previous_sha256");
+    String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
+    return cluster
+        .tokens()
+        .set(name, role(body.text("role")), sha256(body, "sha256"), previous, call.caller())
+        .thenApply(Listing::new);
+  }
+
+  CompletableFuture<Listing> revoke(Call call) {
+    return cluster.tokens().revoke(call.id(), call.caller()).thenApply(Listing::new);
+  }
+
+  private static Token.Role role(String word) {
+    return Stream.of(Token.Role.values())
+        .filter(role -> role.name().toLowerCase(Locale.ROOT).equals(word))
+        .findFirst()
+        .orElseThrow(() -> Text.invalid("role", "must be sensor, viewer, analyst or admin"));
+  }
+
+  private static String sha256(JsonBody body, String field) {
+    if (!Secrets.isSha256(body.text(field))) {
+      throw Text.invalid(field, "must be 64 lower-case hexadecimal digits");
+    }
+    return body.text(field);
+  }
+}
