@@ -22,7 +22,7 @@ final class Rules {
         effects.stream().filter(e -> e.watermark() <= watermark).map(Effect::instruction).toList();
     this.mutes =
         inForce.stream()
-            .filter(order -> order.kind() == Kind.MUTE && !inForce.contains(order.lifting()))
+            .filter(order -> order.kind() == Kind.MUTE && !isLifted(order, inForce))
             .toArray(Instruction[]::new);
   }
 
@@ -65,5 +65,9 @@ final class Rules {
       }
     }
     return false;
+  }
+
+  private static boolean isLifted(Instruction mute, List<Instruction> inForce) {
+    return inForce.stream().anyMatch(it -> it.kind() == Kind.UNMUTE && it.id().equals(mute.id()));
   }
 }

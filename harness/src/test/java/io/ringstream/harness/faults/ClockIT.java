@@ -4,8 +4,10 @@ import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -53,7 +55,7 @@ class ClockIT {
             Files.move(
                 Files.writeString(folder.resolve("clock.new"), "%+dh\n".formatted(hours)),
                 folder.resolve("clock"),
-                java.nio.file.StandardCopyOption.ATOMIC_MOVE));
+                StandardCopyOption.ATOMIC_MOVE));
     Instant wanted = Instant.now().plus(Duration.ofHours(hours));
     drill.await(
         "node " + node + " to be " + hours + " hours off",
@@ -71,7 +73,7 @@ class ClockIT {
                 .getOutputStream()
                 .write(
                     "What time is it, please?"
-                        .getBytes(java.nio.charset.StandardCharsets.US_ASCII));
+                        .getBytes(StandardCharsets.US_ASCII));
           }
         });
     String last =

@@ -3,46 +3,58 @@ package io.ringstream.harness.faults;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
-/** What a failing disk does to a file. Both strike in the middle of the part that is in use. */
+/** What a failing disk does to a file.  */
 enum Damage {
   FLIPPED_BIT,
   TRUNCATION;
 
+  private static final String TERM = "\nterm=";
+
   /** Returns a test of whether the file has since been mended or thrown away. */
   BooleanSupplier strike(Path path) {
     byte[] before = Io.get(() -> Files.readAllBytes(path));
-    int used = before.length;
-    while (before[used - 1] == 0) {
-      used--;
-    }
-    int middle = used / 2;
+    int spot = spot(before);
     Io.run(
         () -> {
           try (var file = new RandomAccessFile(path.toFile(), "rw")) {
             if (this == TRUNCATION) {
-              file.setLength(middle);
+              file.setLength(spot);
             } else {
-              file.seek(middle);
-              file.write(before[middle] ^ 0x10);
+              file.seek(spot);
+              file.write(before[spot] ^ 0x10);
             }
           }
         });
-    return () -> !isStillDamaged(path, before, middle);
+    return () -> !isStillDamaged(path, before, spot);
   }
 
-  private boolean isStillDamaged(Path path, byte[] before, int middle) {
+  /** The middle of the part that is in use; but half of a vote is a comment, so there its term. */
+  private static int spot(byte[] bytes) {
+    String text = new String(bytes, StandardCharsets.ISO_8859_1);
+    if (text.startsWith("#") && text.contains(TERM)) {
+      return text.indexOf(TERM) + TERM.length();
+    }
+    int used = bytes.length;
+    while (bytes[used - 1] == 0) {
+      used--;
+    }
+    return used / 2;
+  }
+
+  private boolean isStillDamaged(Path path, byte[] before, int spot) {
     try {
       byte[] now = Files.readAllBytes(path);
-      return Arrays.mismatch(before, now) == middle
+      return Arrays.mismatch(before, now) == spot
           && (this == TRUNCATION
-              ? now.length == middle
-              : now.length > middle && now[middle] == (before[middle] ^ 0x10));
+              ? now.length == spot
+              : now.length > spot && now[spot] == (before[spot] ^ 0x10));
     } catch (NoSuchFileException _) {
       return false;
     } catch (IOException e) {

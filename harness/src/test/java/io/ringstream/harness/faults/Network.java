@@ -13,6 +13,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -172,7 +173,7 @@ final class Network implements AutoCloseable {
             work.run();
           } catch (IOException
               | InterruptedException
-              | java.util.concurrent.RejectedExecutionException _) {
+              | RejectedExecutionException _) {
             // A node has hung up or died, or the test is over.
           }
         });
