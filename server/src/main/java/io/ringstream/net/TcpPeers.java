@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -36,6 +38,9 @@ public final class TcpPeers implements Peers, AutoCloseable {
   private static final int HELLO_MILLIS = 10_000;
   private static final WriteBufferWaterMark SOCKET_QUEUE =
       new WriteBufferWaterMark(64 * 1024, 128 * 1024);
+  // Netty's default allocator gets, and zeroes, fresh memory for most large writes.
+  private static final ByteBufAllocator BUFFERS =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 8, 0, 0, false);
   private static final ClassValue<Class<?>> REPLY_TYPES =
       new ClassValue<>() {
         @Override
@@ -204,6 +209,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setWriteBufferWaterMark(SOCKET_QUEUE);
+        channel.config().setAllocator(BUFFERS);
         channel
             .config()
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 256 * 1024));

@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.ringstream.api.Refusal;
-import io.ringstream.api.Status;
 import io.ringstream.api.Secrets;
+import io.ringstream.api.Status;
 import io.ringstream.client.Ringstream;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
@@ -17,7 +17,6 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

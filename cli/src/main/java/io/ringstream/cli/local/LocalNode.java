@@ -1,7 +1,5 @@
 package io.ringstream.cli.local;
 
-import java.nio.file.attribute.PosixFilePermissions;
-
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -13,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,12 +29,15 @@ record LocalNode(Path dir, int id) {
     return dir.resolve("node-" + id);
   }
 
-  /** For its owner alone: without TLS, the cluster's name in the settings is all that a peer shows. */
-void makeFolder() throws IOException {
- Files.setPosixFilePermissions(Files.createDirectories(folder()), PosixFilePermissions.fromString("rwx------"));
-}
+  /**
+   * For its owner alone: without TLS, the cluster's name in the settings is all that a peer shows.
+   */
+  void makeFolder() throws IOException {
+    Files.setPosixFilePermissions(
+        Files.createDirectories(folder()), PosixFilePermissions.fromString("rwx------"));
+  }
 
-Path configFile() {
+  Path configFile() {
     return folder().resolve("node.conf");
   }
 

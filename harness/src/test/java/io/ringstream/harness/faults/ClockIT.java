@@ -71,9 +71,7 @@ class ClockIT {
           try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket
                 .getOutputStream()
-                .write(
-                    "What time is it, please?"
-                        .getBytes(StandardCharsets.US_ASCII));
+                .write("What time is it, please?".getBytes(StandardCharsets.US_ASCII));
           }
         });
     String last =

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
-/** What a failing disk does to a file.  */
+/** What a failing disk does to a file. */
 enum Damage {
   FLIPPED_BIT,
   TRUNCATION;

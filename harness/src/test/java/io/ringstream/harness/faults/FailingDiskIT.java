@@ -1,6 +1,7 @@
 package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;

@@ -171,9 +171,7 @@ final class Network implements AutoCloseable {
         () -> {
           try {
             work.run();
-          } catch (IOException
-              | InterruptedException
-              | RejectedExecutionException _) {
+          } catch (IOException | InterruptedException | RejectedExecutionException _) {
             // A node has hung up or died, or the test is over.
           }
         });

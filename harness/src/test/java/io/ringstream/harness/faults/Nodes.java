@@ -1,6 +1,7 @@
 package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;

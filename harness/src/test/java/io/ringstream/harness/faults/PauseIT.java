@@ -1,6 +1,7 @@
 package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.history.Instruction;
 import java.time.Duration;
