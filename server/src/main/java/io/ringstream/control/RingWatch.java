@@ -62,13 +62,14 @@ final class RingWatch {
         .map(Heard::progress);
   }
 
-  /** Whether it stands at the newest watermark, or one that was the newest a moment ago. */
+  /** Whether it is known to stand at the newest watermark, or one that was so a moment ago. */
   boolean hasCaughtUp(Generation generation, long newest) {
     long reached = stoodAt(generation);
     Map.Entry<Long, Long> next = millisByWatermark.higherEntry(reached);
-    return reached == newest
-        || (millisByWatermark.floorKey(reached) != null
-            && (next == null || clock.getAsLong() - next.getValue() < CAUGHT_UP_MILLIS));
+    boolean recent =
+        millisByWatermark.floorKey(reached) != null
+            && (next == null || clock.getAsLong() - next.getValue() < CAUGHT_UP_MILLIS);
+    return progress(generation).isPresent() && (reached == newest || recent);
   }
 
   /**
