@@ -62,7 +62,7 @@ final class Analysts {
         "summary",
         Cluster.Questions::summary,
         (answer, graph) -> {
-          long lone = answer.links() - graph.links();
+          long lone = answer.links() - graph.links().size();
           assertThat(lone)
               .as("links beyond those acknowledged")
               .isBetween(0L, (long) oracle.anonymousInDoubt());

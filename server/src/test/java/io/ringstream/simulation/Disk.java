@@ -1,5 +1,11 @@
 package io.ringstream.simulation;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import io.ringstream.api.Link;
+import io.ringstream.store.LinkStore;
+import io.ringstream.store.Segment;
+
 import com.google.common.collect.Maps;
 import io.ringstream.disk.Durably;
 import java.io.IOException;
@@ -88,7 +94,23 @@ final class Disk {
     return file;
   }
 
-  List<Path> files(Predicate<Path> kind) {
+  /** Reads them as a node would on starting, so the node must not be used afterwards. */
+List<Link> linksInSegments() {
+var links = new ArrayList<Link>();
+for (Path folder : tree(data).stream().filter(path -> path.getFileName().toString().endsWith("links")).toList()) {
+try (LinkStore store = LinkStore.open(folder, Integer.MAX_VALUE)) {
+for (Segment segment : store.segments().stream().filter(store::scrub).toList()) {
+store.read(segment.span(), Integer.MAX_VALUE).stream()
+.filter(stored -> stored.links() > 0)
+.map(stored -> stored.chunk().unpack())
+.forEach(chunk -> IntStream.range(0, chunk.size()).mapToObj(chunk::link).forEach(links::add));
+}
+}
+}
+return links;
+}
+
+private List<Path> files(Predicate<Path> kind) {
     return tree(data).stream().filter(Files::isRegularFile).filter(kind).toList();
   }
 

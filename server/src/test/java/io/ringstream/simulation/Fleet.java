@@ -40,7 +40,7 @@ final class Fleet {
     for (Member member : members) {
       hosts.add(
           new Host(
-              world, this, member.id(), members, new Disk(world, root.resolve(member.host()))));
+              world, this, member.id(), members.subList(0, Math.max(shape.founders(), member.id() + 1)), new Disk(world, root.resolve(member.host()))));
     }
   }
 
@@ -90,7 +90,7 @@ final class Fleet {
     var reply = new CompletableFuture<T>();
     if (host.isUp()) {
       Cluster node = host.node();
-      host.port().loop().execute(() -> Loop.relay(request.apply(node), reply));
+      Loop.relay(host.port().loop().submit(() -> request.apply(node)), reply);
     }
     world.after(
         host.isUp() ? PATIENCE_MICROS : MILLI,

@@ -22,9 +22,7 @@ final class Graph {
     unmuted.forEach(this::join);
   }
 
-  long links() {
-    return links.size();
-  }
+  List<Link> links() { return links; }
 
   List<String> mutes() {
     return mutes;

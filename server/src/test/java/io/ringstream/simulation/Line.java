@@ -26,7 +26,8 @@ final class Line {
   private final List<Call> calls = new ArrayList<>();
   private final Pipe out;
   private final Pipe back;
-  private Port far;
+  private Port listener;
+private Port far;
   private int silentTicks;
   private boolean ticking;
   private boolean closed;
@@ -45,7 +46,7 @@ final class Line {
   }
 
   boolean leadsTo(Port port) {
-    return far == port;
+    return listener == port;
   }
 
   void send(Call call) {
@@ -65,15 +66,15 @@ final class Line {
   }
 
   private void greet() {
-    Port listener = network.port(node);
-    if (listener == null) {
+    listener = network.port(node);
+ if (listener == null) {
       reset();
     } else {
-      listener.loop().execute(() -> back.put(() -> near.loop().execute(() -> greeted(listener))));
+      listener.loop().execute(() -> back.put(() -> near.loop().execute(this::greeted)));
     }
   }
 
-  private void greeted(Port listener) {
+  private void greeted() {
     if (!closed) {
       far = listener;
       calls.forEach(this::transmit);
@@ -108,7 +109,7 @@ final class Line {
   }
 
   private void tick() {
-    Port listener = far == null ? network.port(node) : far;
+    
     boolean answers =
         listener != null && listener.life().isAwake() && network.joins(near.self(), node);
     silentTicks = answers ? 0 : silentTicks + 1;

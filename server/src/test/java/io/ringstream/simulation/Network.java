@@ -82,9 +82,7 @@ final class Network {
     world.note(
         name.hashCode() + 31L * from + to, () -> from + " asks " + to + " " + Words.of(request));
     if (request instanceof Poll poll
-        && poll.layout().layout() > 1
-        && layoutsSeen.add(poll.layout())) {
-      world.happened(Event.NEW_LAYOUT, poll.layout());
+        && layoutsSeen.add(poll.layout())) { world.happened(poll.layout().layout() > 1 ? Event.NEW_LAYOUT : Event.GENERATION_STARTED, poll.layout());
     }
     switch (name) {
       case "Extend" -> world.happened(Event.SEAL, from);

@@ -82,7 +82,7 @@ final class Operators {
       if (order.state() == Order.State.FAILED) {
         assertThat(2 * oracle.entitiesEver())
             .as("the most blocks needed by %s", order)
-            .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull());
+            .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull(fleet.shape().fewestWorkers()));
       }
     }
   }

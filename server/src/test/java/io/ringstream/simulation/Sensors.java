@@ -103,7 +103,11 @@ final class Sensors {
     send(sending);
   }
 
-  /** No drawn predicate touches it, so that not knowing its fate blurs nothing else. */
+  static boolean isAnonymous(Link link) {
+return link.sensor().isEmpty();
+}
+
+/** No drawn predicate touches it, so that not knowing its fate blurs nothing else. */
   Link anonymousLink() {
     String name = "lone:" + anonymous++ + ".";
     return new Link(name, name, EPOCH.plus(Duration.ofDays(1)), "", List.of());

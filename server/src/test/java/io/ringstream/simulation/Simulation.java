@@ -1,5 +1,10 @@
 package io.ringstream.simulation;
 
+import java.util.stream.Collectors;
+import io.ringstream.api.Link;
+import java.util.List;
+import java.util.Set;
+
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,7 +73,10 @@ final class Simulation {
 
     world.note(0, () -> "the storm is over");
     fleet.calm();
-    settle();
+// A request to drain a node or to lift a mute may still be on its way.
+world.runFor(10 * SECOND);
+demand("every node is a working member", met -> fleet.ask(node -> node.nodes().admit(fleet.hosts().getLast().id(), "operator"), roll -> tell(met, roll, true), refusal -> tell(met, refusal, false)));
+settle();
     if (!answersFreshly()) {
       demandStaleAnswers();
       operators.place(Order.Kind.CUT, Criterion.EVERYTHING);
@@ -78,12 +86,26 @@ final class Simulation {
 
     oracle.judge();
     operators.judge();
-  }
+judgeDisks();
+}
+
+/** Every cut has been reported purged. */
+private void judgeDisks() {
+Set<Link> survivors = oracle.at(Long.MAX_VALUE).links().stream().map(Simulation::untagged).collect(Collectors.toSet());
+for (Host host : fleet.hosts()) {
+for (Link link : host.disk().linksInSegments()) {
+assertThat(Sensors.isAnonymous(link) || survivors.contains(untagged(link))).as("node %d may keep %s", host.id(), link).isTrue();
+}
+}
+}
+
+private static Link untagged(Link link) {
+return new Link(link.src(), link.dst(), link.time(), link.sensor(), List.of());
+}
 
   private void settle() {
     demand("every batch is acknowledged", met -> met.accept(sensors.areSettled()));
-    // A request to lift a mute may still be on its way.
-    world.runFor(3 * SECOND);
+    
     demand("every order has ended, and every cut is purged", operators::review);
     for (Host host : fleet.hosts()) {
       demand(
@@ -115,7 +137,7 @@ final class Simulation {
     long mostBlocks = 2 * (oracle.at(Long.MAX_VALUE).entities() + oracle.anonymousInDoubt());
     assertThat(mostBlocks)
         .as("the most blocks that a full ring can have")
-        .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull());
+        .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull(fleet.shape().nodes()));
     return false;
   }
 

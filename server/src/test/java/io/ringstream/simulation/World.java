@@ -20,6 +20,7 @@ final class World {
   private long scheduled;
   private long trace;
   private AssertionError violation;
+private Consumer<Census.Event> watcher = _ -> {};
 
   private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
     @Override
@@ -95,10 +96,15 @@ final class World {
 
   void happened(Census.Event event, Object where) {
     census.count(event);
+watcher.accept(event);
     note(event.ordinal(), () -> event + " " + where);
   }
 
-  long trace() {
+  void watch(Consumer<Census.Event> listener) {
+watcher = listener;
+}
+
+long trace() {
     return trace;
   }
 
