@@ -25,6 +25,7 @@ public final class Configs {
         replaceAfter,
         scrubEvery,
         Long.MAX_VALUE,
-        false);
+        false,
+        new Security(null));
   }
 }

@@ -114,7 +114,7 @@ final class Forest implements AutoCloseable {
     var names = new ArrayList<String>();
     while (!rest.isEmpty()) {
       for (Stage stage : stages.reversed()) {
-        rest = stage.evidence().unfold(rest, page);
+        rest = stage.evidence().unfold(rest, page, false);
       }
       int listed = (int) rest.stream().takeWhile(Portion.Entity.class::isInstance).count();
       assertThat(listed).isEqualTo(Math.min(page, seen.size() - names.size()));

@@ -80,9 +80,9 @@ class ProducersTest {
   void aProducerThatSendsOnceAWeekIsRememberedByEveryShardAndASilentOneIsForgotten() {
     producers.remember(origin(0), 10);
     producers.age(Duration.ofDays(7L * SHARDS).toMillis());
-    assertThat(producers.knows("sensor")).isTrue();
+    assertThat(producers.recall(origin(0))).isNotNull();
     producers.age(Duration.ofDays(8).toMillis());
-    assertThat(producers.size()).isZero();
+    assertThat(producers.recall(origin(0))).isNull();
   }
 
   private static Batch.Origin origin(long sequence) {

@@ -1,22 +1,21 @@
 package io.ringstream.simulation;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
+import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
+import io.ringstream.disk.Durably;
 import io.ringstream.store.LinkStore;
 import io.ringstream.store.Segment;
-
-import com.google.common.collect.Maps;
-import io.ringstream.disk.Durably;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A node's folder, in memory, with its part of each log; and all that can befall them. */
@@ -95,22 +94,27 @@ final class Disk {
   }
 
   /** Reads them as a node would on starting, so the node must not be used afterwards. */
-List<Link> linksInSegments() {
-var links = new ArrayList<Link>();
-for (Path folder : tree(data).stream().filter(path -> path.getFileName().toString().endsWith("links")).toList()) {
-try (LinkStore store = LinkStore.open(folder, Integer.MAX_VALUE)) {
-for (Segment segment : store.segments().stream().filter(store::scrub).toList()) {
-store.read(segment.span(), Integer.MAX_VALUE).stream()
-.filter(stored -> stored.links() > 0)
-.map(stored -> stored.chunk().unpack())
-.forEach(chunk -> IntStream.range(0, chunk.size()).mapToObj(chunk::link).forEach(links::add));
-}
-}
-}
-return links;
-}
+  List<Link> linksInSegments() {
+    var links = new ArrayList<Link>();
+    for (Path folder :
+        tree(data).stream()
+            .filter(path -> path.getFileName().toString().endsWith("links"))
+            .toList()) {
+      try (LinkStore store = LinkStore.open(folder, Integer.MAX_VALUE)) {
+        for (Segment segment : store.segments().stream().filter(store::scrub).toList()) {
+          store.read(segment.span(), Integer.MAX_VALUE).stream()
+              .filter(stored -> stored.links() > 0)
+              .map(stored -> stored.chunk().unpack())
+              .forEach(
+                  chunk ->
+                      IntStream.range(0, chunk.size()).mapToObj(chunk::link).forEach(links::add));
+        }
+      }
+    }
+    return links;
+  }
 
-private List<Path> files(Predicate<Path> kind) {
+  private List<Path> files(Predicate<Path> kind) {
     return tree(data).stream().filter(Files::isRegularFile).filter(kind).toList();
   }
 

@@ -40,7 +40,11 @@ final class Fleet {
     for (Member member : members) {
       hosts.add(
           new Host(
-              world, this, member.id(), members.subList(0, Math.max(shape.founders(), member.id() + 1)), new Disk(world, root.resolve(member.host()))));
+              world,
+              this,
+              member.id(),
+              members.subList(0, Math.max(shape.founders(), member.id() + 1)),
+              new Disk(world, root.resolve(member.host()))));
     }
   }
 

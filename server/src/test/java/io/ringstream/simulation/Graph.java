@@ -22,7 +22,9 @@ final class Graph {
     unmuted.forEach(this::join);
   }
 
-  List<Link> links() { return links; }
+  List<Link> links() {
+    return links;
+  }
 
   List<String> mutes() {
     return mutes;

@@ -27,7 +27,7 @@ final class Line {
   private final Pipe out;
   private final Pipe back;
   private Port listener;
-private Port far;
+  private Port far;
   private int silentTicks;
   private boolean ticking;
   private boolean closed;
@@ -67,7 +67,7 @@ private Port far;
 
   private void greet() {
     listener = network.port(node);
- if (listener == null) {
+    if (listener == null) {
       reset();
     } else {
       listener.loop().execute(() -> back.put(() -> near.loop().execute(this::greeted)));
@@ -109,7 +109,7 @@ private Port far;
   }
 
   private void tick() {
-    
+
     boolean answers =
         listener != null && listener.life().isAwake() && network.joins(near.self(), node);
     silentTicks = answers ? 0 : silentTicks + 1;

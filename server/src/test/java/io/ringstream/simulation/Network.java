@@ -81,8 +81,9 @@ final class Network {
     String name = request.getClass().getSimpleName();
     world.note(
         name.hashCode() + 31L * from + to, () -> from + " asks " + to + " " + Words.of(request));
-    if (request instanceof Poll poll
-        && layoutsSeen.add(poll.layout())) { world.happened(poll.layout().layout() > 1 ? Event.NEW_LAYOUT : Event.GENERATION_STARTED, poll.layout());
+    if (request instanceof Poll poll && layoutsSeen.add(poll.layout())) {
+      world.happened(
+          poll.layout().layout() > 1 ? Event.NEW_LAYOUT : Event.GENERATION_STARTED, poll.layout());
     }
     switch (name) {
       case "Extend" -> world.happened(Event.SEAL, from);

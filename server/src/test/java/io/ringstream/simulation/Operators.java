@@ -82,7 +82,8 @@ final class Operators {
       if (order.state() == Order.State.FAILED) {
         assertThat(2 * oracle.entitiesEver())
             .as("the most blocks needed by %s", order)
-            .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull(fleet.shape().fewestWorkers()));
+            .isGreaterThanOrEqualTo(
+                fleet.shape().leastBlocksWhenFull(fleet.shape().fewestWorkers()));
       }
     }
   }

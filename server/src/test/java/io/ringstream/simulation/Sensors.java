@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.fair.Sender;
 import io.ringstream.link.Batch;
 import io.ringstream.link.ChunkBuilder;
 import io.ringstream.link.PackedChunk;
@@ -93,7 +94,10 @@ final class Sensors {
     var origin = new Batch.Origin("producer-" + producer, sent.size(), links.hashCode());
     var sending =
         new Sending(
-            links, new Batch(origin, origin.producer(), pack(links)), oracle.highestSeen(), sent);
+            links,
+            new Batch(origin, sender(origin.producer()), pack(links)),
+            oracle.highestSeen(),
+            sent);
     sent.add(sending);
     underway++;
     if (world.chance(0.1)) {
@@ -104,13 +108,17 @@ final class Sensors {
   }
 
   static boolean isAnonymous(Link link) {
-return link.sensor().isEmpty();
-}
+    return link.sensor().isEmpty();
+  }
 
-/** No drawn predicate touches it, so that not knowing its fate blurs nothing else. */
+  /** No drawn predicate touches it, so that not knowing its fate blurs nothing else. */
   Link anonymousLink() {
     String name = "lone:" + anonymous++ + ".";
     return new Link(name, name, EPOCH.plus(Duration.ofDays(1)), "", List.of());
+  }
+
+  private static Sender sender(String client) {
+    return new Sender("sensors", client);
   }
 
   private void send(Sending sending) {
@@ -170,7 +178,7 @@ return link.sensor().isEmpty();
     var forged =
         new Batch(
             new Batch.Origin(first.producer(), first.sequence(), first.bodyHash() + 1),
-            first.producer(),
+            sending.batch.sender(),
             pack(someLinks()));
     fleet.ask(
         node -> node.links().save(forged),
@@ -182,7 +190,7 @@ return link.sensor().isEmpty();
     List<Link> links = List.of(anonymousLink());
     underway++;
     fleet.ask(
-        node -> node.links().save(new Batch(null, "somebody", pack(links))),
+        node -> node.links().save(new Batch(null, sender("somebody"), pack(links))),
         watermark -> {
           underway--;
           oracle.saved(watermark, links);

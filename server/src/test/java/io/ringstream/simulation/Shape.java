@@ -1,7 +1,6 @@
 package io.ringstream.simulation;
 
 import io.ringstream.plan.Plan;
-
 import java.time.Duration;
 import java.util.List;
 
@@ -15,7 +14,9 @@ import java.util.List;
  * @param stallChance how often a loop is held up for a good part of a second
  */
 record Shape(
-    int nodes, int founders, int stageCapacity,
+    int nodes,
+    int founders,
+    int stageCapacity,
     int entities,
     int snapshotEvery,
     Duration replaceAfter,
@@ -28,7 +29,9 @@ record Shape(
     int capacity = world.between(4, world.oneOf(List.of(8, 30, 30, 100, 300)));
     int percentOfRoom = world.oneOf(List.of(30, 45, 45, 70, 100, 200));
     return new Shape(
-        nodes, nodes > 3 && world.chance(0.2) ? nodes - 1 : nodes, capacity,
+        nodes,
+        nodes > 3 && world.chance(0.2) ? nodes - 1 : nodes,
+        capacity,
         Math.max(2, Math.max(1, nodes - 1) * capacity * percentOfRoom / 100),
         world.oneOf(List.of(4, 20, 100, 10_000)),
         Duration.ofSeconds(world.oneOf(List.of(3, 8, 120))),
@@ -38,10 +41,11 @@ record Shape(
   }
 
   int fewestWorkers() {
-return nodes > Plan.COPIES ? nodes - 1 : nodes;
-}
+    return nodes > Plan.COPIES ? nodes - 1 : nodes;
+  }
 
-/** The fewest blocks in a ring that is full: a stage seals when it has no room for two more. */
-  long leastBlocksWhenFull(int workers) { return Math.max(1, workers - 1) * (stageCapacity - 1L);
+  /** The fewest blocks in a ring that is full: a stage seals when it has no room for two more. */
+  long leastBlocksWhenFull(int workers) {
+    return Math.max(1, workers - 1) * (stageCapacity - 1L);
   }
 }

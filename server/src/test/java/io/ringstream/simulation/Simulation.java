@@ -1,10 +1,5 @@
 package io.ringstream.simulation;
 
-import java.util.stream.Collectors;
-import io.ringstream.api.Link;
-import java.util.List;
-import java.util.Set;
-
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +9,7 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
@@ -22,8 +18,11 @@ import io.ringstream.simulation.Census.Event;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** One seed's run: a storm of faults and work, a calm in which all must mend, and the verdict. */
 final class Simulation {
@@ -73,10 +72,16 @@ final class Simulation {
 
     world.note(0, () -> "the storm is over");
     fleet.calm();
-// A request to drain a node or to lift a mute may still be on its way.
-world.runFor(10 * SECOND);
-demand("every node is a working member", met -> fleet.ask(node -> node.nodes().admit(fleet.hosts().getLast().id(), "operator"), roll -> tell(met, roll, true), refusal -> tell(met, refusal, false)));
-settle();
+    // A request to drain a node or to lift a mute may still be on its way.
+    world.runFor(10 * SECOND);
+    demand(
+        "every node is a working member",
+        met ->
+            fleet.ask(
+                node -> node.nodes().admit(fleet.hosts().getLast().id(), "operator"),
+                roll -> tell(met, roll, true),
+                refusal -> tell(met, refusal, false)));
+    settle();
     if (!answersFreshly()) {
       demandStaleAnswers();
       operators.place(Order.Kind.CUT, Criterion.EVERYTHING);
@@ -86,26 +91,31 @@ settle();
 
     oracle.judge();
     operators.judge();
-judgeDisks();
-}
+    judgeDisks();
+  }
 
-/** Every cut has been reported purged. */
-private void judgeDisks() {
-Set<Link> survivors = oracle.at(Long.MAX_VALUE).links().stream().map(Simulation::untagged).collect(Collectors.toSet());
-for (Host host : fleet.hosts()) {
-for (Link link : host.disk().linksInSegments()) {
-assertThat(Sensors.isAnonymous(link) || survivors.contains(untagged(link))).as("node %d may keep %s", host.id(), link).isTrue();
-}
-}
-}
+  /** Every cut has been reported purged. */
+  private void judgeDisks() {
+    Set<Link> survivors =
+        oracle.at(Long.MAX_VALUE).links().stream()
+            .map(Simulation::untagged)
+            .collect(Collectors.toSet());
+    for (Host host : fleet.hosts()) {
+      for (Link link : host.disk().linksInSegments()) {
+        assertThat(Sensors.isAnonymous(link) || survivors.contains(untagged(link)))
+            .as("node %d may keep %s", host.id(), link)
+            .isTrue();
+      }
+    }
+  }
 
-private static Link untagged(Link link) {
-return new Link(link.src(), link.dst(), link.time(), link.sensor(), List.of());
-}
+  private static Link untagged(Link link) {
+    return new Link(link.src(), link.dst(), link.time(), link.sensor(), List.of());
+  }
 
   private void settle() {
     demand("every batch is acknowledged", met -> met.accept(sensors.areSettled()));
-    
+
     demand("every order has ended, and every cut is purged", operators::review);
     for (Host host : fleet.hosts()) {
       demand(

@@ -16,21 +16,32 @@ import java.util.stream.Stream;
  * it had on disk: the next may only once the cluster has said that it is whole again.
  */
 final class Storm {
-  private static final List<Event> DELICATE = List.of(Event.SEAL, Event.NEW_LAYOUT, Event.RING_FULL, Event.GENERATION_STARTED, Event.GENERATION_STARTED, Event.CUT_DONE, Event.SNAPSHOT_JUMP, Event.MEMBERS_CHANGED, Event.ELECTION, Event.JOURNAL_RECOVERED);
+  private static final List<Event> DELICATE =
+      List.of(
+          Event.SEAL,
+          Event.NEW_LAYOUT,
+          Event.RING_FULL,
+          Event.GENERATION_STARTED,
+          Event.GENERATION_STARTED,
+          Event.CUT_DONE,
+          Event.SNAPSHOT_JUMP,
+          Event.MEMBERS_CHANGED,
+          Event.ELECTION,
+          Event.JOURNAL_RECOVERED);
 
-private final World world;
+  private final World world;
   private final Fleet fleet;
   private final List<Consumer<Host>> faults = new ArrayList<>();
   private final Event delicate;
-private int aimedLeft = 8;
-private boolean mayLoseDisk;
+  private int aimedLeft = 8;
+  private boolean mayLoseDisk;
   private long mendedAfterMicros;
 
   /** Each run has only some kinds of fault, so that the others do not always get in their way. */
   Storm(World world, Fleet fleet) {
     this.world = world;
     this.fleet = fleet;
-this.delicate = world.oneOf(DELICATE);
+    this.delicate = world.oneOf(DELICATE);
     List<Consumer<Host>> all =
         List.of(
             this::crash,
@@ -47,38 +58,37 @@ this.delicate = world.oneOf(DELICATE);
             this::partition,
             this::loseConnection,
             this::stopLog,
-this::drain);
+            this::drain);
     all.stream().filter(_ -> world.chance(0.4)).forEach(faults::add);
   }
 
   void start() {
     if (!faults.isEmpty()) {
-      world.repeat(
-          world.between(SECOND, 6 * SECOND),
-          fleet::isStormy,
-          this::strikeAnyone);
-world.watch(this::aim);
-}
+      world.repeat(world.between(SECOND, 6 * SECOND), fleet::isStormy, this::strikeAnyone);
+      world.watch(this::aim);
+    }
     world.repeat(SECOND, fleet::isStormy, this::awaitRepair);
-world.repeat(10 * SECOND, fleet::isStormy, this::admit);
+    world.repeat(10 * SECOND, fleet::isStormy, this::admit);
     world.repeat(4 * SECOND, fleet::isStormy, () -> world.oneOf(fleet.hosts()).disk().backUp());
   }
 
   /** Chance alone would seldom land a fault in the few milliseconds that a delicate step takes. */
-private void aim(Event event) {
-if (event == delicate && aimedLeft > 0 && world.chance(0.4)) {
-aimedLeft--;
-world.after(world.around(world.oneOf(List.of(2 * MILLI, 50 * MILLI, 400 * MILLI))), this::strikeAnyone);
-}
-}
+  private void aim(Event event) {
+    if (event == delicate && aimedLeft > 0 && world.chance(0.4)) {
+      aimedLeft--;
+      world.after(
+          world.around(world.oneOf(List.of(2 * MILLI, 50 * MILLI, 400 * MILLI))),
+          this::strikeAnyone);
+    }
+  }
 
-private void strikeAnyone() {
-if (fleet.isStormy()) {
-world.oneOf(faults).accept(world.oneOf(fleet.hosts()));
-}
-}
+  private void strikeAnyone() {
+    if (fleet.isStormy()) {
+      world.oneOf(faults).accept(world.oneOf(fleet.hosts()));
+    }
+  }
 
-private void crash(Host host) {
+  private void crash(Host host) {
     strike(Event.CRASH, host);
     bringDown(host, false, aWhile());
   }
@@ -165,16 +175,23 @@ private void crash(Host host) {
   }
 
   /** Always the same node, so that it is plain how little room the ring may have had. */
-private void drain(Host host) {
-int node = fleet.hosts().getLast().id();
-fleet.ask(host, cluster -> cluster.nodes().drain(node, "operator"), _ -> world.happened(Event.NODE_DRAINED, node), _ -> {});
-}
+  private void drain(Host host) {
+    int node = fleet.hosts().getLast().id();
+    fleet.ask(
+        host,
+        cluster -> cluster.nodes().drain(node, "operator"),
+        _ -> world.happened(Event.NODE_DRAINED, node),
+        _ -> {});
+  }
 
-private void admit() {
-fleet.ask(cluster -> cluster.nodes().admit(fleet.hosts().getLast().id(), "operator"), _ -> {}, _ -> {});
-}
+  private void admit() {
+    fleet.ask(
+        cluster -> cluster.nodes().admit(fleet.hosts().getLast().id(), "operator"),
+        _ -> {},
+        _ -> {});
+  }
 
-private void block(List<Integer> side, List<Integer> others) {
+  private void block(List<Integer> side, List<Integer> others) {
     long micros = aWhile();
     var out = new Network.Barrier(side, others);
     var in = new Network.Barrier(others, side);

@@ -20,7 +20,7 @@ final class World {
   private long scheduled;
   private long trace;
   private AssertionError violation;
-private Consumer<Census.Event> watcher = _ -> {};
+  private Consumer<Census.Event> watcher = _ -> {};
 
   private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
     @Override
@@ -96,15 +96,15 @@ private Consumer<Census.Event> watcher = _ -> {};
 
   void happened(Census.Event event, Object where) {
     census.count(event);
-watcher.accept(event);
+    watcher.accept(event);
     note(event.ordinal(), () -> event + " " + where);
   }
 
   void watch(Consumer<Census.Event> listener) {
-watcher = listener;
-}
+    watcher = listener;
+  }
 
-long trace() {
+  long trace() {
     return trace;
   }
 

@@ -1,15 +1,15 @@
-package io.ringstream.shard;
+package io.ringstream.fair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.shard.FairQueue.Waiting;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class FairQueueTest {
-  private final FairQueue queue = new FairQueue();
+class TurnsTest {
+  private final Turns<Waiting> queue = new Turns<>();
+
+  private record Waiting(Sender sender, long weight, long sinceMillis) implements Turns.Item {}
 
   @Test
   void sendersTakeTurnsHoweverMuchOneHasWaiting() {
@@ -26,9 +26,9 @@ class FairQueueTest {
     add("flood", 1);
     add("flood", 2);
     Waiting newest = add("flood", 3);
-    assertThat(queue.takeFromGreedier("flood", 100)).isEmpty();
-    assertThat(queue.takeFromGreedier("quiet", 100)).contains(newest);
-    assertThat(queue.takeFromGreedier("quiet", 100)).isEmpty();
+    assertThat(queue.takeFromGreedier(client("flood"), 100)).isEmpty();
+    assertThat(queue.takeFromGreedier(client("quiet"), 100)).contains(newest);
+    assertThat(queue.takeFromGreedier(client("quiet"), 100)).isEmpty();
   }
 
   @Test
@@ -36,13 +36,28 @@ class FairQueueTest {
     Waiting old = add("flood", 0);
     Waiting only = add("quiet", 1);
     Waiting young = add("flood", 9);
-    assertThat(queue.takeOlderThan(5)).containsExactly(old, only);
-    assertThat(queue.takeFromGreedier("newcomer", 100)).isEmpty();
+    assertThat(queue.takeWhile(batch -> batch.sinceMillis() < 5)).containsExactly(old, only);
+    assertThat(queue.takeFromGreedier(client("newcomer"), 100)).isEmpty();
     assertThat(drain()).containsExactly(young);
   }
 
+  @Test
+  void aTokenGainsNothingByMakingUpClients() {
+    Waiting first = add("one", 0);
+    Waiting second = add("two", 1);
+    add("three", 2);
+    var other = new Waiting(new Sender("other", "quiet"), 100, 3);
+    assertThat(queue.takeFromGreedier(other.sender(), 100)).contains(first);
+    queue.add(other);
+    assertThat(drain()).startsWith(second, other);
+  }
+
+  private static Sender client(String name) {
+    return new Sender("sensors", name);
+  }
+
   private Waiting add(String sender, long sinceMillis) {
-    var batch = new Waiting(sender, List.of(), 100, sinceMillis, new CompletableFuture<>());
+    var batch = new Waiting(client(sender), 100, sinceMillis);
     queue.add(batch);
     return batch;
   }
