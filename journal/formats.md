@@ -41,6 +41,11 @@ The slowest took 5.6 s (12.9 million links from DNS answers, with `name-to-addre
 gave 16.5 million links in 2.8 s. A broken record cost about 20 µs and a body has room for 20
 million, which is why reading stops after 50,000.
 
+Refusing in time is not enough, though. On a busy machine, 16.8 million four-byte rows of CSV got 503
+after 4.5 s, both times that they were sent, and a shipper obeys a 503 for ever. So a body now gets
+413 past 4,194,304 rows or links: all that 16 MiB can hold uncompressed, and more than the 3.2
+million that 64 MiB of the `links` format can.
+
 - The JDK's `GZIPInputStream` (25) overflows the stack on 100,000 empty members, and returns only the
   first member, with no error, if the second one's header is damaged. Hence `StrictGzip`.
 - `Instant.parse` takes `24:00:00`, `OffsetDateTime.parse` takes a time with no seconds, both take a

@@ -27,6 +27,7 @@ final class Lines {
   /** Stops at the end, or before a line whose first byte passes the test. */
   void readUntil(IntPredicate stop, Reader reader) throws IOException {
     while (window.peek() != Window.END && !stop.test(window.peek())) {
+      Packer.requireFewEnough(window.line(), "lines");
       window.beginRecord();
       window.skipToLineEnd();
       try {

@@ -26,6 +26,12 @@ final class Packer {
   /** A broken record costs far more time than a good one, and a body has room for millions. */
   static final int MAX_UNREADABLE = 50_000;
 
+  /**
+   * Of links, and of rows: as many as fit in a body that is not compressed. Four times as many take
+   * a node longer than it has to reply, so their sender would get 503 and try again for ever.
+   */
+  static final int MAX_COUNT = 4 << 20;
+
   private final ChunkBuilder builder;
   private final Reading reading;
   private final LongConsumer onPacked;
@@ -114,6 +120,14 @@ final class Packer {
         List.copyOf(problems));
   }
 
+  static void requireFewEnough(int count, String ofWhat) {
+    if (count > MAX_COUNT) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "A body may have " + MAX_COUNT + " " + ofWhat + ". Send smaller batches.");
+    }
+  }
+
   static Unreadable tooManyTags() {
     return new Unreadable("a link may have " + Link.MAX_TAGS + " tags");
   }
@@ -153,6 +167,7 @@ final class Packer {
   }
 
   private void pack() {
+    requireFewEnough(links, "links");
     PackedChunk packed = PackedChunk.of(builder.take());
     onPacked.accept(packed.bytes().length);
     chunks.add(packed);

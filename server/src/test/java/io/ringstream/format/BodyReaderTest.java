@@ -136,6 +136,25 @@ class BodyReaderTest {
   }
 
   @Test
+  void moreRowsThanANodeCanReadInTimeAreRefusedForGood() {
+    Reading edges = Bodies.as(Format.EDGES);
+    String full = "\n".repeat(Packer.MAX_COUNT - 1) + "a b\n";
+    assertThat(read(edges, full).links()).isEqualTo(1);
+    assertThat(refusal(edges, full + "c d").code()).isEqualTo(Code.TOO_LARGE);
+  }
+
+  @Test
+  void soAreTooManyLinksFromFewRecords() {
+    var reading =
+        new Reading(Format.ZEEK, false, "", null, List.of(), Set.of("name-to-address"), 0);
+    String record =
+        Bodies.json("{'ts':1,'id.orig_h':'::1','query':'a','answers':[%s'::2']}")
+            .formatted("\"::2\",".repeat(255));
+    assertThat(refusal(reading, record.repeat(Packer.MAX_COUNT / 257 + 1)))
+        .hasMessageContaining("4194304 links");
+  }
+
+  @Test
   void aRecordMayHaveExactlyOneMebibyte() {
     String front = Bodies.json("{'src':'a','dst':'b'");
     String full = front + " ".repeat(Window.MAX_RECORD_BYTES - front.length() - 1);
