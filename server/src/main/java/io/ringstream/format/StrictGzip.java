@@ -10,7 +10,7 @@ import java.util.zip.ZipException;
  * The JDK's gzip, less two traps in a body of several members: it ends in silence at a damaged
  * member, which would lose links, and it calls itself once for each empty one.
  */
-final class StrictGzip extends GZIPInputStream {
+public final class StrictGzip extends GZIPInputStream {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int TRAILER_BYTES = 8;
   private static final int MAX_EMPTY_MEMBERS = 64;
@@ -19,7 +19,7 @@ final class StrictGzip extends GZIPInputStream {
   private long givenToInflater;
   private int depth;
 
-  StrictGzip(InputStream raw) throws IOException {
+  public StrictGzip(InputStream raw) throws IOException {
     var counted = new CountingInputStream(raw);
     super(counted, BUFFER_BYTES);
     this.raw = counted;

@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.format.StrictGzip;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
 
 /**
  * A file, or standard input.
@@ -45,7 +45,7 @@ record Input(Path path, boolean named) {
     int magic = (in.read() << 8) | in.read();
     in.reset();
     return switch (magic) {
-      case GZIP_MAGIC -> new GZIPInputStream(in, BUFFER_BYTES);
+      case GZIP_MAGIC -> new StrictGzip(in);
       case ZSTD_MAGIC -> new ZstdInputStream(in);
       default -> in;
     };

@@ -1,0 +1,40 @@
+package io.ringstream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+class InputTest {
+  @Test
+  void gzipFilesThatWereJoinedAreReadToTheEnd() throws IOException {
+    assertThat(read(Bytes.concat(gzip("a b\n"), gzip("c d\n")))).isEqualTo("a b\nc d\n");
+  }
+
+  @Test
+  void aDamagedSecondGzipMemberIsAnErrorAndNotTheEnd() throws IOException {
+    byte[] second = gzip("c d\n");
+    second[0] ^= 1;
+    byte[] file = Bytes.concat(gzip("a b\n"), second);
+
+    assertThatIOException().isThrownBy(() -> read(file));
+  }
+
+  private static String read(byte[] file) throws IOException {
+    return new String(Input.decompressed(new ByteArrayInputStream(file)).readAllBytes(), UTF_8);
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}
