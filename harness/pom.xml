@@ -25,6 +25,11 @@
       <groupId>io.ringstream</groupId>
       <artifactId>ringstream-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

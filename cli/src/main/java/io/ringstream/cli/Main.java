@@ -11,6 +11,7 @@ import io.ringstream.cli.ask.PathCommand;
 import io.ringstream.cli.ask.StatusCommand;
 import io.ringstream.cli.ask.SummaryCommand;
 import io.ringstream.cli.demo.DemoCommand;
+import io.ringstream.cli.kafka.KafkaCommand;
 import io.ringstream.cli.local.LocalCommand;
 import io.ringstream.cli.local.NodeCommand;
 import io.ringstream.cli.order.CutCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       SendCommand.class,
+      KafkaCommand.class,
       ConnectedCommand.class,
       GroupCommand.class,
       MembersCommand.class,

@@ -115,15 +115,7 @@ public final class Producer implements AutoCloseable {
   private void deliver(
       long sequence, byte[] body, BodyOptions options, CompletableFuture<Receipt> receipt) {
     try {
-      Request request =
-          options
-              .addTo(new Request("POST", "/v1/links"))
-              .header("Ringstream-Producer", name)
-              .header("Ringstream-Sequence", Long.toString(sequence))
-              .body(body);
-      Receipt saved = transport.call(request, Receipt.class, patience);
-      transport.saw(saved.watermark());
-      receipt.complete(saved);
+      receipt.complete(transport.save(name, sequence, body, options, patience));
     } catch (RuntimeException failure) {
       receipt.completeExceptionally(failure);
     } finally {

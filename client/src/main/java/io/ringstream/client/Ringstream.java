@@ -4,6 +4,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import java.net.URI;
@@ -113,6 +114,14 @@ public final class Ringstream implements AutoCloseable {
   public Producer producer(String prefix) {
     String ending = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     return new Producer(transport, prefix + "-" + ending, patience);
+  }
+
+  /**
+   * Saves one batch, for a caller that keeps its own sequences so that they outlast its process.
+   * Others want a {@link #producer}.
+   */
+  public Receipt save(String producer, long sequence, byte[] body, BodyOptions options) {
+    return transport.save(producer, sequence, body, options, patience);
   }
 
   public Answer.Connected connected(String a, String b) {

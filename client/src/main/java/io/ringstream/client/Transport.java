@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Json;
+import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -81,6 +82,19 @@ final class Transport implements AutoCloseable {
     } catch (InterruptedException interrupt) {
       throw cancelled();
     }
+  }
+
+  Receipt save(
+      String producer, long sequence, byte[] body, BodyOptions options, Duration patience) {
+    Request request =
+        options
+            .addTo(new Request("POST", "/v1/links"))
+            .header("Ringstream-Producer", producer)
+            .header("Ringstream-Sequence", Long.toString(sequence))
+            .body(body);
+    Receipt receipt = call(request, Receipt.class, patience);
+    saw(receipt.watermark());
+    return receipt;
   }
 
   long watermark() {

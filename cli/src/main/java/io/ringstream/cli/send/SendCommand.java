@@ -50,19 +50,7 @@ public final class SendCommand implements Callable<Integer> {
           "links, zeek, suricata, ocsf, ecs, csv or edges. Default: what each file looks like.")
   private @Nullable Format format;
 
-  @Option(names = "--tag", paramLabel = "TAG", description = "For every link. May be repeated.")
-  private List<String> tags = new ArrayList<>();
-
-  @Option(names = "--sensor", paramLabel = "NAME", description = "For every link.")
-  private @Nullable String sensor;
-
-  @Option(
-      names = "--extra",
-      paramLabel = "KIND",
-      description =
-          "Further links to take from logs: name-to-address, client-to-server or"
-              + " account-to-server. May be repeated.")
-  private List<String> extras = new ArrayList<>();
+  @Mixin private Labels labels;
 
   @Option(
       names = "--skip-errors",
@@ -136,7 +124,7 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private BodyOptions options(Format recognised) {
-    return new BodyOptions(Text.word(recognised), sensor, tags, extras, skipErrors);
+    return labels.options(recognised, skipErrors);
   }
 
   private int report(Tally tally, Sender sender) {

@@ -1,0 +1,107 @@
+package io.ringstream.cli.kafka;
+
+import com.google.common.base.Throwables;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.send.Labels;
+import io.ringstream.cli.terminal.CtrlC;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.client.BodyOptions;
+import io.ringstream.client.Ringstream;
+import io.ringstream.format.Format;
+import io.ringstream.format.Reading;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ringstream kafka}. */
+@Command(
+    name = "kafka",
+    description = {
+      "Send links or logs from Kafka, until it is stopped.",
+      "Each message counts once, even if this is killed. Run several to share the partitions.%n",
+      "  ringstream kafka --bootstrap kafka-1:9092 --topic zeek --format zeek%n"
+    })
+public final class KafkaCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration FIRST_CONTACT_LIMIT = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--topic",
+      required = true,
+      split = ",",
+      paramLabel = "TOPIC",
+      description = "May be repeated.")
+  private List<String> topics = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "links, zeek, suricata, ocsf, ecs, csv or edges. Default: links.")
+  private Format format = Format.LINKS;
+
+  @Option(
+      names = "--dead-letters",
+      paramLabel = "TOPIC",
+      description = "Where unreadable messages go. Default: ringstream-dead-letters.")
+  private String deadLetterTopic = "ringstream-dead-letters";
+
+  @Mixin private KafkaOptions kafka;
+  @Mixin private Labels labels;
+  @Mixin private Remote remote;
+
+  @Override
+  public Integer call() throws IOException {
+    if (topics.contains(deadLetterTopic)) {
+      throw new Failure("Dead letters would be read again: name another topic in --dead-letters.");
+    }
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+    var totals = new Totals(remote.terminal());
+    try (Ringstream cluster = remote.locate(PATIENCE).onRetry(totals::heldUp).connect()) {
+      consume(cluster, totals);
+      return Exit.OK;
+    } catch (TimeoutException silence) {
+      remote.terminal().note("Kafka did not answer: check --bootstrap, and any TLS or SASL.");
+      return Exit.UNAVAILABLE;
+    } catch (KafkaException refused) {
+      throw new Failure("Kafka: " + Throwables.getRootCause(refused).getMessage());
+    }
+  }
+
+  private void consume(Ringstream cluster, Totals totals) throws IOException {
+    BodyOptions options = labels.options(format, true);
+    var sorter = new Sorter(reading(options));
+    try (var producer = kafka.producer();
+        var consumer = kafka.consumer()) {
+      topics.forEach(topic -> requireExists(topic, consumer));
+      var deadLetters = new DeadLetters(producer, deadLetterTopic);
+      var member =
+          new GroupMember(consumer, sorter, new Courier(cluster, options, deadLetters, totals));
+      try (var _ = CtrlC.calls(member::stop)) {
+        member.consume(topics);
+        consumer.unsubscribe(); // Before the JVM may end, or the group would wait for this member.
+        remote.show(totals.report(), terminal -> terminal.print(totals.report().sentence()));
+      }
+    }
+  }
+
+  private Reading reading(BodyOptions options) {
+    return new Reading(
+        format, false, "", options.sensor(), options.tags(), Set.copyOf(options.extras()), 0);
+  }
+
+  private static void requireExists(String topic, Consumer<?, ?> consumer) {
+    if (consumer.partitionsFor(topic, FIRST_CONTACT_LIMIT).isEmpty()) {
+      throw new Failure("Kafka has no topic " + topic + ": create it, or mend --topic.");
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.ringstream.cli.kafka;
+
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.terminal.Text;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What this process has delivered, and what holds it up. Any thread may call it. */
+final class Totals {
+  private static final long COMPLAINT_EVERY_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final Terminal terminal;
+  private final Map<String, Long> skipped = new TreeMap<>();
+  private long messages;
+  private long deadLetters;
+  private long links;
+  private long nextComplaintNanos = System.nanoTime();
+
+  /** A batch that was under way when its partition moved may be in the reports of both owners. */
+  record Report(long messages, long links, long deadLetters, Map<String, Long> skipped) {
+    String sentence() {
+      return "Read %s: %s saved, %s."
+          .formatted(
+              Text.count(messages, "message"),
+              Text.count(links, "link"),
+              Text.count(deadLetters, "dead letter"));
+    }
+  }
+
+  Totals(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  synchronized void saved(Receipt receipt) {
+    links += receipt.links();
+    receipt.skipped().forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
+  }
+
+  synchronized void delivered(int messageCount, int deadLetterCount) {
+    messages += messageCount;
+    deadLetters += deadLetterCount;
+    terminal.progress(report().sentence());
+  }
+
+  synchronized void heldUp(Refusal refusal) {
+    if (System.nanoTime() - nextComplaintNanos >= 0) {
+      nextComplaintNanos = System.nanoTime() + COMPLAINT_EVERY_NANOS;
+      terminal.note("Waiting for the cluster: " + refusal.detail());
+    }
+  }
+
+  synchronized Report report() {
+    return new Report(messages, links, deadLetters, new TreeMap<>(skipped));
+  }
+}

@@ -1,0 +1,30 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.cli.terminal.Text;
+import io.ringstream.client.BodyOptions;
+import io.ringstream.format.Format;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that sends: which links to take, and how to label them. */
+public final class Labels {
+  @Option(names = "--tag", paramLabel = "TAG", description = "For every link. May be repeated.")
+  private List<String> tags = new ArrayList<>();
+
+  @Option(names = "--sensor", paramLabel = "NAME", description = "For every link.")
+  private @Nullable String sensor;
+
+  @Option(
+      names = "--extra",
+      paramLabel = "KIND",
+      description =
+          "Further links to take from logs: name-to-address, client-to-server or"
+              + " account-to-server. May be repeated.")
+  private List<String> extras = new ArrayList<>();
+
+  public BodyOptions options(Format format, boolean skipErrors) {
+    return new BodyOptions(Text.word(format), sensor, tags, extras, skipErrors);
+  }
+}

@@ -1,0 +1,51 @@
+package io.ringstream.harness.shippers;
+
+import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.http.Await;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** A program that runs beside a test, and is killed when this is closed or this JVM ends. */
+final class Background implements AutoCloseable {
+  private final Process process;
+  private final Path log;
+
+  Background(List<String> words, Map<String, String> environment, Path folder) throws IOException {
+    log = Files.createTempFile(folder, Path.of(words.getFirst()).getFileName() + "-", ".log");
+    var builder = new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(log.toFile());
+    builder.environment().putAll(environment);
+    process = builder.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+  }
+
+  void signal(String name) {
+    Command.run(List.of("bash", "-c", "kill -" + name + " " + process.pid())).requireSuccess();
+  }
+
+  int awaitExit() {
+    Await.until("the program of " + log + " to end", process::isAlive, alive -> !alive);
+    return process.exitValue();
+  }
+
+  String output() {
+    try {
+      return Files.readString(log);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void kill() {
+    process.destroyForcibly();
+    awaitExit();
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+}

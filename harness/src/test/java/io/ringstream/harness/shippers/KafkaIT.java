@@ -1,0 +1,243 @@
+package io.ringstream.harness.shippers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.shippers.Doorman.Mood;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Each message is a link, with no time, from the topic's name to a new entity. So the size of that
+ * group shows a loss, and the count of links a repeat.
+ */
+@Tag("long")
+class KafkaIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final int PARTITIONS = 4;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static Path folder;
+
+  private static LocalCluster cluster;
+  private static Broker broker;
+  private static int topics;
+
+  private final String topic = "topic-" + topics++;
+  private final List<Background> members = new ArrayList<>();
+  private Doorman doorman;
+  private long linksBefore;
+  private int written;
+
+  @BeforeAll
+  static void start() throws IOException {
+    broker = new Broker(folder);
+    cluster = clusters.start(ClusterSpec.ofNodes(3));
+  }
+
+  @AfterAll
+  static void stop() {
+    broker.close();
+  }
+
+  @BeforeEach
+  void createTopic() throws IOException {
+    broker.create(topic, PARTITIONS, Map.of());
+    doorman = new Doorman(cluster.endpoint(0).url(), Mood.LOSING_REPLIES);
+    linksBefore = cluster.client().summary().links();
+  }
+
+  @AfterEach
+  void endMembers() {
+    members.forEach(Background::kill);
+    doorman.close();
+  }
+
+  @Test
+  void batchesThatWereSavedUnheardCountOnceAfterAKill() throws IOException {
+    write(500);
+    Background killed = join("killed", doorman.url());
+    awaitABatchOfEachPartitionSavedUnheard();
+    assertThat(broker.committed(topic)).isZero();
+    killed.kill();
+
+    write(20_000);
+    Background heir = join("heir", directly(), "-Xmax.poll.records=77");
+    assertEachCountsOnce();
+
+    heir.signal("TERM");
+    heir.awaitExit();
+    assertThat(heir.output()).contains("Read 82,000 messages: 82,000 links saved");
+    Await.until("the group to be empty", () -> broker.shares(topic), Map::isEmpty);
+  }
+
+  @Test
+  void aBatchCountsOnceThoughItsHeirLabelsItOtherwise() throws IOException {
+    write(500);
+    Background killed = join("killed", doorman.url(), "--tag=old");
+    awaitABatchOfEachPartitionSavedUnheard();
+    killed.kill();
+
+    write(500);
+    join("heir", directly(), "--tag=new");
+
+    assertEachCountsOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void eachCountsOnceWhenPartitionsMoveAndTheirOldOwnerWakesUp(String protocol) throws IOException {
+    write(500);
+    Background first = join("first", doorman.url(), protocol(protocol));
+    awaitABatchOfEachPartitionSavedUnheard();
+    write(5_000);
+
+    join("second", directly(), protocol(protocol));
+    awaitShares(Map.of("first", 2, "second", 2));
+    first.signal("STOP");
+    awaitShares(Map.of("second", 4));
+    write(5_000);
+    doorman.turn(Mood.OPEN);
+    first.signal("CONT");
+    Await.until(
+        "the first to be back", () -> writeAndSeeShares(), Map.of("first", 2, "second", 2)::equals);
+    write(5_000);
+
+    assertEachCountsOnce();
+  }
+
+  @Test
+  void backpressureHoldsTheOffsetsBackAndCostsNoPlaceInTheGroup() throws IOException {
+    doorman.turn(Mood.PUSHING_BACK);
+    write(50_000);
+    Background member = join("patient", doorman.url(), "-Xmax.poll.interval.ms=8000");
+    // Each partition tries once a second at most, so this outlasts that interval.
+    Await.until("many refusals", doorman::pushedBack, count -> count > 12 * PARTITIONS);
+
+    assertThat(broker.committed(topic)).isZero();
+    assertThat(broker.shares(topic)).isEqualTo(Map.of("patient", PARTITIONS));
+    assertThat(member.output()).contains("Waiting for the cluster");
+    doorman.turn(Mood.OPEN);
+    assertEachCountsOnce();
+  }
+
+  @Test
+  void unreadableMessagesGoToTheDeadLetterTopicAndTheirNeighboursCount() throws IOException {
+    List<String> bad =
+        List.of("[", "{\"src\":\"cut", link("half") + "\n{\"src\":\"\"}", "x".repeat(5000));
+    broker.create("dead", 1, Map.of("max.message.bytes", "1000"));
+    for (String message : bad) {
+      write(100);
+      broker.write(topic, 2, List.of(message));
+    }
+    write(100);
+
+    join("reader", directly(), "--dead-letters=dead");
+
+    assertEachCountsOnceBut(bad.size());
+    List<ConsumerRecord<String, String>> letters = broker.read("dead");
+    assertThat(letters)
+        .extracting(ConsumerRecord::value, letter -> header(letter, "ringstream-origin"))
+        .containsExactlyInAnyOrder(
+            tuple(bad.get(0), topic + "/2/100"),
+            tuple(bad.get(1), topic + "/2/201"),
+            tuple(bad.get(2), topic + "/2/302"),
+            tuple("", topic + "/2/403"));
+    assertThat(letters)
+        .extracting(letter -> header(letter, "ringstream-reason"))
+        .allMatch(reason -> reason.contains("Line "));
+  }
+
+  @Test
+  void withoutItsDeadLetterTopicItStopsBeforeTheMessageIsPassed() throws IOException {
+    broker.write(topic, 0, List.of("no link"));
+
+    Background member = join("reader", directly(), "-Xmax.block.ms=1000");
+
+    assertThat(member.awaitExit()).isEqualTo(2);
+    assertThat(member.output()).contains("dead-letter topic ringstream-dead-letters");
+    assertThat(broker.committed(topic)).isZero();
+  }
+
+  private Background join(String name, String url, String... options) throws IOException {
+    var words = new ArrayList<>(List.of(cluster.spec().launcher().toString(), "kafka"));
+    words.addAll(List.of("--url", url, "--bootstrap", broker.address(), "--topic", topic));
+    words.addAll(List.of("--group", topic, "-Xclient.id=" + name));
+    words.addAll(List.of(options));
+    if (!words.contains("-Xgroup.protocol=consumer")) {
+      words.addAll(List.of("-Xsession.timeout.ms=6000", "-Xheartbeat.interval.ms=500"));
+    }
+    members.add(new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), folder));
+    return members.getLast();
+  }
+
+  private static String protocol(String name) {
+    return "-Xgroup.protocol=" + name;
+  }
+
+  private static String directly() {
+    return cluster.endpoint(1).url().toString();
+  }
+
+  private void write(int countEach) {
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      List<String> links =
+          IntStream.range(written, written + countEach).mapToObj(i -> link("" + i)).toList();
+      broker.write(topic, partition, links);
+      written += countEach;
+    }
+  }
+
+  private Map<String, Integer> writeAndSeeShares() {
+    write(10);
+    return broker.shares(topic);
+  }
+
+  private String link(String name) {
+    return "{\"src\":\"%s\",\"dst\":\"%<s/%s\"}".formatted(topic, name);
+  }
+
+  private void awaitABatchOfEachPartitionSavedUnheard() {
+    Await.until("lost replies", doorman::savedUnheard, count -> count == PARTITIONS);
+  }
+
+  private void awaitShares(Map<String, Integer> shares) {
+    Await.until("partitions to move", () -> broker.shares(topic), shares::equals);
+  }
+
+  private void assertEachCountsOnce() {
+    assertEachCountsOnceBut(0);
+  }
+
+  private void assertEachCountsOnceBut(int unreadable) {
+    Await.until("all offsets", () -> broker.committed(topic), sum -> sum == written + unreadable);
+    assertThat(cluster.client().group(topic).size()).isEqualTo(written + 1);
+    assertThat(cluster.client().summary().links() - linksBefore).isEqualTo(written);
+  }
+
+  private static String header(ConsumerRecord<?, ?> record, String name) {
+    return new String(record.headers().lastHeader(name).value(), UTF_8);
+  }
+}
