@@ -1,0 +1,235 @@
+"""A client for Ringstream, for notebooks and playbooks. It needs only Python 3.9 or newer."""
+
+import datetime
+import http.client
+import itertools
+import json
+import os
+import random
+import secrets
+import ssl
+import threading
+import time
+import urllib.parse
+
+__all__ = ["Client", "Refusal"]
+
+_BATCH_BYTES = 1 << 20
+_REPLY_SECONDS = 8  # A node needs at most 5.
+_SHUN_SECONDS = 10
+_POLL_SECONDS = 0.2
+
+
+class Refusal(Exception):
+    """A request that was not served. `problem` is the whole reply, which may say where."""
+
+    def __init__(self, status, problem):
+        super().__init__(problem.get("detail", f"The reply was HTTP {status}."))
+        self.status = status
+        self.code = problem.get("code")
+        self.problem = problem
+
+    @property
+    def is_temporary(self):
+        """Whether the same request may succeed later."""
+        return self.status in (408, 429) or self.status >= 500
+
+
+class Client:
+    """A cluster, reached through any of its nodes. Threads may share it.
+
+    `watermark` is the highest that this client has been given. No answer is below it, so none is
+    older than an earlier answer, or than a batch that it has seen saved.
+
+    urls: a list, or one string with commas. Default: $RINGSTREAM_URL.
+    token: default $RINGSTREAM_TOKEN.
+    ca_file: the authority to trust for https, in place of the system's.
+    patience: for how many seconds a request goes from node to node.
+    """
+
+    def __init__(self, urls=None, *, token=None, ca_file=None, patience=60):
+        urls = urls or os.environ.get("RINGSTREAM_URL", "")
+        urls = urls.split(",") if isinstance(urls, str) else urls
+        token = token or os.environ.get("RINGSTREAM_TOKEN")
+        self._nodes = _Nodes(urls, token, ca_file, patience)
+        self._producer = "python-" + secrets.token_hex(8)
+        self._sequences = itertools.count()
+        self._sending = threading.Lock()
+        self._seeing = threading.Lock()
+        self.watermark = 0
+
+    def send(self, links, *, sensor=None, tags=()):
+        """Saves links, each a dict or a (src, dst) pair, and returns how many.
+
+        They go in batches of 1 MiB, each of which counts once however often it is tried. If one is
+        refused, those before it stay saved.
+        """
+        return sum(
+            self.send_body(body, sensor=sensor, tags=tags)["links"] for body in _batches(links)
+        )
+
+    def send_body(self, body, format="links", *, sensor=None, tags=(), extras=()):
+        """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt."""
+        body = body.encode() if isinstance(body, str) else bytes(body)
+        query = {"format": format, "sensor": sensor, "tag": tags, "extra": extras}
+        with self._sending:  # A batch that fell 64 sequences behind would be refused.
+            headers = {
+                "Ringstream-Producer": self._producer,
+                "Ringstream-Sequence": str(next(self._sequences)),
+            }
+            return self._call("POST", "/v1/links", query, body, headers)
+
+    def connected(self, a, b):
+        """Whether a chain of links joins the two, as a bool."""
+        return self.ask("connected", a=a, b=b)["connected"]
+
+    def group(self, entity, **options):
+        return self.ask("group", entity=entity, **options)
+
+    def summary(self, **options):
+        return self.ask("summary", **options)
+
+    def path(self, a, b, **options):
+        return self.ask("path", a=a, b=b, **options)
+
+    def members(self, entity, *, page_size=1000):
+        """Yields every member of the entity's group, all as of one watermark."""
+        page = self.ask("members", entity=entity, limit=page_size)
+        yield from page["members"]
+        while page["next"] is not None:
+            query = {"cursor": page["next"], "min_watermark": page["watermark"]}
+            page = self.ask("members", entity=entity, limit=page_size, **query)
+            yield from page["members"]
+
+    def ask(self, question, **query):
+        """The whole answer to GET /v1/QUESTION. `allow_stale=True` takes an older graph."""
+        return self._call("GET", "/v1/" + question, {"min_watermark": self.watermark, **query})
+
+    def status(self):
+        return self._nodes.call("GET", "/v1/status")
+
+    def dry_run(self, drop):
+        """What a cut with this CEL predicate would drop."""
+        return self._call("POST", "/v1/dry-runs", body=_encode({"drop": drop}))
+
+    def cut(self, id, drop, *, wait=3600):
+        """Deletes the links saved so far that match the CEL predicate, and returns the cut.
+
+        It waits up to `wait` seconds for the cut to end, so look at its "state". The same call
+        again finds the same cut.
+        """
+        path = "/v1/cuts/" + urllib.parse.quote(id, safe="")
+        deadline = time.monotonic() + wait
+        cut = self._call("PUT", path, body=_encode({"drop": drop}))
+        while cut["state"] in ("queued", "running") and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+            cut = self._call("GET", path)
+        return cut
+
+    def _call(self, method, path, query=None, body=None, headers=None):
+        reply = self._nodes.call(method, path + _query_string(query or {}), body, headers)
+        with self._seeing:
+            self.watermark = max(self.watermark, reply.get("watermark") or reply.get("scope", 0))
+        return reply
+
+
+class _Nodes:
+    """Takes a request from node to node until one serves it.
+
+    That is always safe: questions change nothing, cuts have ids, and batches have sequences.
+    """
+
+    def __init__(self, urls, token, ca_file, patience):
+        self._urls = [urllib.parse.urlsplit(url.strip()) for url in urls]
+        if not self._urls or any(url.scheme not in ("http", "https") for url in self._urls):
+            raise ValueError("Name the nodes, such as http://127.0.0.1:7400, or set RINGSTREAM_URL.")
+        self._headers = {"Authorization": "Bearer " + token} if token else {}
+        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._patience = patience
+        self._turns = itertools.count(random.randrange(len(self._urls)))
+        self._shunned_until = dict.fromkeys(self._urls, 0)
+
+    def call(self, method, target, body=None, headers=None):
+        deadline = time.monotonic() + self._patience
+        backoff = 0.02
+        while True:
+            status, retry_after, reply = self._attempt(method, target, body, headers or {})
+            if status // 100 == 2:
+                return reply
+            refusal = Refusal(status, reply)
+            pause = retry_after + random.uniform(0, backoff)
+            # A full ring waits for an operator, who had better hear of it at once.
+            passes = refusal.is_temporary and refusal.code != "ring_full"
+            if not passes or time.monotonic() + pause >= deadline:
+                raise refusal
+            time.sleep(pause)
+            backoff = min(2 * backoff, 1)
+
+    def _attempt(self, method, target, body, headers):
+        url = self._next()
+        connection = self._connect(url)
+        try:
+            connection.request(method, url.path.rstrip("/") + target, body, headers | self._headers)
+            response = connection.getresponse()
+            seconds = response.getheader("Retry-After", "")
+            return response.status, int(seconds) if seconds.isdecimal() else 0, _decode(response)
+        except ssl.SSLCertVerificationError:
+            raise  # Waiting will not make a stranger trusted.
+        except (OSError, http.client.HTTPException) as silence:
+            self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
+            return 503, 0, {"code": "unavailable", "detail": f"{url.geturl()}: {silence}"}
+        finally:
+            connection.close()
+
+    def _next(self):
+        awake = [url for url in self._urls if self._shunned_until[url] <= time.monotonic()]
+        choices = awake or self._urls
+        return choices[next(self._turns) % len(choices)]
+
+    def _connect(self, url):
+        if url.scheme == "http":
+            return http.client.HTTPConnection(url.netloc, timeout=_REPLY_SECONDS)
+        return http.client.HTTPSConnection(url.netloc, timeout=_REPLY_SECONDS, context=self._tls)
+
+
+def _batches(links):
+    batch = bytearray()
+    for link in links:
+        if not isinstance(link, dict):
+            src, dst = link
+            link = {"src": src, "dst": dst}
+        batch += _encode(link) + b"\n"
+        if len(batch) >= _BATCH_BYTES:
+            yield batch
+            batch = bytearray()
+    if batch:
+        yield batch
+
+
+def _encode(value):
+    return json.dumps(value, separators=(",", ":"), default=_spell_time).encode()
+
+
+def _spell_time(value):
+    if isinstance(value, datetime.datetime) and value.utcoffset() is not None:
+        return value.isoformat()
+    raise TypeError(f"{value!r} is neither JSON nor a datetime with a time zone.")
+
+
+def _decode(response):
+    text = response.read()
+    try:
+        return json.loads(text)
+    except ValueError:
+        if response.status // 100 == 2:
+            raise http.client.HTTPException("it did not reply as a node does") from None
+        return {}  # A proxy's page.
+
+
+def _query_string(query):
+    given = {
+        name: str(value).lower() if isinstance(value, bool) else value
+        for name, value in query.items()
+        if value is not None
+    }
+    return "?" + urllib.parse.urlencode(given, True, quote_via=urllib.parse.quote) if given else ""

@@ -1,0 +1,141 @@
+"""Runs against the cluster that RINGSTREAM_URL and RINGSTREAM_TOKEN name. Needs openssl."""
+
+import contextlib
+import datetime
+import gzip
+import http.client
+import http.server
+import os
+import secrets
+import socket
+import ssl
+import subprocess
+import tempfile
+import threading
+import unittest
+
+from ringstream import Client, Refusal
+
+NODE = os.environ["RINGSTREAM_URL"].split(",")[0]
+
+
+class Relay(http.server.BaseHTTPRequestHandler):
+    """Passes requests to a real node, and loses as many replies as its server says."""
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        with contextlib.closing(http.client.HTTPConnection(NODE.split("//")[1])) as node:
+            node.request(self.command, self.path, body or None, dict(self.headers))
+            reply = node.getresponse()
+            text = reply.read()
+        self.server.seen.append((self.path, reply.status))
+        if [status for _, status in self.server.seen].count(200) > self.server.replies_to_lose:
+            self.send_response(reply.status)
+            self.end_headers()
+            self.wfile.write(text)
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.client = Client()
+        self.hub = "hub:" + secrets.token_hex(4) + " é+&"
+
+    def test_links_in_several_batches_are_all_members(self):
+        names = [f"{self.hub}/{number:0200}" for number in range(6000)]
+
+        self.assertEqual(self.client.send((self.hub, name) for name in names), 6000)
+
+        self.assertEqual(self.client.group(self.hub)["size"], 6001)
+        self.assertCountEqual(self.client.members(self.hub), [self.hub, *names])
+        self.assertTrue(self.client.connected(names[0], names[-1]))
+        self.assertFalse(self.client.connected(self.hub, "nobody"))
+
+    def test_a_path_has_the_time_and_labels_that_were_sent(self):
+        noon = datetime.datetime(2026, 1, 1, 12, tzinfo=datetime.timezone.utc)
+        link = {"src": self.hub, "dst": self.hub + "b", "time": noon}
+        self.client.send([link], sensor="s 1", tags=["x", "y"])
+
+        path = self.client.path(link["src"], link["dst"], allow_stale=False)
+
+        stored = {**link, "time": "2026-01-01T12:00:00Z", "sensor": "s 1", "tags": ["x", "y"]}
+        self.assertEqual(path["links"], [stored])
+
+    def test_a_compressed_log_is_saved_and_its_bad_rows_are_counted(self):
+        receipt = self.client.send_body(gzip.compress(b"one two\nalone\n"), "edges")
+
+        self.assertEqual((receipt["links"], receipt["skipped"]), (1, {"unreadable": 1}))
+
+    def test_a_cut_drops_what_its_dry_run_said(self):
+        self.client.send([(self.hub, self.hub)] * 3, tags=[self.hub])
+        drop = f'"{self.hub}" in tags'
+        self.assertEqual(self.client.dry_run(drop)["would_drop"], 3)
+
+        cut = self.client.cut(secrets.token_hex(4), drop)
+
+        self.assertEqual((cut["state"], cut["dropped"]), ("done", 3))
+        self.assertEqual(self.client.watermark, cut["watermark"])
+        self.assertIsNone(self.client.group(self.hub)["group"])
+
+    def test_a_batch_counts_once_though_replies_are_lost(self):
+        before = self.client.summary()["links"]
+        relay = self.relay(replies_to_lose=2)
+
+        Client(f"http://127.0.0.1:{relay.server_port}").send([(self.hub, self.hub)])
+
+        self.assertEqual([status for _, status in relay.seen].count(200), 3)
+        self.assertEqual(self.client.summary()["links"], before + 1)
+
+    def test_questions_carry_the_watermark_of_the_last_batch(self):
+        relay = self.relay()
+        client = Client(f"http://127.0.0.1:{relay.server_port}")
+        watermark = client.send_body("a b", "edges")["watermark"]
+
+        client.summary()
+
+        self.assertEqual(relay.seen[-1][0], f"/v1/summary?min_watermark={watermark}")
+
+    def test_a_dead_node_is_passed_over_and_alone_it_is_reported(self):
+        with socket.socket() as deaf:
+            deaf.bind(("127.0.0.1", 0))
+            dead = "http://127.0.0.1:%d" % deaf.getsockname()[1]
+            client = Client([dead, NODE])
+            self.assertEqual([client.send([("a", "b")]) for _ in range(2)], [1, 1])
+            with self.assertRaises(Refusal) as refused:
+                Client(dead, patience=0.1).summary()
+        self.assertTrue(refused.exception.is_temporary)
+
+    def test_a_bad_link_is_refused_with_its_line(self):
+        with self.assertRaises(Refusal) as refused:
+            self.client.send([("a", "b"), ("a", "")])
+
+        self.assertEqual(refused.exception.code, "invalid_link")
+        self.assertEqual(refused.exception.problem["line"], 2)
+
+    def test_https_trusts_the_given_authority_and_no_stranger(self):
+        with tempfile.TemporaryDirectory() as folder:
+            certificate, key = os.path.join(folder, "ca.pem"), os.path.join(folder, "key.pem")
+            command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext".split()
+            command += ["subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]
+            subprocess.run(command, check=True, capture_output=True)
+            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            tls.load_cert_chain(certificate, key)
+            url = f"https://127.0.0.1:{self.relay(tls=tls).server_port}"
+
+            self.assertIn("whole", Client(url, ca_file=certificate).status())
+            with self.assertRaises(ssl.SSLCertVerificationError):
+                Client(url).status()
+
+    def relay(self, replies_to_lose=0, tls=None):
+        server = http.server.HTTPServer(("127.0.0.1", 0), Relay)
+        server.seen, server.replies_to_lose = [], replies_to_lose
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return server
