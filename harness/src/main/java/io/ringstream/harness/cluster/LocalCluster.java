@@ -15,7 +15,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -106,11 +105,6 @@ public final class LocalCluster implements AutoCloseable {
 
   public Endpoint endpoint(int node) {
     return client.nodes().get(node);
-  }
-
-  /** For other programs to send as their bearer token. */
-  public String token() {
-    return Objects.requireNonNullElse(listing().token(), "none");
   }
 
   public Path data(int node) {

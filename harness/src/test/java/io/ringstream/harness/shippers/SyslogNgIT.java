@@ -1,0 +1,133 @@
+package io.ringstream.harness.shippers;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Answer;
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.shippers.Doorman.Mood;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs the configuration in {@code docs/shippers.md}, with nothing changed but URLs, which are
+ * plain HTTP here, and paths. Needs Debian's syslog-ng-mod-http. Each record names a new domain, so
+ * the count of entities shows a loss.
+ */
+@Tag("long")
+class SyslogNgIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final String PROGRAM = "/usr/sbin/syslog-ng";
+  private static final String QUESTION =
+      """
+      {"timestamp":"2026-01-01T00:00:00.000000+0000","event_type":"dns","src_ip":"10.0.0.1",\
+      "dest_ip":"10.0.0.53","dns":{"type":"query","rrname":"n%d.example"},"pad":"%s"}
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path folder;
+
+  private LocalCluster cluster;
+  private Path log;
+  private int written;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = clusters.start(ClusterSpec.ofNodes(3));
+    log = Files.createFile(folder.resolve("eve.json"));
+  }
+
+  @Test
+  void losesNothingWhenItsNodeIsKilledAndTheNextOneFreezes() throws IOException {
+    try (Background shipper = ship(node -> cluster.endpoint(node).url().toString())) {
+      write(1, "x".repeat(500_000));
+      Files.writeString(log, "a line that is no record\n", APPEND);
+      write(100_000, "");
+      Await.until("the first links", cluster.client()::summary, seen -> seen.links() > 0);
+
+      cluster.kill(0);
+      write(20_000, "");
+      awaitAll();
+      assertThat(shipper.output()).contains(cluster.endpoint(0).url().toString());
+
+      cluster.restart(0);
+      cluster.client().awaitWhole();
+      cluster.pause(1);
+      write(20_000, "");
+      Await.until("syslog-ng to give up on it", shipper::output, said -> said.contains("Timeout"));
+      awaitAll();
+    }
+  }
+
+  @Test
+  void triesABatchUntilItIsTakenAndMayStoreItTwice() throws IOException {
+    try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK);
+        var _ = ship(_ -> doorman.url())) {
+      write(30_000, "");
+      Await.until("far more than three tries", doorman::pushedBack, count -> count > 20);
+      doorman.turn(Mood.LOSING_REPLIES);
+      Await.until("a lost reply", doorman::savedUnheard, count -> count > 0);
+      doorman.turn(Mood.OPEN);
+
+      assertThat(awaitAll().links()).isGreaterThan(written);
+    }
+  }
+
+  private Background ship(IntFunction<String> urlOfNode) throws IOException {
+    Path page = Path.of(System.getProperty("ringstream.home"), "docs", "shippers.md");
+    String documented = Files.readString(page).split("```syslog-ng")[1].split("```")[0];
+    Path authority = Files.createFile(folder.resolve("ca.pem"));
+    String local =
+        Pattern.compile("https://node-(\\d):7400")
+            .matcher(
+                documented
+                    .replace("/var/log/suricata/eve.json", log.toString())
+                    .replace("/etc/ringstream/ca.pem", authority.toString()))
+            .replaceAll(node -> urlOfNode.apply(Integer.parseInt(node.group(1))));
+    Path file = Files.writeString(folder.resolve("syslog-ng.conf"), "@version: 3.38\n" + local);
+    Command.run(List.of(PROGRAM, "--syntax-only", "--cfgfile=" + file)).requireSuccess();
+    List<String> words =
+        List.of(
+            PROGRAM,
+            "--foreground",
+            "--stderr",
+            "--no-caps",
+            "--cfgfile=" + file,
+            "--persist-file=" + folder.resolve("persist"),
+            "--pidfile=" + folder.resolve("pid"),
+            "--control=" + folder.resolve("control"));
+    return new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), folder);
+  }
+
+  private void write(int count, String padding) throws IOException {
+    String lines =
+        IntStream.range(written, written + count)
+            .mapToObj(number -> QUESTION.formatted(number, padding))
+            .collect(joining());
+    Files.writeString(log, lines, APPEND);
+    written += count;
+  }
+
+  private Answer.Summary awaitAll() {
+    return Await.until(
+        "every record's link", cluster.client()::summary, seen -> seen.entities() == written + 1);
+  }
+}

@@ -1,0 +1,44 @@
+# Kafka, and the shippers
+
+## Counting a message from Kafka once
+
+A cluster knows a retry by its producer, its sequence and a hash of its body. A consumer that is
+killed between an acknowledgement and its commit leaves the next owner to read the same messages, but
+a poll ends wherever it happens to, so that owner would cut them into other batches.
+
+These were weighed on paper, and not built:
+
+| Option | Why not |
+|---|---|
+| The offset as the sequence | A batch for each message, and a producer's window is only 64 sequences. |
+| Batches at fixed offsets, such as each thousand | The last, unfinished one would have to wait, for hours on a quiet topic. |
+| Offsets kept in the cluster, with the batch | Exact, but the shards would have to know about Kafka, and Kafka's own tools would show no lag. |
+
+Instead, a batch's offsets and sequence are committed as the offset's metadata before it is sent.
+Kafka refuses that commit to a member that has lost its place, which is all the fencing needed: an
+old owner that wakes up can only repeat a batch that is already written down. The commit that passes
+one batch also announces the next, so it costs one commit a batch. The price is one batch under way
+for each partition.
+
+- Each tenure of a partition has a new producer name. With a fixed one, rewinding the group's offsets
+  would start again at sequences that the cluster knows, and new batches would be taken for retries.
+- So `sequence_reused` can only mean that the same offsets were saved with other options, or before a
+  compaction, and it counts as an acknowledgement.
+- Links without a time needed nothing: the hash is of the bytes, and leaves the clock out.
+
+`KafkaIT` does not hope to hit the moment between saving and committing. A relay lets the batches
+through and loses the replies, and the kill or the rebalance comes once every partition has such a
+batch. Both of Kafka's group protocols are run.
+
+## Dead letters
+
+A node's reply names only five bad lines, and by then it has saved the good lines of the same
+message, which would count twice if the message were mended and sent again. So the command reads each
+batch itself first, with the nodes' own reader, and halves it only if something is wrong.
+
+## syslog-ng
+
+The test runs the configuration on the documentation's page, and that found two things. syslog-ng
+refuses to start if `ca-file` does not exist, even for `http://`. And with several URLs and one
+worker it does not spread its load: it went back to the first node as soon as that was up, so the
+node that the test then froze was never asked. The page now has a worker for each URL.
