@@ -81,6 +81,42 @@ class DamageIT {
     }
   }
 
+  /** A running node seldom reads these, so damage could wait there until all copies have some. */
+  @Test
+  void theScrubAlsoCoversLogsSnapshotsAndThePlan() {
+    ClusterSpec spec = ClusterSpec.ofNodes(3).withSetting("scrub-every=2s");
+    try (var drill = new Drill(clusters, spec, Traffic.TANGLE.of(8, 200_000))) {
+      drill.recorder.sendUpTo(0.5, Pace.of(50_000));
+      drill.recorder.awaitSent(0.5);
+      closeSegments(drill);
+      drill.recorder.sendUpTo(0.9, Pace.of(50_000));
+      drill.recorder.awaitSent(0.9);
+      for (FileKind kind : List.of(FileKind.PLAN, FileKind.SNAPSHOT, FileKind.SHARD_LOG, FileKind.CONTROL_LOG)) {
+        int victim = drill.find(Role.CONTROL_LEADER);
+        awaitMended(drill, strike(drill, victim, kind, Damage.FLIPPED_BIT));
+      }
+      drill.recorder.hireAnalysts(4);
+      drill.recorder.sendUpTo(1, Pace.of(20_000));
+      drill.finish();
+    }
+  }
+
+  /** The wiped node needs the very files that are damaged, and one good copy of them is left. */
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT", "SHARD_LOG"})
+  void aLeaderWithADamagedFileDoesNotHoldUpANodeThatCatchesUp(FileKind kind) {
+    try (var drill = Drill.underLoad(clusters, THREE_NODES)) {
+      closeSegments(drill);
+      int leader = drill.find(Role.SHARD_LEADER);
+      int follower = (leader + 1) % THREE_NODES.nodes();
+      drill.nodes.wipe(follower);
+      drill.awaitServiceWithout(follower);
+      strike(drill, leader, kind, Damage.FLIPPED_BIT);
+      drill.bringBack(follower);
+      drill.finish();
+    }
+  }
+
   /** A purge also has every copy take a snapshot. */
   private static void closeSegments(Drill drill) {
     drill.awaitPurged(drill.cut());

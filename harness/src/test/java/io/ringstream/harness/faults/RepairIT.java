@@ -85,7 +85,8 @@ class RepairIT {
       Instruction cut = drill.routine.nextCut();
       drill.recorder.order(cut);
       drill.watch(Drill.VIGIL, () -> drill.nodes.all().forEach(drill.recorder::interrogate));
-      gone.forEach(drill::bringBack);
+      // One would not do: its vote counts only in a unanimous election.
+      gone.forEach(drill.nodes::restart);
       drill.awaitDone(cut);
       assertThat(drill.finish().sendings())
           .as("refusals of batches")

@@ -34,6 +34,24 @@ class WrongDiskIT {
     }
   }
 
+  /** Then every member of every group is on probation, and one of them rightly so. */
+  @Test
+  void oneDiskMayBeEmptyOrOlderAfterAllNodesWereDown() {
+    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
+      Path older = drill.nodes.copyDisk(0);
+      drill.awaitPurged(drill.cut());
+      drill.nodes.killAll();
+      drill.nodes.swapDisk(0, older);
+      drill.nodes.restartAll();
+
+      int leader = drill.find(Role.CONTROL_LEADER);
+      drill.nodes.killAll();
+      drill.nodes.wipe(leader);
+      drill.nodes.restartAll();
+      drill.finish();
+    }
+  }
+
   @Test
   void aNodeWithAnotherNodesOrClustersDiskRefusesToStart() {
     LocalCluster other = clusters.start(ClusterSpec.ofNodes(1));
