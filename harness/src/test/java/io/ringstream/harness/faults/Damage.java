@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** What a failing disk does to a file. */
 enum Damage {
@@ -17,8 +20,29 @@ enum Damage {
 
   private static final String TERM = "\nterm=";
 
+  /** For each damaged file, a test of whether it has been mended. */
+  record Wounds(Drill drill, Map<Path, BooleanSupplier> isMended) {
+    void awaitMended() {
+      drill.await(
+          "every damaged file to be mended",
+          () ->
+              isMended.keySet().stream()
+                  .filter(file -> !isMended.get(file).getAsBoolean())
+                  .toList(),
+          List::isEmpty);
+    }
+  }
+
+  /** Damages every file of that kind on that node. */
+  Wounds strike(Drill drill, int node, FileKind kind) {
+    List<Path> files =
+        drill.await("a " + kind, () -> kind.in(drill.nodes.data(node)), found -> !found.isEmpty());
+    drill.nodes.note(this + " in " + files);
+    return new Wounds(drill, files.stream().collect(Collectors.toMap(file -> file, this::strike)));
+  }
+
   /** Returns a test of whether the file has since been mended or thrown away. */
-  BooleanSupplier strike(Path path) {
+  private BooleanSupplier strike(Path path) {
     byte[] before = Io.get(() -> Files.readAllBytes(path));
     int spot = spot(before);
     Io.run(

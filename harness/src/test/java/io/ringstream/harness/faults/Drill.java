@@ -184,6 +184,11 @@ final class Drill implements AutoCloseable {
     await(cut + " to be purged", () -> look(cut), Order::purged);
   }
 
+  /** A purge has every copy close its open segment and take a snapshot. */
+  void closeSegments() {
+    awaitPurged(cut());
+  }
+
   Client client() {
     return cluster.client();
   }

@@ -1,0 +1,63 @@
+package io.ringstream.harness.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Ring;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.recorder.Pace;
+import io.ringstream.harness.workload.Traffic;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Files that rot on a quiet cluster. */
+@Tag("long")
+class ScrubIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  /** No analyst asks, so nothing but the scrub has a reason to read the files. */
+  @Test
+  void theScrubFindsDamageBeforeItIsNeeded() {
+    ClusterSpec spec = Ring.withTinyStages(3).withSetting("scrub-every=2s");
+    try (var drill = new Drill(clusters, spec, Traffic.TANGLE.of(5, 2 * Ring.TINY_STAGE))) {
+      drill.recorder.sendUpTo(0.9, Pace.of(50_000));
+      drill.recorder.awaitSent(0.9);
+      drill.closeSegments();
+      for (Damage damage : Damage.values()) {
+        for (FileKind kind : List.of(FileKind.SEGMENT, FileKind.JOURNAL)) {
+          for (Role role : List.of(Role.HEAD, Role.KEEPER)) {
+            int victim = drill.find(role);
+            damage.strike(drill, victim, kind).awaitMended();
+          }
+        }
+      }
+      assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
+      drill.recorder.hireAnalysts(4);
+      drill.recorder.sendUpTo(1, Pace.of(20_000));
+      drill.finish();
+    }
+  }
+
+  /** A running node seldom reads these, so damage could wait there until all copies have some. */
+  @Test
+  void theScrubAlsoCoversLogsSnapshotsAndThePlan() {
+    ClusterSpec spec = ClusterSpec.ofNodes(3).withSetting("scrub-every=2s");
+    try (var drill = new Drill(clusters, spec, Traffic.TANGLE.of(8, 200_000))) {
+      drill.recorder.sendUpTo(0.5, Pace.of(50_000));
+      drill.recorder.awaitSent(0.5);
+      drill.closeSegments();
+      drill.recorder.sendUpTo(0.9, Pace.of(50_000));
+      drill.recorder.awaitSent(0.9);
+      for (FileKind kind :
+          List.of(FileKind.PLAN, FileKind.SNAPSHOT, FileKind.SHARD_LOG, FileKind.CONTROL_LOG)) {
+        int victim = drill.find(Role.CONTROL_LEADER);
+        Damage.FLIPPED_BIT.strike(drill, victim, kind).awaitMended();
+      }
+      drill.recorder.hireAnalysts(4);
+      drill.recorder.sendUpTo(1, Pace.of(20_000));
+      drill.finish();
+    }
+  }
+}
