@@ -43,7 +43,7 @@ class Client:
 
     urls: a list, or one string with commas. Default: $RINGSTREAM_URL.
     token: default $RINGSTREAM_TOKEN.
-    ca_file: the authority to trust for https, in place of the system's.
+    ca_file: the authority to trust for https, in place of the system's. Default: $RINGSTREAM_CA.
     patience: for how many seconds a request goes from node to node.
     """
 
@@ -51,6 +51,7 @@ class Client:
         urls = urls or os.environ.get("RINGSTREAM_URL", "")
         urls = urls.split(",") if isinstance(urls, str) else urls
         token = token or os.environ.get("RINGSTREAM_TOKEN")
+        ca_file = ca_file or os.environ.get("RINGSTREAM_CA") or None
         self._nodes = _Nodes(urls, token, ca_file, patience)
         self._producer = "python-" + secrets.token_hex(8)
         self._sequences = itertools.count()

@@ -116,6 +116,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(refused.exception.code, "invalid_link")
         self.assertEqual(refused.exception.problem["line"], 2)
 
+    def test_a_wrong_token_is_refused_for_good(self):
+        with self.assertRaises(Refusal) as refused:
+            Client(token="wrong").summary()
+
+        self.assertEqual((refused.exception.status, refused.exception.is_temporary), (401, False))
+
     def test_https_trusts_the_given_authority_and_no_stranger(self):
         with tempfile.TemporaryDirectory() as folder:
             certificate, key = os.path.join(folder, "ca.pem"), os.path.join(folder, "key.pem")
