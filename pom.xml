@@ -220,6 +220,7 @@
               <org.slf4j.simpleLogger.log.io.ringstream.store>off</org.slf4j.simpleLogger.log.io.ringstream.store>
               <!-- The simulation brings about thousands of repairs. -->
               <org.slf4j.simpleLogger.log.io.ringstream.control>off</org.slf4j.simpleLogger.log.io.ringstream.control>
+              <org.slf4j.simpleLogger.log.io.ringstream.node>off</org.slf4j.simpleLogger.log.io.ringstream.node>
               <org.slf4j.simpleLogger.log.io.ringstream.plan>off</org.slf4j.simpleLogger.log.io.ringstream.plan>
               <org.slf4j.simpleLogger.log.io.ringstream.ring>off</org.slf4j.simpleLogger.log.io.ringstream.ring>
               <org.slf4j.simpleLogger.log.io.ringstream.shard>off</org.slf4j.simpleLogger.log.io.ringstream.shard>

@@ -47,6 +47,7 @@ final class Analysts {
   List<Question> questions() {
     return List.of(
         summary(),
+        world.chance(0.5) ? histogram() : largestGroups(),
         connected(entity(), entity()),
         group(entity()),
         members(entity()),
@@ -67,10 +68,44 @@ final class Analysts {
               .as("links beyond those acknowledged")
               .isBetween(0L, (long) oracle.anonymousInDoubt());
           assertThat(answer.entities()).as("entities").isEqualTo(graph.entities() + lone);
-          assertThat(answer.groups()).as("groups").isEqualTo(graph.groups() + lone);
+          assertThat(answer.groups()).as("groups").isEqualTo(graph.sizes().size() + lone);
           assertThat(answer.largest())
               .as("largest")
               .isEqualTo(Math.max(graph.largest(), Math.min(lone, 1)));
+        });
+  }
+
+  /** Groups of one are left to the summary, since anonymous batches blur their number. */
+  private Question histogram() {
+    return question(
+        "histogram",
+        Cluster.Questions::histogram,
+        (answer, graph) -> {
+          for (Answer.Bucket bucket : answer.buckets().stream().skip(1).toList()) {
+            assertThat(bucket.groups())
+                .isEqualTo(
+                    graph.sizes().stream()
+                        .filter(size -> size >= bucket.minSize() && size <= bucket.maxSize())
+                        .count());
+          }
+        });
+  }
+
+  private Question largestGroups() {
+    return question(
+        "largest groups",
+        (node, freshness) -> node.largestGroups(5, freshness),
+        (answer, graph) -> {
+          List<Answer.Listed> listed =
+              answer.groups().stream().filter(group -> group.size() > 1).toList();
+          listed.forEach(
+              group -> judgeGroup(graph.groupOf(group.member()), group.group(), group.size()));
+          assertThat(listed.stream().map(Answer.Listed::size).toList())
+              .isEqualTo(
+                  graph.sizes().stream()
+                      .filter(size -> size > 1)
+                      .limit(answer.truncated() ? listed.size() : 5)
+                      .toList());
         });
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import com.google.common.collect.Sets;
 import io.ringstream.api.Link;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,10 +35,14 @@ final class Graph {
     return groups.size();
   }
 
-  long groups() {
+  /** Of every group, largest first. */
+  List<Long> sizes() {
     Set<Set<String>> distinct = Sets.newIdentityHashSet();
     distinct.addAll(groups.values());
-    return distinct.size();
+    return distinct.stream()
+        .map(group -> (long) group.size())
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 
   long largest() {

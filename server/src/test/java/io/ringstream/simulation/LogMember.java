@@ -266,10 +266,10 @@ final class LogMember<R> implements ReplicatedLog<R> {
     loop.after(TICK_MILLIS, this::tick);
   }
 
-  /** A leader that is cut off may hold on for longer than the others wait for it. */
+  /** A leader that is cut off may hold on for far longer than the others wait for it. */
   private void bePatient() {
     patientUntilMicros =
-        world.nowMicros() + world.between(500 * MILLI, leader == node() ? 4 * SECOND : SECOND);
+        world.nowMicros() + world.between(500 * MILLI, leader == node() ? 12 * SECOND : SECOND);
   }
 
   private void askUntilErased(int through, CompletableFuture<Request.Done> erased) {

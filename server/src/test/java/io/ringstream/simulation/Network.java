@@ -21,6 +21,7 @@ final class Network {
   private final Set<Integer> unpowered = new HashSet<>();
   private final List<Barrier> barriers = new ArrayList<>();
   private final Set<LayoutId> layoutsSeen = new HashSet<>();
+  private List<Integer> headAndLeader = List.of();
 
   /** What any of {@code from} sends to any of {@code to} does not arrive. */
   record Barrier(List<Integer> from, List<Integer> to) {}
@@ -76,6 +77,11 @@ final class Network {
     return ports.get(node);
   }
 
+  /** The nodes that last spoke as the serving head, and were spoken to as control's leader. */
+  List<Integer> headAndLeader() {
+    return headAndLeader;
+  }
+
   /** Counts what the nodes' own requests reveal. */
   void overhear(int from, int to, Request<?> request) {
     String name = request.getClass().getSimpleName();
@@ -84,6 +90,9 @@ final class Network {
     if (request instanceof Poll poll && layoutsSeen.add(poll.layout())) {
       world.happened(
           poll.layout().layout() > 1 ? Event.NEW_LAYOUT : Event.GENERATION_STARTED, poll.layout());
+    }
+    if (request instanceof Poll poll && poll.fresh()) {
+      headAndLeader = List.of(from, to);
     }
     switch (name) {
       case "Extend" -> world.happened(Event.SEAL, from);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The clients that order cuts, mutes and taggings, watch them, and change their minds. */
 final class Operators {
@@ -56,9 +57,14 @@ final class Operators {
         oracle.highestSeen());
   }
 
-  /** Reads every order, and says whether all have ended and every cut is purged. */
-  void review(Consumer<Boolean> settled) {
-    review(KINDS, unconfirmed == 0, settled);
+  /** Reads every order, and says whether all have come that far. */
+  void review(Predicate<Order> farEnough, Consumer<Boolean> verdict) {
+    boolean allConfirmed = unconfirmed == 0;
+    read(
+        KINDS,
+        complete ->
+            verdict.accept(
+                complete && allConfirmed && byScope.values().stream().allMatch(farEnough)));
   }
 
   /** Call it once all orders have ended, and the fate of every batch is known. */
@@ -88,9 +94,9 @@ final class Operators {
     }
   }
 
-  private void review(List<Order.Kind> kinds, boolean soFar, Consumer<Boolean> settled) {
+  private void read(List<Order.Kind> kinds, Consumer<Boolean> complete) {
     if (kinds.isEmpty()) {
-      settled.accept(soFar && byScope.values().stream().allMatch(Operators::isSettled));
+      complete.accept(true);
       return;
     }
     var known = new TreeMap<>(byScope);
@@ -98,9 +104,9 @@ final class Operators {
         node -> node.orders().list(kinds.getFirst()),
         orders -> {
           orders.forEach(order -> hear(order, known.get(order.scope())));
-          review(kinds.subList(1, kinds.size()), soFar, settled);
+          read(kinds.subList(1, kinds.size()), complete);
         },
-        _ -> settled.accept(false));
+        _ -> complete.accept(false));
   }
 
   private void place(Order.Kind kind, String id, String tag, long seenBefore) {
@@ -195,11 +201,11 @@ final class Operators {
     return order.kind() == Order.Kind.UNMUTE ? Order.Kind.MUTE : order.kind();
   }
 
-  private static boolean hasEnded(Order order) {
+  static boolean hasEnded(Order order) {
     return order.state() != Order.State.QUEUED && order.state() != Order.State.RUNNING;
   }
 
-  private static boolean isSettled(Order order) {
+  static boolean isSettled(Order order) {
     return hasEnded(order) && (order.dropped() == null || order.purged());
   }
 }

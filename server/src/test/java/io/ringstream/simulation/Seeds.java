@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores. It is also the program behind {@code bin/simulate}. */
 final class Seeds {
+  private static final int ENOUGH_FOR_EVERY_EVENT = 500;
+
   private final Census census = new Census();
   private final TreeMap<Long, AssertionError> failures = new TreeMap<>();
 
@@ -31,15 +33,25 @@ final class Seeds {
   /** {@code SEED} tells the story of one run; {@code FIRST LAST} runs many and reports. */
   public static void main(String[] args) {
     if (args.length == 1) {
-      System.out.println(Simulation.run(Long.parseLong(args[0]), System.out::println).census());
+      Simulation.Outcome outcome = Simulation.run(Long.parseLong(args[0]), System.out::println);
+      System.out.printf(
+          "%s%nAll promises were kept. The trace is %016x.%n", outcome.census(), outcome.trace());
       return;
     }
-    var seeds = new Seeds(Long.parseLong(args[0]), Long.parseLong(args[1]));
+    long first = Long.parseLong(args[0]);
+    long last = Long.parseLong(args[1]);
+    var seeds = new Seeds(first, last);
 
     System.out.printf(
         "%s%n%d of the seeds %s to %s failed.%n",
-        seeds.census(), seeds.failures().size(), args[0], args[1]);
-    System.exit(seeds.failures().isEmpty() ? 0 : 1);
+        seeds.census(), seeds.failures().size(), first, last);
+    boolean toothless =
+        last - first >= ENOUGH_FOR_EVERY_EVENT && !seeds.census().neverSeen().isEmpty();
+    if (toothless) {
+      System.out.println(
+          "These never happened, so they went untested: " + seeds.census().neverSeen());
+    }
+    System.exit(seeds.failures().isEmpty() && !toothless ? 0 : 1);
   }
 
   Census census() {

@@ -13,6 +13,7 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.plan.Plan;
 import io.ringstream.service.Cluster;
 import io.ringstream.simulation.Census.Event;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** One seed's run: a storm of faults and work, a calm in which all must mend, and the verdict. */
 final class Simulation {
@@ -82,6 +84,9 @@ final class Simulation {
                 roll -> tell(met, roll, true),
                 refusal -> tell(met, refusal, false)));
     settle();
+    if (fleet.shape().nodes() >= Plan.COPIES && world.chance(0.5)) {
+      goOnWithout(world.oneOf(fleet.hosts()));
+    }
     if (!answersFreshly()) {
       demandStaleAnswers();
       operators.place(Order.Kind.CUT, Criterion.EVERYTHING);
@@ -113,10 +118,32 @@ final class Simulation {
     return new Link(link.src(), link.dst(), link.time(), link.sensor(), List.of());
   }
 
+  /** Nothing but a purge may wait for one lost node, whatever the storm has left behind. */
+  private void goOnWithout(Host lost) {
+    operators.place(Order.Kind.CUT, Criterion.draw(world));
+    IntStream.range(0, 5).forEach(_ -> sensors.sendNext());
+    world.runFor(world.around(200 * MILLI));
+    world.happened(Event.LOST_FOR_GOOD, "node " + lost.id());
+    lost.kill(world.chance(0.5));
+    lost.disk().wipe();
+    IntStream.range(0, 5).forEach(_ -> sensors.sendNext());
+    demand(
+        "every batch is acknowledged without node " + lost.id(),
+        met -> met.accept(sensors.areSettled()));
+    demand(
+        "every order ends without node " + lost.id(),
+        met -> operators.review(Operators::hasEnded, met));
+    answersFreshly();
+    lost.start();
+    settle();
+  }
+
   private void settle() {
     demand("every batch is acknowledged", met -> met.accept(sensors.areSettled()));
 
-    demand("every order has ended, and every cut is purged", operators::review);
+    demand(
+        "every order has ended, and every cut is purged",
+        met -> operators.review(Operators::isSettled, met));
     for (Host host : fleet.hosts()) {
       demand(
           "node " + host.id() + " says that the cluster is whole",

@@ -56,6 +56,7 @@ final class Storm {
             this::fillDisk,
             this::isolate,
             this::partition,
+            _ -> isolateHeadWithLeader(),
             this::loseConnection,
             this::stopLog,
             this::drain);
@@ -152,12 +153,21 @@ final class Storm {
   }
 
   private void isolate(Host host) {
-    block(List.of(host.id()), ids().filter(id -> id != host.id()).toList());
+    block(List.of(host.id()), ids().filter(id -> id != host.id()).toList(), aWhile());
+  }
+
+  /** Together they have all that it takes to answer, except the right to. */
+  private void isolateHeadWithLeader() {
+    List<Integer> side = fleet.network().headAndLeader();
+    block(
+        side,
+        ids().filter(id -> !side.contains(id)).toList(),
+        world.between(4 * SECOND, 12 * SECOND));
   }
 
   private void partition(Host host) {
     List<Integer> side = ids().filter(id -> id == host.id() || world.chance(0.3)).toList();
-    block(side, ids().filter(id -> !side.contains(id) && world.chance(0.8)).toList());
+    block(side, ids().filter(id -> !side.contains(id) && world.chance(0.8)).toList(), aWhile());
   }
 
   private void loseConnection(Host host) {
@@ -191,8 +201,7 @@ final class Storm {
         _ -> {});
   }
 
-  private void block(List<Integer> side, List<Integer> others) {
-    long micros = aWhile();
+  private void block(List<Integer> side, List<Integer> others, long micros) {
     var out = new Network.Barrier(side, others);
     var in = new Network.Barrier(others, side);
     List<Network.Barrier> barriers =

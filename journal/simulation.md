@@ -1,0 +1,37 @@
+# The seeded simulation
+
+**The problem.** The repairs of the ring, the switch to a new generation and the moves of copies each take
+milliseconds, and a fault test on real processes lands a few dozen faults a minute, none of them replayable.
+
+**What runs.** `bin/simulate SEED` tells the story of one run; `bin/simulate FIRST LAST` runs many. A run is one to seven
+real `Node`s on one thread, on disks in memory, with stages of 4 to 300 blocks. For 10 to 45 virtual seconds clients send, ask and
+order while faults strike, some at random and some just after a seal, an election or the start of a generation. Then
+the faults end, and everything must mend: every batch acknowledged, every order ended, every cut purged, every node whole.
+In half the runs of three nodes or more, one node is then lost with its disk, and all but the purge must go on without it.
+At the end every answer is held against a naive graph at its watermark, and the segments are searched for dropped links.
+
+## Choices
+
+- **A model in place of Ratis.** Ratis has its own threads and clocks, so it cannot be replayed. The model sees all members and is
+  safe by construction, but tells them no more than Raft would. So the simulation tests what is built on the log, and says
+  nothing about Ratis, `RatisLog` or `Probation`; the fault tests on real processes do. Nor does it run the gateway, the throttle
+  (which needs a lag of 250,000 links), or a crash in the middle of one task.
+- **Answers are judged last.** An answer can include a batch whose acknowledgement was lost. Producers send such a batch until they
+  learn its watermark, so by the end the oracle needs no look inside the cluster. A batch without a producer cannot be sent again; each is
+  one link on an entity of its own, which blurs the totals by a known amount and nothing else.
+- **Power loss cuts journals short at random**, instead of tracking what was synced. That is harsher, and needs no file system of our own.
+- **Each run has only some kinds of fault.** With all of them at once, the cluster would seldom get as far as a cut.
+
+## What it found
+
+1. **A shard took no links at all if the monotonic clock was negative**, which Java allows: its first report to control was timed from zero.
+   Each simulated process starts its clock anywhere, so 18 of the first 40 seeds failed.
+2. **A full ring told analysts to use `allow_stale`, and then refused that too**, in 11 of 100 seeds. A ring that fills while catching up, after a
+   repair or a switch, has not reached any watermark at which it may answer. Answering from its last checkpoint could take a client's
+   watermarks back, and control does not keep the positions of the watermarks in between. So it still refuses, but now it and `/v1/status` say so.
+   The simulation's first demand, a stale answer from every full ring, asked for more than the design gives. It now demands one whenever the
+   refusal offers it, and accepts no offer only after a repair, or if the generation never answered.
+3. **Control's leader stopped** if the head of a new generation fell silent between catching up and the switch. One seed in several hundred.
+
+One stall that looked like a lost keeper was the simulation's own: a connection waited for ever for the greeting of a process that had died.
+

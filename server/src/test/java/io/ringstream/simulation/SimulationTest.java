@@ -1,0 +1,31 @@
+package io.ringstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.simulation.Census.Event;
+import org.junit.jupiter.api.Test;
+
+/** A few seeds for every build. {@code .ci/run} goes through thousands. */
+class SimulationTest {
+  @Test
+  void everyPromiseIsKeptWhileStagesSealRingsFillAndNodesFail() {
+    var seeds = new Seeds(1, 24);
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.census().neverSeen())
+        .doesNotContain(
+            Event.SEAL,
+            Event.NEW_LAYOUT,
+            Event.RING_FULL,
+            Event.CUT_DONE,
+            Event.SNAPSHOT_JUMP,
+            Event.PARTITION,
+            Event.POWER_LOSS);
+  }
+
+  @Test
+  void aSeedReplaysItsRunExactlyWhetherOrNotAnyoneListens() {
+    long trace = Simulation.run(3, null).trace();
+    assertThat(Simulation.run(3, _ -> {}).trace()).isEqualTo(trace);
+    assertThat(Simulation.run(2, null).trace()).isNotEqualTo(trace);
+  }
+}
