@@ -35,3 +35,20 @@ At the end every answer is held against a naive graph at its watermark, and the 
 
 One stall that looked like a lost keeper was the simulation's own: a connection waited for ever for the greeting of a process that had died.
 
+## Planted bugs
+
+Each was planted in a copy of the source, and seeds were run from 1 upwards. The numbers shift with every change to the code.
+
+| Bug | First seed | How it showed |
+|---|---|---|
+| A shard reports and acknowledges a batch before its log commits it | 2 | a batch joined a watermark that a client had already seen |
+| Control replies before its round commits | 5 | 404 for an accepted order |
+| The switch does not wait for the new generation to catch up | 2 | a wrong `dropped` |
+| Stations and heads accept an older layout | 13 | a node stopped on a broken invariant |
+| A restarted node keeps its post (no incarnation) | 96 | a full ring had no stale answer, and no reason |
+| The head's read of control needs no commit | 163 | an answer below the watermark that it had to reach |
+| A retry is not looked up when it is applied | 2 | two watermarks for one batch |
+| A purge rewrites nothing | 1 | a wrong `dropped` in a later cut |
+
+The missing read went unnoticed for several minutes of seeds at first. It needs the head and a deposed leader on the same side of a partition,
+for long enough that the other side moves on. So there is now a fault that cuts off exactly those two, and a deposed leader may hold on for 12 s.
