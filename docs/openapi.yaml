@@ -805,6 +805,107 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/backup:
+    get:
+      operationId: beginBackup
+      tags: [cluster]
+      summary: The point for a backup that begins now
+      responses:
+        "200":
+          description: The point. The cluster keeps nothing for it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Backup"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/backup/shards/{id}:
+    get:
+      operationId: backupPage
+      tags: [cluster]
+      summary: The next page of a shard's links, as they stood at the backup's watermark
+      description: |
+        Start `from` 0, and go on from each page's `reached` until that is `to`, the shard's entry in
+        `ends`. It gets 409 once a cut has taken effect after the watermark.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: from, in: query, required: true, schema: {type: integer, minimum: 0}, example: 0}
+        - {name: to, in: query, required: true, schema: {type: integer, minimum: 0}, example: 9000}
+        - {name: watermark, in: query, required: true, schema: {type: integer, minimum: 0}, example: 8812}
+        - {name: plan_version, in: query, required: true, schema: {type: integer, minimum: 0}, example: 3}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupPage"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restore/streams/{id}:
+    put:
+      operationId: restorePage
+      tags: [cluster]
+      summary: Save the links of a backup's page
+      description: |
+        The id and the sequence are like a producer and its sequence, and are shared by all admins.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - {name: sequence, in: query, required: true, schema: {type: integer, minimum: 0}, example: 0}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string}
+            example: A page's data, decoded from Base64.
+      responses:
+        "200":
+          description: The links are saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restore/mutes/{id}:
+    put:
+      operationId: restoreMute
+      tags: [cluster]
+      summary: Order a backup's mute again, with the `now` that it had
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [where, now_millis]
+              properties:
+                where: {$ref: "#/components/schemas/Predicate"}
+                now_millis: {type: integer, minimum: 0}
+            example: {"where": "dst == 'host:8.8.8.8'", "now_millis": 1767225600000}
+      responses:
+        "202":
+          description: The mute is ordered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Order"}
+        "408": {$ref: "#/components/responses/Timeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -818,6 +919,24 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [cluster]
+      summary: This node's metrics, for Prometheus
+      description: |
+        Any valid token may ask. Two probes need none: `GET /healthz` is 200 while the process runs,
+        and `GET /readyz` is 200 while the node is a member that is in touch and has caught up.
+      responses:
+        "200":
+          description: The metrics that operations.md lists.
+          content:
+            "text/plain; version=0.0.4; charset=utf-8":
+              schema: {type: string}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1226,6 +1345,29 @@ components:
               state: {enum: [waiting, working, draining]}
               up: {type: boolean}
               holds: {type: integer, description: The logs and journals that are placed on it.}
+    Backup:
+      type: object
+      required: [watermark, plan_version, ends, mutes]
+      properties:
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        plan_version: {type: integer}
+        ends: {type: array, items: {type: integer}, description: Where each shard's links end.}
+        mutes:
+          type: array
+          items:
+            type: object
+            required: [id, where, now_millis]
+            properties:
+              id: {type: string}
+              where: {$ref: "#/components/schemas/Predicate"}
+              now_millis: {type: integer}
+    BackupPage:
+      type: object
+      required: [reached, links, data]
+      properties:
+        reached: {type: integer}
+        links: {type: integer}
+        data: {type: string, contentEncoding: base64, description: Only for a restore to read.}
     Status:
       type: object
       required:

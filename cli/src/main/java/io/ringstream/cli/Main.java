@@ -22,8 +22,10 @@ import io.ringstream.cli.send.SendCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.upkeep.BackupCommand;
 import io.ringstream.cli.upkeep.CheckCommand;
 import io.ringstream.cli.upkeep.NodesCommand;
+import io.ringstream.cli.upkeep.RestoreCommand;
 import io.ringstream.config.StartFailure;
 import io.ringstream.config.Units;
 import io.ringstream.disk.NewerFormat;
@@ -31,6 +33,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -69,6 +72,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PolicyCommand.class,
       StatusCommand.class,
       NodesCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       TokenCommand.class,
       LocalCommand.class,
       NodeCommand.class,
@@ -138,7 +143,7 @@ public final class Main {
         terminal.note(message);
         yield Exit.after(refusal);
       }
-      case IOException _ -> {
+      case IOException _, UncheckedIOException _ -> {
         terminal.note("A file cannot be used: " + failure);
         yield Exit.INVALID;
       }

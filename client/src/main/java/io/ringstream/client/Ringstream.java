@@ -196,6 +196,10 @@ public final class Ringstream implements AutoCloseable {
     return new Orders(transport, "/v1/taggings", patience);
   }
 
+  public Backups backups() {
+    return new Backups(transport, patience);
+  }
+
   public Nodes nodes() {
     return new Nodes(transport, patience);
   }

@@ -52,7 +52,8 @@ class GrowingIT {
       recorder.awaitSent(1);
 
       cluster.wipe(0);
-      assertThat(cluster.client().summary().links()).isEqualTo(90_000);
+      assertThat(cluster.client().summary().links())
+          .isEqualTo((long) recorder.workload().batches() * recorder.workload().linksPerBatch());
       cluster.restart(0);
 
       cluster.client().awaitWhole();

@@ -63,7 +63,12 @@ public final class OrderDesk implements Cluster.Orders {
   @Override
   public CompletableFuture<Order> place(
       Order.Kind kind, String id, String predicate, @Nullable String tag, String by) {
-    long now = calendar.millis();
+    return placeAsOf(calendar.millis(), kind, id, predicate, tag, by);
+  }
+
+  /** Places an order that was first given at {@code now}, which its predicate may depend on. */
+  public CompletableFuture<Order> placeAsOf(
+      long now, Order.Kind kind, String id, String predicate, @Nullable String tag, String by) {
     return compile(predicate, now)
         .thenCompose(
             formula -> one(new Place(new Terms(kind, id, predicate, formula, tag, by, now))));

@@ -26,6 +26,7 @@ final class Exchange {
   private final HttpServerRequest request;
   private final Connection connection;
   private final Limits limits;
+  private final Watching watching;
   private final Pace pace = new Pace();
 
   /** Set from admission until the request has all arrived or has been refused. */
@@ -37,10 +38,11 @@ final class Exchange {
   private long receivedBytes;
   private long waitedAtDoorMillis;
 
-  Exchange(HttpServerRequest request, Connection connection, Limits limits) {
+  Exchange(HttpServerRequest request, Connection connection, Limits limits, Watching watching) {
     this.request = request;
     this.connection = connection;
     this.limits = limits;
+    this.watching = watching;
   }
 
   void begin(Routes routes, Door door, Admission admission) {
@@ -176,7 +178,7 @@ final class Exchange {
     outcome.whenCompleteAsync(
         (value, failure) -> {
           deadline.cancel(false);
-          Reply reply = failure == null ? answer(call, value) : Reply.problem(failure);
+          Reply reply = failure == null ? answer(call, value) : problem(failure);
           write(reply).onComplete(_ -> call.claim().close());
         },
         connection.loop());
@@ -194,17 +196,26 @@ final class Exchange {
         .schedule(task, limits.replyMillis() - waitedAtDoorMillis, MILLISECONDS);
   }
 
-  private static Reply answer(Call call, Object value) {
+  private Reply answer(Call call, Object value) {
     try {
-      return Reply.json(call.route().status(), value);
+      watching.served(call.route(), value);
+      return value instanceof Reply ready ? ready : Reply.json(call.route().status(), value);
     } catch (RuntimeException e) {
-      return Reply.problem(e);
+      return problem(e);
     }
+  }
+
+  private Reply problem(Throwable failure) {
+    Refusal refusal = Reply.refusalFor(failure);
+    if (written == null) {
+      watching.refused(refusal.code());
+    }
+    return Reply.problem(refusal);
   }
 
   private Future<Void> refuse(RuntimeException why) {
     abandon();
-    return write(Reply.problem(why));
+    return write(problem(why));
   }
 
   private void refuseAndClose(RuntimeException why) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
+import io.ringstream.metrics.Counters;
 import io.ringstream.service.Cluster;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -36,18 +37,20 @@ public final class Gateway implements AutoCloseable {
   private final Door door;
   private final Admission admission;
   private final Ingest ingest;
+  private final Watching watching;
   private final Routes routes;
   private final Connections connections;
   private final Vertx vertx;
   private final ConsoleFiles console = new ConsoleFiles();
 
-  private Gateway(Cluster cluster, Limits limits) {
+  private Gateway(Cluster cluster, Limits limits, Counters counters) {
     ParseQueue<Runnable> parseQueue = new ParseQueue<>();
     this.limits = limits;
     this.door = new Door(cluster.tokens());
     this.admission = new Admission(limits, parseQueue);
     this.ingest = new Ingest(cluster, parseQueue);
-    this.routes = new Routes(cluster, ingest);
+    this.watching = new Watching(cluster, counters);
+    this.routes = new Routes(cluster, ingest, watching);
     this.connections = new Connections(limits.connections());
     this.vertx = Vertx.vertx(vertxOptions());
   }
@@ -57,12 +60,13 @@ public final class Gateway implements AutoCloseable {
    *
    * @throws StartFailure if it cannot be
    */
-  public static Gateway start(NodeConfig config, Cluster cluster) {
-    return start(config.listen(), config.self().httpPort(), Limits.of(config.budget()), cluster);
+  public static Gateway start(NodeConfig config, Cluster cluster, Counters counters) {
+    return start(
+        config.listen(), config.self().httpPort(), Limits.of(config.budget()), cluster, counters);
   }
 
-  static Gateway start(String host, int port, Limits limits, Cluster cluster) {
-    Gateway gateway = new Gateway(cluster, limits);
+  static Gateway start(String host, int port, Limits limits, Cluster cluster, Counters counters) {
+    Gateway gateway = new Gateway(cluster, limits, counters);
     try {
       gateway.listen(host, port);
       return gateway;
@@ -112,8 +116,10 @@ public final class Gateway implements AutoCloseable {
   private void begin(HttpServerRequest request) {
     Connection connection = connections.find(request.connection());
     if (connection != null) {
-      Exchange exchange = new Exchange(request, connection, limits);
-      if (connection.requestBegan(exchange) && !console.serve(request, exchange)) {
+      Exchange exchange = new Exchange(request, connection, limits, watching);
+      if (connection.requestBegan(exchange)
+          && !watching.probe(request, exchange)
+          && !console.serve(request, exchange)) {
 
         exchange.begin(routes, door, admission);
       }

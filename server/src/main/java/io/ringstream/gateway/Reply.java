@@ -37,20 +37,19 @@ record Reply(int status, Map<String, String> headers, byte[] body) {
   }
 
   /** Anything but a refusal is a bug. It is logged, and the client learns only to try again. */
-  static Reply problem(Throwable failure) {
+  static Refusal refusalFor(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
-      return problem(failure.getCause());
+      return refusalFor(failure.getCause());
     }
     if (failure instanceof Refusal refusal) {
-      return refusal(refusal);
+      return refusal;
     }
     if (failure instanceof PeerFailure peer) {
-      return refusal(
-          Refusal.unavailable(
-              "No sure answer now (" + peer.getMessage() + "). Send it again, to any node."));
+      return Refusal.unavailable(
+          "No sure answer now (" + peer.getMessage() + "). Send it again, to any node.");
     }
     LOG.error("A request failed unexpectedly", failure);
-    return refusal(Refusal.unavailable("This node failed to serve the request; its log says why."));
+    return Refusal.unavailable("This node failed to serve the request; its log says why.");
   }
 
   /** Completes once the last byte has been handed to the kernel. */
@@ -69,7 +68,7 @@ record Reply(int status, Map<String, String> headers, byte[] body) {
         : response.write(slice).compose(_ -> writeFrom(offset + length, response));
   }
 
-  private static Reply refusal(Refusal refusal) {
+  static Reply problem(Refusal refusal) {
     int status = refusal.code().status();
     Map<String, Object> problem = new LinkedHashMap<>();
     problem.put("type", "about:blank");

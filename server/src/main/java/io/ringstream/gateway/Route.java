@@ -22,7 +22,7 @@ record Route(
 
   /** Serves a request that has all arrived, without blocking. It may throw a refusal. */
   interface Endpoint {
-    /** The result becomes the reply's JSON. */
+    /** The result becomes the reply's JSON, unless it is a {@link Reply} already. */
     CompletableFuture<?> serve(Call call);
   }
 

@@ -5,6 +5,7 @@ import static io.ringstream.gateway.Admission.Cost.COSTLY;
 import static io.ringstream.gateway.Admission.Cost.LIGHT;
 import static io.ringstream.gateway.Permission.ADMINISTER;
 import static io.ringstream.gateway.Permission.ASK;
+import static io.ringstream.gateway.Permission.MEASURE;
 import static io.ringstream.gateway.Permission.ORDER;
 import static io.ringstream.gateway.Permission.SEND;
 import static io.ringstream.gateway.Permission.WATCH;
@@ -31,7 +32,7 @@ final class Routes {
   private final List<Route> all = new ArrayList<>();
   private final Map<String, List<Route>> byPath;
 
-  Routes(Cluster cluster, Ingest ingest) {
+  Routes(Cluster cluster, Ingest ingest, Watching watching) {
     add(POST, "/v1/links", SEND, 200, BATCH, Ingest.PARAMETERS, ingest::save);
 
     QuestionEndpoints ask = new QuestionEndpoints(cluster);
@@ -77,8 +78,29 @@ final class Routes {
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
 
+    BackupEndpoints backups = new BackupEndpoints(cluster);
+    add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.backups().begin());
+    add(
+        GET,
+        "/v1/backup/shards/{id}",
+        ADMINISTER,
+        200,
+        COSTLY,
+        BackupEndpoints.PAGE_PARAMETERS,
+        backups::page);
+    add(
+        PUT,
+        "/v1/restore/streams/{id}",
+        ADMINISTER,
+        200,
+        COSTLY,
+        List.of("sequence"),
+        backups::restorePage);
+    add(PUT, "/v1/restore/mutes/{id}", ADMINISTER, 202, LIGHT, NONE, backups::restoreMute);
+
     add(GET, "/v1/status", WATCH, 200, LIGHT, NONE, _ -> cluster.status());
 
+    add(GET, "/metrics", MEASURE, 200, LIGHT, NONE, _ -> watching.metrics());
     byPath = all.stream().collect(groupingBy(Route::path));
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.google.common.primitives.UnsignedBytes;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,6 +135,9 @@ public record PackedChunk(byte[] bytes) {
       total += ends[word];
       ends[word] = total;
     }
+    if (total > in.remaining()) {
+      throw new BufferUnderflowException();
+    }
     byte[] text = new byte[total];
     in.get(text);
     return new Dictionary(text, ends);
@@ -141,7 +146,7 @@ public record PackedChunk(byte[] bytes) {
   private static void putTagSets(ByteBuffer out, List<List<String>> tagSets) {
     out.putChar((char) tagSets.size());
     for (List<String> tags : tagSets) {
-      out.put((byte) tags.size());
+      out.put(UnsignedBytes.checkedCast(tags.size()));
       for (String tag : tags) {
         byte[] utf8 = tag.getBytes(UTF_8);
         out.putChar((char) utf8.length).put(utf8);
@@ -152,7 +157,7 @@ public record PackedChunk(byte[] bytes) {
   private static List<List<String>> getTagSets(ByteBuffer in) {
     var tagSets = new ArrayList<List<String>>();
     for (int left = in.getChar(); left > 0; left--) {
-      var tags = new String[in.get()];
+      var tags = new String[Byte.toUnsignedInt(in.get())];
       for (int i = 0; i < tags.length; i++) {
         byte[] utf8 = new byte[in.getChar()];
         in.get(utf8);

@@ -19,6 +19,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
+import io.ringstream.metrics.Counters;
+import io.ringstream.metrics.Metric;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Collection;
@@ -51,6 +53,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
 
   private final String cluster;
   private final int self;
+  private final Counters counters = new Counters();
   private final EventLoop network =
       new MultiThreadIoEventLoopGroup(
               1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
@@ -83,6 +86,11 @@ public final class TcpPeers implements Peers, AutoCloseable {
         TimeUnit.MILLISECONDS);
   }
 
+  /** The node's counters, in which this counts the bytes of each call. */
+  public Counters counters() {
+    return counters;
+  }
+
   @Override
   public int self() {
     return self;
@@ -109,9 +117,16 @@ public final class TcpPeers implements Peers, AutoCloseable {
       return (CompletableFuture<R>) callSelf(name, request, timeoutMillis);
     }
     byte[] body = Wire.encode(request);
+    int sentBytes = body.length;
     var reply = new CompletableFuture<byte[]>();
     network.execute(() -> send(new Lane(node, request.bulk()), name, body, timeoutMillis, reply));
-    return reply.thenApply(bytes -> (R) Wire.decode(bytes, REPLY_TYPES.get(request.getClass())));
+    return reply.thenApply(
+        bytes -> {
+          // A request that brought no reply may never have left, so only these are counted.
+          counters.add(Metric.PEER_SENT_BYTES_TOTAL, sentBytes, name, node);
+          counters.add(Metric.PEER_RECEIVED_BYTES_TOTAL, bytes.length, name, node);
+          return (R) Wire.decode(bytes, REPLY_TYPES.get(request.getClass()));
+        });
   }
 
   @Override

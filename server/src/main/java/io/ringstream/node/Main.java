@@ -55,7 +55,7 @@ public final class Main {
             InstantSource.system(),
             folder::disk,
             Stage.capacityOf(config.budget().stageBytes()));
-    Gateway.start(config, new Node(config, world));
+    Gateway.start(config, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
   }

@@ -3,6 +3,7 @@ package io.ringstream.node;
 import io.ringstream.access.TokenDesk;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.backup.BackupDesk;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.AskStatus;
@@ -105,6 +106,13 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public Backups backups() {
+    return asMember(
+        new BackupDesk(
+            new Endpoint(world.peers(), world.loops().scan()), briefing, control, dispatch, desk));
+  }
+
+  @Override
   public CompletableFuture<Status> status() {
     return control
         .call(new AskStatus(config.id(), incarnation), STATUS_PATIENCE_MILLIS)
@@ -123,6 +131,11 @@ public final class Node implements Cluster {
                     List.of(),
                     List.of(),
                     List.of()));
+  }
+
+  @Override
+  public boolean isReady() {
+    return control.isInTouch() && briefing.ready().contains(config.id());
   }
 
   private <T> T asMember(T service) {

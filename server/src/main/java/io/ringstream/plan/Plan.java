@@ -125,6 +125,18 @@ public record Plan(
     return (int) orders.stream().takeWhile(Directive::hasEnded).count();
   }
 
+  /** How many of the first orders had ended by that watermark, which this plan must have seen. */
+  public int ordersInEffectAt(long watermark) {
+    return (int)
+        orders.stream()
+            .takeWhile(
+                order ->
+                    order.hasEnded()
+                        && !(order.state() instanceof Directive.Done done
+                            && done.watermark() > watermark))
+            .count();
+  }
+
   /** How many of the first orders will never change again. */
   public int settledOrders() {
     return (int) orders.stream().takeWhile(Directive::isSettled).count();

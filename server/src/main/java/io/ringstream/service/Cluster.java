@@ -1,10 +1,12 @@
 package io.ringstream.service;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
@@ -29,10 +31,15 @@ public interface Cluster {
 
   Nodes nodes();
 
+  Backups backups();
+
   Tokens tokens();
 
   /** Never fails: a node that is out of touch says so. */
   CompletableFuture<Status> status();
+
+  /** Whether this node is a member, hears from control, and has caught up. It asks nobody. */
+  boolean isReady();
 
   /** Saves links. */
   interface Links {
@@ -132,5 +139,18 @@ public interface Cluster {
         String name, Token.Role role, String sha256, @Nullable String previousSha256, String by);
 
     CompletableFuture<List<Token>> revoke(String name, String by);
+  }
+
+  /** Hands out the stored links at one watermark, and takes them in again. */
+  interface Backups {
+    CompletableFuture<Backup> begin();
+
+    CompletableFuture<Backup.Page> page(
+        int shard, long from, long to, long watermark, long planVersion);
+
+    /** Saves a page's links, once for each stream and sequence. */
+    CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by);
+
+    CompletableFuture<Order> restore(Backup.Mute mute, String by);
   }
 }

@@ -10,12 +10,12 @@ import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
 import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.shard.ShardMessages.Borrow;
 import io.ringstream.shard.ShardMessages.CountNames;
+import io.ringstream.shard.ShardMessages.Export;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import io.ringstream.shard.ShardMessages.Fetch;
@@ -71,6 +71,7 @@ final class Feeder {
                 (request.live() ? feed : scan).loop().submit(() -> completedFuture(feed(request))));
     feed.answer(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
+    scan.answer(Export.class, new Exporter(briefing, copies)::export);
     scan.serve(Survey.class, request -> survey(scan.loop(), request));
     scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
@@ -119,15 +120,7 @@ final class Feeder {
   private Fetched fetch(Fetch request) {
     Plan plan = briefing.atLeast(request.planVersion());
     ShardMachine copy = copies.apply(request.shard());
-    int ordersThrough =
-        (int)
-            plan.orders().stream()
-                .takeWhile(
-                    order ->
-                        order.hasEnded()
-                            && !(order.state() instanceof Directive.Done done
-                                && done.watermark() > request.watermark()))
-                .count();
+    int ordersThrough = plan.ordersInEffectAt(request.watermark());
     Rules rules = rules(plan, request.shard(), ordersThrough, copy);
     var links = new ArrayList<Link>();
     Rules.Sifted sifted = null;

@@ -2,6 +2,7 @@ package io.ringstream.shard;
 
 import io.ringstream.api.Link;
 import io.ringstream.fair.Sender;
+import io.ringstream.link.PackedChunk;
 import io.ringstream.net.Request;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
@@ -69,6 +70,17 @@ public final class ShardMessages {
    * @param exact those were all, and no entity is left out
    */
   public record NamesCounted(Map<String, Long> links, long sampled, boolean exact) {}
+
+  /** To any copy: the next links from {@code from}, for a backup at that watermark. */
+  public record Export(int shard, long from, long to, long watermark, long planVersion)
+      implements Request<Exported> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  public record Exported(long reached, List<PackedChunk> chunks) {}
 
   /** From a copy that has a gap, to one that may not. */
   record Borrow(int shard, long from, long to) implements Request<Lent> {

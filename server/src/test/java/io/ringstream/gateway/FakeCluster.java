@@ -3,11 +3,13 @@ package io.ringstream.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
@@ -32,6 +34,7 @@ final class FakeCluster
         Cluster.Links,
         Cluster.Questions,
         Cluster.Orders,
+        Cluster.Backups,
         Cluster.Nodes,
         Cluster.Tokens {
   static final long WATERMARK = 42;
@@ -299,5 +302,38 @@ final class FakeCluster
   @Override
   public CompletableFuture<Roll> remove(int node, String by) {
     return answer(ROLL, "remove", node, by);
+  }
+
+  @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
+  public Backups backups() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Backup> begin() {
+    return answer(
+        new Backup(WATERMARK, 3, List.of(9L), List.of(new Backup.Mute("m", "true", 0))), "begin");
+  }
+
+  @Override
+  public CompletableFuture<Backup.Page> page(
+      int shard, long from, long to, long watermark, long planVersion) {
+    return answer(
+        new Backup.Page(to, 1, new byte[3]), "page", shard, from, to, watermark, planVersion);
+  }
+
+  @Override
+  public CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by) {
+    return answer(new Receipt(WATERMARK, 1, Map.of(), List.of()), "restore", stream, sequence, by);
+  }
+
+  @Override
+  public CompletableFuture<Order> restore(Backup.Mute mute, String by) {
+    return answer(done(Order.Kind.MUTE, mute.id()), "restore", mute, by);
   }
 }

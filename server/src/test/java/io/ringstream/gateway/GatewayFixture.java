@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.config.MemoryBudget;
 import io.ringstream.config.StartFailure;
+import io.ringstream.metrics.Counters;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ abstract class GatewayFixture {
     for (int tries = 1; gateway == null; tries++) {
       port = ThreadLocalRandom.current().nextInt(20_000, 32_768);
       try {
-        gateway = Gateway.start("127.0.0.1", port, limits, cluster);
+        gateway = Gateway.start("127.0.0.1", port, limits, cluster, new Counters());
       } catch (StartFailure taken) {
         assertThat(tries).as(taken.getMessage()).isLessThan(20);
       }

@@ -11,6 +11,7 @@ import io.ringstream.api.Token;
 import io.ringstream.config.MemoryBudget;
 import io.ringstream.config.StartFailure;
 import io.ringstream.gateway.Wire.Response;
+import io.ringstream.metrics.Counters;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -163,7 +164,7 @@ class QuestionsOverHttpTest extends GatewayFixture {
   void aTakenPortGetsOnePlainSentence() {
     Limits limits = Limits.of(MemoryBudget.of(1L << 30, Long.MAX_VALUE));
 
-    assertThatThrownBy(() -> Gateway.start(ME, port, limits, cluster))
+    assertThatThrownBy(() -> Gateway.start(ME, port, limits, cluster, new Counters()))
         .isInstanceOf(StartFailure.class)
         .hasMessageContaining("port " + port)
         .hasMessageContaining("free that port");

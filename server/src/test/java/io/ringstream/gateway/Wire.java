@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.ringstream.api.Json;
 import io.ringstream.api.Token;
 import java.io.BufferedInputStream;
@@ -86,7 +87,11 @@ final class Wire implements AutoCloseable {
       headers.put(header[0], header[1]);
     }
     byte[] body = in.readNBytes(Integer.parseInt(headers.getOrDefault("Content-Length", "0")));
-    return new Response(status, headers, Json.MAPPER.readTree(body));
+    boolean isText = headers.getOrDefault("Content-Type", "").startsWith("text/plain");
+    return new Response(
+        status,
+        headers,
+        isText ? TextNode.valueOf(new String(body, UTF_8)) : Json.MAPPER.readTree(body));
   }
 
   /** Waits for the server's next move, and says whether that was to hang up. */

@@ -1,0 +1,19 @@
+package io.ringstream.api;
+
+import java.util.List;
+
+/**
+ * The point at which a backup is made. The cluster keeps nothing for it: whoever makes the backup
+ * hands this back with each request for a page.
+ *
+ * @param planVersion a node whose plan is older cannot know all the orders up to the watermark
+ * @param ends for each shard, the position at which its links end
+ * @param mutes those in force at the watermark
+ */
+public record Backup(long watermark, long planVersion, List<Long> ends, List<Mute> mutes) {
+  /** {@code now} in its predicate is {@code nowMillis}. */
+  public record Mute(String id, String where, long nowMillis) {}
+
+  /** A shard's surviving links up to the position {@code reached}, packed as nodes pack them. */
+  public record Page(long reached, int links, byte[] data) {}
+}

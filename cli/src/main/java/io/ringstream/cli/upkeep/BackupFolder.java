@@ -1,0 +1,106 @@
+package io.ringstream.cli.upkeep;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.disk.CheckedFile;
+import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.Durably;
+import io.ringstream.net.Wire;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a backup, each of which has a version and a checksum.
+ *
+ * <pre>
+ * shard-N/00000000.page …     a few megabytes of links, and whose page it is
+ * contents                    written last: without it, there is no backup
+ * </pre>
+ */
+record BackupFolder(Path path) {
+  private static final int CONTENTS_MAGIC = 0x52534243; // RSBC
+  private static final int PAGE_MAGIC = 0x52534250; // RSBP
+
+  /**
+   * What a backup holds.
+   *
+   * @param pages how many each shard has
+   * @param summary at the same watermark, which only a cluster at rest can give
+   */
+  record Contents(
+      String id, Backup point, List<Integer> pages, long links, Answer.@Nullable Summary summary) {}
+
+  /** A page's name, which is also inside it, so that no page can stand in for another. */
+  record Slot(String backup, int shard, int index) {}
+
+  private record Page(Slot slot, byte[] data) {}
+
+  /** It maps a whole network, so only its owner may read it. */
+  static BackupFolder create(Path path) throws IOException {
+    Durably.createDirectories(requireNonNullElse(path.toAbsolutePath().getParent(), path));
+    try {
+      Files.createDirectory(
+          path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (FileAlreadyExistsException taken) {
+      throw new Failure(path + " exists already: name a new folder for each backup.");
+    }
+    return new BackupFolder(path);
+  }
+
+  void write(Slot slot, byte[] data) {
+    Durably.createDirectories(folder(slot));
+    CheckedFile.write(file(slot), PAGE_MAGIC, Wire.encode(new Page(slot, data)));
+  }
+
+  void finish(Contents contents) {
+    CheckedFile.write(path.resolve("contents"), CONTENTS_MAGIC, Wire.encode(contents));
+    Durably.syncTree(path);
+  }
+
+  Contents contents() {
+    Path file = path.resolve("contents");
+    if (!Files.exists(file)) {
+      throw new Failure("There is no finished backup in " + path + ": name another folder.");
+    }
+    return Wire.decode(read(file, CONTENTS_MAGIC), Contents.class);
+  }
+
+  byte[] read(Slot slot) {
+    Page page = Wire.decode(read(file(slot), PAGE_MAGIC), Page.class);
+    if (!page.slot().equals(slot)) {
+      throw unusable(file(slot) + " belongs elsewhere");
+    }
+    return page.data();
+  }
+
+  private static byte[] read(Path file, int magic) {
+    if (!Files.exists(file)) {
+      throw unusable(file + " is missing");
+    }
+    try {
+      return CheckedFile.read(file, magic);
+    } catch (DamagedFile damage) {
+      throw unusable(String.valueOf(damage.getMessage()));
+    }
+  }
+
+  private static Failure unusable(String why) {
+    return new Failure(why + ", so use another copy of this backup.");
+  }
+
+  private Path folder(Slot slot) {
+    return path.resolve("shard-" + slot.shard());
+  }
+
+  private Path file(Slot slot) {
+    return folder(slot).resolve("%08d.page".formatted(slot.index()));
+  }
+}

@@ -1,0 +1,47 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Backup;
+import io.ringstream.api.Order;
+import io.ringstream.api.Receipt;
+import java.time.Duration;
+import java.util.Map;
+
+/** The steps of a backup, and of a restore. Each is harmless to repeat. */
+public final class Backups {
+  private final Transport transport;
+  private final Duration patience;
+
+  Backups(Transport transport, Duration patience) {
+    this.transport = transport;
+    this.patience = patience;
+  }
+
+  public Backup begin() {
+    return transport.call(new Request("GET", "/v1/backup"), Backup.class, patience);
+  }
+
+  /** Refused with {@code CONFLICT} once a cut has taken effect after the backup's watermark. */
+  public Backup.Page page(Backup backup, int shard, long from) {
+    Request request =
+        new Request("GET", "/v1/backup/shards", Integer.toString(shard))
+            .query("from", from)
+            .query("to", backup.ends().get(shard))
+            .query("watermark", backup.watermark())
+            .query("plan_version", backup.planVersion());
+    return transport.call(request, Backup.Page.class, patience);
+  }
+
+  /** Saves a page's links once, as a producer of that name would. */
+  public void restore(String stream, long sequence, byte[] page) {
+    Request request =
+        new Request("PUT", "/v1/restore/streams", stream).query("sequence", sequence).body(page);
+    transport.saw(transport.call(request, Receipt.class, patience).watermark());
+  }
+
+  public Order restore(Backup.Mute mute) {
+    Request request =
+        new Request("PUT", "/v1/restore/mutes", mute.id())
+            .json(Map.of("where", mute.where(), "now_millis", mute.nowMillis()));
+    return transport.call(request, Order.class, patience);
+  }
+}

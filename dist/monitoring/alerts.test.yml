@@ -1,0 +1,177 @@
+# promtool test rules alerts.test.yml
+# Each test shows an alert silent while all is well or the trouble is brief, and then firing.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="ringstream",instance="a"}', values: '1x5 0x20'}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: RingstreamNodeUnreachable}
+      - eval_time: 9m
+        alertname: RingstreamNodeUnreachable
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, severity: warning}
+            exp_annotations: {summary: "Prometheus cannot reach a node."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_in_touch{job="ringstream",instance="a"}', values: '1x5 0x20'}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: RingstreamOutOfTouch}
+      - eval_time: 8m
+        alertname: RingstreamOutOfTouch
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, severity: critical}
+            exp_annotations: {summary: "A node cannot reach control, and serves nothing."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_cluster_nodes{job="ringstream",instance="a",state="down"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RingstreamNodeDown}
+      - eval_time: 12m
+        alertname: RingstreamNodeDown
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "A member is down."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_cluster_copies_missing{job="ringstream",instance="a"}', values: '0x5 3x30'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: RingstreamCopiesMissing}
+      - eval_time: 22m
+        alertname: RingstreamCopiesMissing
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: critical}
+            exp_annotations: {summary: "Some links have fewer than three copies."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_cluster_shards_leaderless{job="ringstream",instance="a"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: RingstreamShardLeaderless}
+      - eval_time: 8m
+        alertname: RingstreamShardLeaderless
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: critical}
+            exp_annotations: {summary: "A shard has no leader, and takes no links."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_ring_state{job="ringstream",instance="a",state="recovering"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RingstreamRingRecovering}
+      - eval_time: 12m
+        alertname: RingstreamRingRecovering
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: critical}
+            exp_annotations: {summary: "The ring has been recovering for long, and refuses questions."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_ring_state{job="ringstream",instance="a",state="full"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RingstreamRingFull}
+      - eval_time: 6m
+        alertname: RingstreamRingFull
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: critical}
+            exp_annotations: {summary: "The ring is full, and refuses fresh questions."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_ring_fill_ratio{job="ringstream",instance="a"}', values: '0.5x5 0.85x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: RingstreamRingFilling}
+      - eval_time: 17m
+        alertname: RingstreamRingFilling
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "The ring is over 80% full, or will be full within a day."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_ring_fill_ratio{job="ringstream",instance="a"}', values: '0.6x30'}
+      - {series: 'ringstream_ring_until_full_seconds{job="ringstream",instance="a"}', values: '900000x5 3600x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: RingstreamRingFilling}
+      - eval_time: 17m
+        alertname: RingstreamRingFilling
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "The ring is over 80% full, or will be full within a day."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_disk_fill_ratio{job="ringstream",instance="a"}', values: '0.6x5 0.9x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: RingstreamDiskFilling}
+      - eval_time: 17m
+        alertname: RingstreamDiskFilling
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, severity: warning}
+            exp_annotations: {summary: "A disk is over 85% full, or will be full within a day."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_disk_fill_ratio{job="ringstream",instance="a"}', values: '0.6x30'}
+      - {series: 'ringstream_disk_until_full_seconds{job="ringstream",instance="a"}', values: '900000x5 3600x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: RingstreamDiskFilling}
+      - eval_time: 17m
+        alertname: RingstreamDiskFilling
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, severity: warning}
+            exp_annotations: {summary: "A disk is over 85% full, or will be full within a day."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_refusals_total{job="ringstream",instance="a",code="disk_full"}', values: '0x5 10+10x20'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RingstreamDiskFull}
+      - eval_time: 7m
+        alertname: RingstreamDiskFull
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: critical}
+            exp_annotations: {summary: "Links are being refused because a disk is full."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_refusals_total{job="ringstream",instance="a",code="backpressure"}', values: '0x5 600+600x30'}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: RingstreamSendersSlowed}
+      - eval_time: 24m
+        alertname: RingstreamSendersSlowed
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "Clients have been told to slow down for a quarter of an hour."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_ring_lag_links{job="ringstream",instance="a"}', values: '200000x5 9000000x20'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RingstreamRingBehind}
+      - eval_time: 12m
+        alertname: RingstreamRingBehind
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "The ring is far behind the saved links."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_records_skipped_total{job="ringstream",instance="a",reason="unreadable"}', values: '0x5 600+600x30'}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: RingstreamRecordsUnreadable}
+      - eval_time: 24m
+        alertname: RingstreamRecordsUnreadable
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "Sensors keep sending records that cannot be read."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_cuts{job="ringstream",instance="a",state="failed"}', values: '2x5 3x20'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RingstreamCutFailed}
+      - eval_time: 7m
+        alertname: RingstreamCutFailed
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "A cut has failed, and deleted nothing."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_cuts_unpurged{job="ringstream",instance="a"}', values: '0x5 1x400'}
+    alert_rule_test:
+      - {eval_time: 365m, alertname: RingstreamCutUnpurged}
+      - eval_time: 367m
+        alertname: RingstreamCutUnpurged
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "Links that a cut dropped are still on some disk after six hours."}

@@ -1,0 +1,77 @@
+# Prometheus alert rules. docs/operations.md says what to do for each.
+# Scrape every node of one cluster in one job, whose name starts with "ringstream".
+groups:
+  - name: ringstream
+    rules:
+      - alert: RingstreamNodeUnreachable
+        expr: up{job=~"ringstream.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Prometheus cannot reach a node."}
+      - alert: RingstreamOutOfTouch
+        expr: ringstream_in_touch == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A node cannot reach control, and serves nothing."}
+      - alert: RingstreamNodeDown
+        expr: max by (job) (ringstream_cluster_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A member is down."}
+      - alert: RingstreamCopiesMissing
+        expr: max by (job) (ringstream_cluster_copies_missing) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "Some links have fewer than three copies."}
+      - alert: RingstreamShardLeaderless
+        expr: max by (job) (ringstream_cluster_shards_leaderless) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A shard has no leader, and takes no links."}
+      - alert: RingstreamRingRecovering
+        expr: max by (job) (ringstream_ring_state{state="recovering"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The ring has been recovering for long, and refuses questions."}
+      - alert: RingstreamRingFull
+        expr: max by (job) (ringstream_ring_state{state="full"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The ring is full, and refuses fresh questions."}
+      - alert: RingstreamRingFilling
+        expr: max by (job) (ringstream_ring_fill_ratio > 0.8 or (ringstream_ring_fill_ratio > 0.3 and ringstream_ring_until_full_seconds < 86400))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The ring is over 80% full, or will be full within a day."}
+      - alert: RingstreamDiskFilling
+        expr: ringstream_disk_fill_ratio > 0.85 or (ringstream_disk_fill_ratio > 0.5 and ringstream_disk_until_full_seconds < 86400)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A disk is over 85% full, or will be full within a day."}
+      - alert: RingstreamDiskFull
+        expr: sum by (job) (rate(ringstream_refusals_total{code="disk_full"}[5m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Links are being refused because a disk is full."}
+      - alert: RingstreamSendersSlowed
+        expr: sum by (job) (rate(ringstream_refusals_total{code="backpressure"}[5m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Clients have been told to slow down for a quarter of an hour."}
+      - alert: RingstreamRingBehind
+        expr: max by (job) (ringstream_ring_lag_links) > 5000000
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The ring is far behind the saved links."}
+      - alert: RingstreamRecordsUnreadable
+        expr: sum by (job) (rate(ringstream_records_skipped_total{reason="unreadable"}[5m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Sensors keep sending records that cannot be read."}
+      - alert: RingstreamCutFailed
+        expr: max by (job) (delta(ringstream_cuts{state="failed"}[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A cut has failed, and deleted nothing."}
+      - alert: RingstreamCutUnpurged
+        expr: max by (job) (ringstream_cuts_unpurged) > 0
+        for: 360m
+        labels: {severity: warning}
+        annotations: {summary: "Links that a cut dropped are still on some disk after six hours."}

@@ -1,0 +1,151 @@
+package io.ringstream.harness;
+
+import static io.ringstream.harness.Promises.assertDone;
+import static io.ringstream.harness.Promises.assertKept;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
+import io.ringstream.api.Order;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import io.ringstream.harness.recorder.Pace;
+import io.ringstream.harness.recorder.Recorder;
+import io.ringstream.harness.workload.Rule;
+import io.ringstream.harness.workload.Traffic;
+import io.ringstream.harness.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class BackupIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  @TempDir Path dir;
+
+  @Test
+  void restoreIntoAClusterOfAnotherSizeGivesTheSameSummaryEvenIfItBreaksOff() throws Exception {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(3));
+    try (var recorder = new Recorder(old.client(), Traffic.SCAN.of(71, 1_500_000))) {
+      recorder.sendUpTo(0.8, Pace.of(300_000).withoutProbes());
+      recorder.awaitSent(0.8);
+      Instruction cut = Instruction.cut("old", Rule.before(Workload.day(5)));
+      recorder.order(cut);
+      assertDone(recorder, cut);
+      recorder.sendUpTo(1, Pace.of(300_000).withoutProbes());
+      assertKept(recorder);
+    }
+    Answer.Summary before = old.client().summary();
+    backup(old).requireSuccess();
+    old.stopAll();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+
+    Process first =
+        Script.start(dir.resolve("log"), "restore", "--from", folder(), "--dir", fresh.dir());
+    Await.until("a first page", fresh.client()::status, status -> status.linksSaved() > 0);
+    first.destroyForcibly().waitFor();
+    fresh.restart(0);
+    assertThat(fresh.client().summary().links()).isBetween(1L, before.links() - 1);
+    assertThat(restore(fresh).output()).contains("--resume");
+    Script.run("restore", "--from", folder(), "--dir", fresh.dir(), "--resume").requireSuccess();
+
+    assertSame(fresh.client().summary(), before);
+  }
+
+  @Test
+  void tagsAndMutesComeBackAsTheyStoodAndDamageIsFoundFirst() throws IOException {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    Client client = old.client();
+    String[] sixteen = IntStream.range(0, 16).mapToObj(i -> "t" + i).toArray(String[]::new);
+    client.save(Handmade.line("a", "b", Instant.EPOCH, "s-1", sixteen));
+    order(client, "/v1/taggings/more", Map.of("tag", "17th", "where", "src == 'a'"));
+    order(client, "/v1/mutes/earlier", Map.of("where", "src == 'dns' && time < now"));
+    client.save(Handmade.line("dns", "a", Instant.EPOCH, "") + Handmade.line("dns", "c"));
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(3));
+    Path page = folder().resolve("shard-0/00000000.page");
+    byte[] sound = Files.readAllBytes(page);
+
+    byte[] flipped = sound.clone();
+    flipped[sound.length / 2] ^= 1;
+    Files.write(page, flipped);
+    assertThat(restore(fresh).output()).contains(page + " is damaged").hasLineCount(1);
+    assertThat(fresh.client().status().watermark()).isZero();
+    Files.write(page, sound);
+    restore(fresh).requireSuccess();
+
+    assertSame(fresh.client().summary(), client.summary());
+    assertThat(fresh.client().connected("dns", "a")).isFalse();
+    assertThat(fresh.client().connected("dns", "c")).as("a link after the mute's now").isTrue();
+    assertThat(chain(fresh.client()).links()).isEqualTo(chain(client).links());
+    assertThat(chain(fresh.client()).links().getFirst().tags()).hasSize(17);
+  }
+
+  @Test
+  void pagesIgnoreWhatComesAfterTheirWatermarkUntilACutOvertakesThem() {
+    Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
+    client.save(Handmade.lines(10, i -> Handmade.line("a", "b" + i)));
+    Backup point = client.send(Request.get("/v1/backup")).as(Backup.class);
+    Backup.Page before = page(client, point).as(Backup.Page.class);
+
+    client.save(Handmade.line("a", "late"));
+    order(client, "/v1/taggings/late", Map.of("tag", "late", "where", "src == 'a'"));
+    assertThat(before.links()).isEqualTo(10);
+    assertThat(page(client, point).as(Backup.Page.class).data()).isEqualTo(before.data());
+
+    client.orderCut("one", "dst == 'b1'");
+    client.awaitCut("one", Order::purged);
+    assertThat(page(client, point).toString()).startsWith("409").contains("overtaken");
+  }
+
+  private Path folder() {
+    return dir.resolve("backup");
+  }
+
+  private Command backup(LocalCluster cluster) {
+    return Script.run("backup", "--to", folder(), "--dir", cluster.dir());
+  }
+
+  private Command restore(LocalCluster cluster) {
+    return Script.run("restore", "--from", folder(), "--dir", cluster.dir());
+  }
+
+  private static Reply page(Client client, Backup point) {
+    return client.send(
+        Request.get("/v1/backup/shards/0")
+            .with("from", 0)
+            .with("to", point.ends().getFirst())
+            .with("watermark", point.watermark())
+            .with("plan_version", point.planVersion()));
+  }
+
+  private static Answer.Chain chain(Client client) {
+    return client.send(Request.get("/v1/path?a=a&b=b")).as(Answer.Chain.class);
+  }
+
+  private static void order(Client client, String path, Map<String, String> body) {
+    client.send(Request.put(path, body)).as(Order.class);
+    Await.until(
+        path,
+        () -> client.send(Request.get(path)).as(Order.class),
+        order -> order.state() == Order.State.DONE);
+  }
+
+  private static void assertSame(Answer.Summary restored, Answer.Summary original) {
+    assertThat(restored).usingRecursiveComparison().ignoringFields("watermark").isEqualTo(original);
+  }
+}

@@ -1,0 +1,89 @@
+package io.ringstream.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Order;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Endpoint;
+import io.ringstream.harness.http.Request;
+import io.ringstream.metrics.Metric;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Metrics, probes, logs and alerts. It needs {@code promtool}, which comes with Prometheus. */
+@Tag("long")
+class WatchingIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  @Test
+  void everyAlertFiresWhenItShouldAndNotBefore() {
+    Path tests = Script.PATH.resolveSibling("../dist/monitoring/alerts.test.yml");
+    Command.run(List.of("promtool", "test", "rules", tests.toString())).requireSuccess();
+  }
+
+  @Test
+  void aNodeTellsOfItsWorkAndOfTroubleAndIsOtherwiseQuiet() throws IOException {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
+    Endpoint node = cluster.endpoint(0);
+    var stranger = new Endpoint(node.url(), null);
+    work(new Client(List.of(node)));
+
+    String page = metrics(node);
+    assertThat(page)
+        .contains(Stream.of(Metric.values()).map(it -> "\n" + it.fullName()).toList())
+        .contains(
+            "\nringstream_links_acknowledged_total 101\n",
+            "\nringstream_cluster_links_saved_total 101\n",
+            "\nringstream_records_skipped_total{reason=\"unreadable\"} 1\n",
+            "\nringstream_refusals_total{code=\"invalid_link\"} 1\n",
+            "\nringstream_cuts{state=\"done\"} 1\n",
+            "\nringstream_peer_sent_bytes_total{kind=\"RaftCall\",peer=\"1\"} ");
+    Path file = Files.writeString(cluster.dir().resolve("metrics"), page);
+    Script.shell("promtool check metrics <'" + file + "'").requireSuccess();
+    assertThat(status(stranger, "/metrics")).isEqualTo(401);
+    Await.until("readiness", () -> status(stranger, "/readyz"), status -> status == 200);
+    for (int id = 0; id < 3; id++) {
+      assertThat(Files.readAllLines(cluster.dir().resolve("node-" + id + "/node.log")))
+          .hasSizeLessThan(10)
+          .allMatch(line -> line.contains(" INFO "));
+    }
+
+    cluster.kill(2);
+    awaitSample(node, "ringstream_cluster_copies_missing 3");
+    cluster.kill(1);
+    awaitSample(node, "ringstream_in_touch 0");
+    Await.until("unreadiness", () -> status(stranger, "/readyz"), status -> status == 503);
+    assertThat(status(stranger, "/healthz")).isEqualTo(200);
+  }
+
+  private static void work(Client client) {
+    client.save(Handmade.lines(100, i -> Handmade.line("a", "b" + i)));
+    client.send(Request.links("{}\n"));
+    client.send(
+        Request.links("{}\n" + Handmade.line("c", "d")).with("on_error", "skip").from("p", 0));
+    client.orderCut("one", "src == 'c'");
+    client.awaitCut("one", Order::purged);
+  }
+
+  private static String metrics(Endpoint node) {
+    return node.send(Request.get("/metrics")).body();
+  }
+
+  private static int status(Endpoint node, String path) {
+    return node.send(Request.get(path)).status();
+  }
+
+  private static void awaitSample(Endpoint node, String sample) {
+    Await.until(sample, () -> metrics(node), page -> page.contains("\n" + sample + "\n"));
+  }
+}

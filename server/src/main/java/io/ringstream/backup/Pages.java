@@ -1,0 +1,61 @@
+package io.ringstream.backup;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.Chunk;
+import io.ringstream.link.PackedChunk;
+import io.ringstream.link.Sheaf;
+import io.ringstream.net.Wire;
+import java.util.List;
+
+/** The data of a backup's page: a version and packed chunks, as CBOR. */
+final class Pages {
+  private static final int VERSION = 1;
+  private static final int MAX_LINKS = 1 << 18;
+
+  private record Data(int version, List<PackedChunk> chunks) {}
+
+  private Pages() {}
+
+  static byte[] encode(List<PackedChunk> chunks) {
+    return Wire.encode(new Data(VERSION, chunks));
+  }
+
+  /** The links are packed afresh, so that no bytes of a client's making ever reach a shard. */
+  static List<PackedChunk> decode(byte[] bytes) {
+    try {
+      Data data = Wire.decode(bytes, Data.class);
+      if (data.version() > VERSION) {
+        throw new Refusal(
+            Code.INVALID_REQUEST, "A later release made this backup: restore it into that one.");
+      }
+      require(data.chunks().stream().mapToLong(PackedChunk::links).sum() <= MAX_LINKS);
+      var links = new Sheaf();
+      data.chunks().forEach(chunk -> add(chunk.unpack(), links));
+      return links.finish();
+    } catch (Refusal refusal) {
+      throw refusal;
+    } catch (RuntimeException malformed) {
+      throw new Refusal(Code.INVALID_REQUEST, "The body is not a page of a backup.");
+    }
+  }
+
+  private static void add(Chunk chunk, Sheaf links) {
+    for (int name = 0; name < chunk.names().size(); name++) {
+      int bytes = chunk.names().length(name);
+      require(bytes > 0 && bytes <= Link.MAX_NAME_BYTES);
+    }
+    for (int row = 0; row < chunk.size(); row++) {
+      long time = chunk.timeMillis()[row];
+      require(time >= Link.MIN_TIME_MILLIS && time <= Link.MAX_TIME_MILLIS);
+      links.add(chunk, row);
+    }
+  }
+
+  private static void require(boolean sound) {
+    if (!sound) {
+      throw new IllegalArgumentException();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.ringstream.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
+import io.ringstream.metrics.Counters;
+import io.ringstream.metrics.Metric;
+import io.ringstream.metrics.Scrape;
+import io.ringstream.service.Cluster;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Counts what the gateway does, and serves those who watch the node. */
+final class Watching {
+  private static final Reply YES = Reply.json(200, Map.of("ok", true));
+
+  private final Cluster cluster;
+  private final Counters counters;
+  private final Scrape scrape;
+
+  Watching(Cluster cluster, Counters counters) {
+    this.cluster = cluster;
+    this.counters = counters;
+    this.scrape = new Scrape(counters);
+    // Prometheus cannot see the first rise of a counter that it has not seen at zero.
+    counters.add(Metric.STALE_ANSWERS_TOTAL, 0);
+    counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, 0);
+    for (Code code : Code.values()) {
+      counters.add(Metric.REFUSALS_TOTAL, 0, code);
+    }
+  }
+
+  /**
+   * Replies if the request is a probe, and says whether it was. Probes pass admission by, since a
+   * node that is merely busy must not be taken for dead.
+   */
+  boolean probe(HttpServerRequest request, Exchange exchange) {
+    if (request.decoderResult().isFailure() || !request.method().equals(HttpMethod.GET)) {
+      return false;
+    }
+    switch (request.path()) {
+      case "/healthz" -> exchange.replyAtOnce(YES);
+      case "/readyz" ->
+          exchange.replyAtOnce(
+              cluster.isReady()
+                  ? YES
+                  : Reply.problem(Refusal.unavailable("This node is not ready: see its status.")));
+      case null, default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  CompletableFuture<Reply> metrics() {
+    CompletableFuture<Optional<List<Order>>> cuts =
+        completedFuture(cluster)
+            .thenCompose(it -> it.orders().list(Order.Kind.CUT))
+            .handle((all, _) -> Optional.ofNullable(all));
+    return cluster.status().thenCombine(cuts, this::page);
+  }
+
+  void served(Route route, Object value) {
+    counters.add(Metric.REQUESTS_TOTAL, 1, route.method() + " " + route.path());
+    if (value instanceof Receipt receipt) {
+      counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, receipt.links());
+      receipt
+          .skipped()
+          .forEach((why, records) -> counters.add(Metric.RECORDS_SKIPPED_TOTAL, records, why));
+    } else if (value instanceof Answer answer && answer.stale()) {
+      counters.add(Metric.STALE_ANSWERS_TOTAL, 1);
+    }
+  }
+
+  void refused(Code code) {
+    counters.add(Metric.REFUSALS_TOTAL, 1, code);
+  }
+
+  private Reply page(Status status, Optional<List<Order>> cuts) {
+    String text = scrape.of(status, cuts, Duration.ofNanos(System.nanoTime()).toSeconds());
+    return new Reply(200, Map.of("content-type", Scrape.MEDIA_TYPE), text.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,24 @@
+package io.ringstream.link;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Packs rows of many chunks into as few new ones as will hold them. */
+public final class Sheaf {
+  private final ChunkBuilder builder = new ChunkBuilder();
+  private final List<PackedChunk> packed = new ArrayList<>();
+
+  public void add(Chunk chunk, int row) {
+    builder.add(chunk, row);
+    if (builder.isFull()) {
+      packed.add(PackedChunk.of(builder.take()));
+    }
+  }
+
+  public List<PackedChunk> finish() {
+    if (builder.size() > 0) {
+      packed.add(PackedChunk.of(builder.take()));
+    }
+    return List.copyOf(packed);
+  }
+}

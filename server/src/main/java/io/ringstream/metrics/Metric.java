@@ -1,0 +1,64 @@
+package io.ringstream.metrics;
+
+import java.util.List;
+import java.util.Locale;
+
+/** Every metric. Those named for the cluster, its ring or its cuts read alike on all nodes. */
+public enum Metric {
+  REQUESTS_TOTAL("Requests that this node has served.", "route"),
+  REFUSALS_TOTAL("Requests that this node has refused.", "code"),
+  STALE_ANSWERS_TOTAL("Answers that this node has marked stale."),
+  LINKS_ACKNOWLEDGED_TOTAL("Links in the batches that this node has acknowledged, retries too."),
+  RECORDS_SKIPPED_TOTAL("Records in those batches that gave no link.", "reason"),
+  PEER_SENT_BYTES_TOTAL("Bodies of this node's answered requests to other nodes.", "kind", "peer"),
+  PEER_RECEIVED_BYTES_TOTAL("Bodies of the replies to those requests.", "kind", "peer"),
+  IN_TOUCH("1 if this node hears from control. If not, it leaves out all metrics below."),
+  DISK_FILL_RATIO("The share of this node's disk, or of its disk-limit, that is used."),
+  DISK_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),
+  CLUSTER_WHOLE("1 if every member is up and everything has all its copies."),
+  CLUSTER_NODES("The members that are up, and that are down.", "state"),
+  CLUSTER_WATERMARK("The newest watermark."),
+  CLUSTER_LINKS_SAVED_TOTAL("All links ever saved, dropped ones too."),
+  CLUSTER_THROTTLED("1 while senders are slowed to the ring's pace."),
+  CLUSTER_COPIES_MISSING("Copies of shards that are away or incomplete."),
+  CLUSTER_SHARDS_LEADERLESS("Shards that take no links, for want of a leader."),
+  RING_STATE("1 for the state that the answering ring is in.", "state"),
+  RING_LAG_LINKS("Links that are saved and that the ring has yet to take in."),
+  RING_STAGES("The stages that are open in the answering ring."),
+  RING_FILL_RATIO("The share of the forest's room that is used."),
+  RING_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),
+  CUTS("The cuts ever ordered, by the state that they are in.", "state"),
+  CUTS_UNPURGED("Cuts that are done, and whose links are still on some disk."),
+  CUT_PROGRESS_RATIO("The share of the links that the running cut has gone through, or 0."),
+  CUT_REMAINING_SECONDS("How long the running cut still needs, or 0.");
+
+  private final String help;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> labels;
+
+  Metric(String help, String... labels) {
+    this.help = help;
+    this.labels = List.of(labels);
+  }
+
+  /** As Prometheus knows it. */
+  public String fullName() {
+    return "ringstream_" + spell(this);
+  }
+
+  String heading() {
+    String type = name().endsWith("_TOTAL") ? "counter" : "gauge";
+    return "# HELP %s %s\n# TYPE %s %s\n".formatted(fullName(), help, fullName(), type);
+  }
+
+  List<String> labels() {
+    return labels;
+  }
+
+  static String spell(Object label) {
+    return label instanceof Enum<?> constant
+        ? constant.name().toLowerCase(Locale.ROOT)
+        : label.toString();
+  }
+}

@@ -1,0 +1,87 @@
+package io.ringstream.metrics;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Status;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Writes a node's metrics. Between scrapes it remembers only how things have been filling. */
+public final class Scrape {
+  public static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final Counters counters;
+  private final Trend disk = new Trend();
+  private final Trend forest = new Trend();
+
+  public Scrape(Counters counters) {
+    this.counters = counters;
+  }
+
+  /** Without {@code cuts}, which only control knows, their metrics are left out. */
+  public String of(Status status, Optional<List<Order>> cuts, long nowSeconds) {
+    var page = new Exposition();
+    counters.writeTo(page);
+    page.put(Metric.IN_TOUCH, status.controlLeader() != null);
+    if (status.controlLeader() != null) {
+      putDisk(page, status, nowSeconds);
+      putCluster(page, status);
+      putRing(page, status, nowSeconds);
+      cuts.ifPresent(all -> putCuts(page, all));
+    }
+    return page.text();
+  }
+
+  private void putDisk(Exposition page, Status status, long nowSeconds) {
+    for (Status.Node node : status.nodes()) {
+      if (node.id() == status.node()) {
+        page.putReal(Metric.DISK_FILL_RATIO, node.diskFill());
+        page.putReal(
+            Metric.DISK_UNTIL_FULL_SECONDS, disk.secondsUntilFull(nowSeconds, node.diskFill()));
+      }
+    }
+  }
+
+  private static void putCluster(Exposition page, Status status) {
+    long up = status.nodes().stream().filter(Status.Node::up).count();
+    page.put(Metric.CLUSTER_WHOLE, status.whole());
+    page.put(Metric.CLUSTER_NODES, up, "up");
+    page.put(Metric.CLUSTER_NODES, status.nodes().size() - up, "down");
+    page.put(Metric.CLUSTER_WATERMARK, status.watermark());
+    page.put(Metric.CLUSTER_LINKS_SAVED_TOTAL, status.linksSaved());
+    page.put(Metric.CLUSTER_THROTTLED, status.throttled());
+    page.put(
+        Metric.CLUSTER_COPIES_MISSING,
+        status.shards().stream().mapToLong(shard -> shard.members().size() - shard.copies()).sum());
+    page.put(
+        Metric.CLUSTER_SHARDS_LEADERLESS,
+        status.shards().stream().filter(shard -> shard.leader() == null).count());
+  }
+
+  private void putRing(Exposition page, Status status, long nowSeconds) {
+    Status.Generation ring =
+        status.generations().stream().filter(Status.Generation::serving).findFirst().orElseThrow();
+    for (Status.RingState state : Status.RingState.values()) {
+      page.put(Metric.RING_STATE, ring.state() == state, state);
+    }
+    page.put(Metric.RING_LAG_LINKS, status.lagLinks());
+    page.put(Metric.RING_STAGES, ring.stages().size());
+    page.putReal(Metric.RING_FILL_RATIO, ring.fill());
+    page.putReal(Metric.RING_UNTIL_FULL_SECONDS, forest.secondsUntilFull(nowSeconds, ring.fill()));
+  }
+
+  private static void putCuts(Exposition page, List<Order> cuts) {
+    for (Order.State state : Order.State.values()) {
+      page.put(Metric.CUTS, cuts.stream().filter(cut -> cut.state() == state).count(), state);
+    }
+    page.put(
+        Metric.CUTS_UNPURGED,
+        cuts.stream().filter(cut -> cut.state() == Order.State.DONE && !cut.purged()).count());
+    page.putReal(
+        Metric.CUT_PROGRESS_RATIO,
+        cuts.stream().map(Order::progress).filter(Objects::nonNull).findFirst().orElse(0.0));
+    page.put(
+        Metric.CUT_REMAINING_SECONDS,
+        cuts.stream().map(Order::secondsLeft).filter(Objects::nonNull).findFirst().orElse(0L));
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.shard;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.Sheaf;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Plan;
+import io.ringstream.shard.ShardMessages.Export;
+import io.ringstream.shard.ShardMessages.Exported;
+import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Reads links for a backup: tagged and cut as they were at its watermark, muted ones too. */
+record Exporter(Briefing briefing, IntFunction<ShardMachine> copies) {
+  private static final int PAGE_LINKS = 131_072;
+
+  Exported export(Export request) {
+    Plan plan = briefing.atLeast(request.planVersion());
+    ShardMachine copy = copies.apply(request.shard());
+    var rules =
+        new Rules(
+            plan,
+            request.shard(),
+            plan.ordersInEffectAt(request.watermark()),
+            copy.purgedThrough());
+    var span = new Span(request.from(), request.to());
+    List<StoredChunk> chunks = Feeder.read(copy.store(), span, PAGE_LINKS);
+    requireNoLaterCut(request.watermark());
+    var survivors = new Sheaf();
+    for (StoredChunk stored : chunks) {
+      if (stored.links() > 0) {
+        Rules.Sifted sifted = rules.sift(stored, span);
+        sifted.rows().stream().forEach(row -> survivors.add(sifted.chunk(), row));
+      }
+    }
+    return new Exported(Math.min(span.to(), chunks.getLast().to()), survivors.finish());
+  }
+
+  /** A copy purges only cuts that its plan has as done. So this comes after the reading. */
+  private void requireNoLaterCut(long watermark) {
+    for (Directive order : briefing.plan().orders()) {
+      if (order.kind() == Order.Kind.CUT
+          && order.state() instanceof Directive.Done done
+          && done.watermark() > watermark) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "The cut " + order.terms().id() + " has overtaken this backup: make it again.");
+      }
+    }
+  }
+}

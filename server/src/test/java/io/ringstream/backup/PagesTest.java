@@ -1,0 +1,37 @@
+package io.ringstream.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.PackedChunk;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PagesTest {
+  private static final Link LINK = new Link("a", "b", Instant.EPOCH, "s-1", List.of("t"));
+
+  @Test
+  void whateverAByteIsChangedToAPageIsRefusedOrGivesLinksThatCanBeRead() {
+    var builder = new ChunkBuilder();
+    builder.add(LINK);
+    byte[] sound = Pages.encode(List.of(PackedChunk.of(builder.take())));
+    assertThat(Pages.decode(sound).getFirst().unpack().link(0)).isEqualTo(LINK);
+
+    for (int at = 0; at < sound.length; at++) {
+      for (int value : new int[] {0, 1, 2, 4, 0x7f, 0x80, 0xff}) {
+        byte[] changed = sound.clone();
+        changed[at] = (byte) value;
+        try {
+          Pages.decode(changed)
+              .forEach(chunk -> assertThat(chunk.unpack().link(0).src()).isNotEmpty());
+        } catch (Refusal refusal) {
+          assertThat(refusal.code()).isEqualTo(Code.INVALID_REQUEST);
+        }
+      }
+    }
+  }
+}
