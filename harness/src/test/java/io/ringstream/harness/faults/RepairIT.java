@@ -9,6 +9,7 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Request;
+import io.ringstream.harness.oracle.Oracle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -92,6 +93,27 @@ class RepairIT {
           .as("refusals of batches")
           .anyMatch(
               sending -> sending.exchanges().stream().anyMatch(it -> it.reply().status() == 503));
+    }
+  }
+
+  /** More is lost than any promise covers, and an answer from what is left would be wrong. */
+  @Test
+  void linksThatAreGoneForGoodAreNeverAnsweredWithout() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      drill.recorder.stopSending();
+      List<Integer> wiped = drill.awaitStatus("a status", Status::whole).shards().get(2).members();
+      drill.nodes.killAll();
+      wiped.forEach(drill.nodes::wipe);
+      drill.nodes.all().forEach(node -> Folders.delete(drill.nodes.data(node).resolve("stages")));
+      drill.nodes.restartAll();
+      drill.await(
+          "a rebuild", () -> drill.nodes.logged(Drill.REBUILT_FROM_SHARDS), count -> count > 0);
+      drill.watch(
+          Drill.VIGIL,
+          () -> assertThat(drill.recorder.askAt(0, Drill.FRESH_SUMMARY).status()).isEqualTo(503));
+      assertThat(drill.awaitStatus("a status", _ -> true).whole()).isFalse();
+      assertThat(Oracle.judge(drill.recorder.workload(), drill.recorder.stop()).examples())
+          .isEmpty();
     }
   }
 
