@@ -39,6 +39,13 @@ final class LoadOptions {
       description = "Seconds before that, checked but not measured. Default: ${DEFAULT-VALUE}.")
   int warmUpSeconds = 30;
 
+  @Option(
+      names = "--history",
+      paramLabel = "LINKS",
+      converter = Count.class,
+      description = "Loads that many first, as fast as the cluster takes them.")
+  long historyLinks;
+
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 

@@ -170,7 +170,9 @@ final class Result {
   /** The links that were due after the warm-up, and too late to be worth sending. */
   private long linksShed() {
     Workload workload = run.workload();
-    long warmBatches = run.rate() * run.load().warmUpSeconds / workload.linksPerBatch();
+    long warmBatches =
+        (run.load().historyLinks + run.rate() * run.load().warmUpSeconds)
+            / workload.linksPerBatch();
     long sent =
         run.history().sendings().stream()
             .filter(sending -> !sending.repeat() && sending.batch() >= warmBatches)

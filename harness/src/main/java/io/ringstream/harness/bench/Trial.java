@@ -47,7 +47,9 @@ final class Trial {
     this.load = load;
     this.traffic = traffic;
     this.rate = rate;
-    this.workload = traffic.of(load.seed, rate * (load.warmUpSeconds + load.durationSeconds));
+    this.workload =
+        traffic.of(
+            load.seed, load.historyLinks + rate * (load.warmUpSeconds + load.durationSeconds));
     this.local = local;
   }
 
@@ -61,6 +63,7 @@ final class Trial {
       if (load.orderPauseSeconds != null) {
         recorder.hireOperator(routine, Duration.ofSeconds(load.orderPauseSeconds));
       }
+      loadHistory(recorder);
       recorder.hireAnalysts(load.analysts);
       long startNanos = System.nanoTime();
       Pace pace = Pace.of(rate).onConnections(load.connections(traffic));
@@ -79,6 +82,18 @@ final class Trial {
       read(Moment.AFTER_AUDIT);
       var run = new Result.Run(load, traffic, rate, workload, history, startNanos);
       return new Result(run, meters, local);
+    }
+  }
+
+  private void loadHistory(Recorder recorder) {
+    if (load.historyLinks > 0) {
+      long startNanos = System.nanoTime();
+      double share = (double) load.historyLinks / workload.linksPerBatch() / workload.batches();
+      recorder.sendUpTo(share, Pace.flood().withoutProbes());
+      recorder.awaitSent(share);
+      System.out.printf(
+          "Loaded %,d links in %d s.%n",
+          load.historyLinks, Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
     }
   }
 
