@@ -16,7 +16,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 
-/** Verifies the files of a log that is closed. For tools. */
+/** Verifies the files of a log. */
 public final class LogFiles {
   public static final String SNAPSHOTS = "sm";
   public static final String ENTRIES = "current";
@@ -65,6 +65,22 @@ public final class LogFiles {
     Matcher closed = match(CLOSED, file);
     if (closed.matches() && entries != number(closed, 2) - number(closed, 1) + 1) {
       throw new DamagedFile(file, "it is cut short");
+    }
+  }
+
+  /** Verifies the snapshots, and the log files if wanted. One being written may look damaged. */
+  static void check(Path log, boolean entriesToo) throws IOException {
+    for (Path folder : foldersIn(log)) {
+      for (Path file : list(folder.resolve(SNAPSHOTS))) {
+        if (isSnapshot(file)) {
+          readSnapshot(file);
+        }
+      }
+      for (Path file : entriesToo ? list(folder.resolve(ENTRIES)) : List.<Path>of()) {
+        if (holdsEntries(file)) {
+          checkEntries(file);
+        }
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -25,7 +26,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -47,6 +50,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,9 +62,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private static final long CALL_MILLIS = 2_000;
   private static final long ERASE_MILLIS = 2 * RatisMachine.ERASE_DELAY_MILLIS;
   private static final long MAX_LAG_MILLIS = 5_000;
+  private static final int MAX_CLOSE_WAITS = 300;
 
   private final int group;
   private final Endpoint endpoint;
+  private final Path folder;
   private final List<Integer> hint;
   private final Probation probation;
   private final RatisMachine<R> machine;
@@ -88,6 +94,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.blocking = blocking;
     this.group = group;
     this.endpoint = endpoint;
+    this.folder = folder;
     this.hint = hint;
     this.probation = new Probation(endpoint.self(), new SecureRandom().nextLong());
     this.machine = new RatisMachine<>(machine, probation, snapshotBytes);
@@ -101,7 +108,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.forFolder(folder))
             .setParameters(
-                new RatisTransport(group, endpoint.peers(), probation, this::standing)
+                new RatisTransport(
+                        group, endpoint.peers(), probation, this::standing, () -> isSound(false))
                     .asParameters())
             .setStateMachine(this.machine)
             .build();
@@ -181,6 +189,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void scrub() {
+    isSound(true);
+  }
+
+  @Override
   public boolean isAlive() {
     return division().getInfo().isAlive();
   }
@@ -191,6 +204,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       server.close();
     } catch (IOException | RuntimeException failure) {
       LOG.warn("Group {} did not close cleanly", group, failure);
+    }
+    // If Ratis began to close by itself, it may hold the folder's lock a little longer.
+    for (int waits = 0; waits < MAX_CLOSE_WAITS && isClosing(); waits++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
     }
   }
 
@@ -282,6 +299,22 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     } catch (IOException failure) {
       return failedFuture(failure);
     }
+  }
+
+  /** The machine has all that the files hold, so an erasure mends them: it replaces every one. */
+  private boolean isSound(boolean entriesToo) {
+    try {
+      LogFiles.check(folder, entriesToo);
+      return true;
+    } catch (IOException | UncheckedIOException damage) {
+      LOG.info("Group {} writes its log anew: {}", group, damage.getMessage());
+      endpoint.call(leader(), new AppendErasure(group), CALL_MILLIS);
+      return false;
+    }
+  }
+
+  private boolean isClosing() {
+    return division != null && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING;
   }
 
   private boolean isShortOf(long index) {

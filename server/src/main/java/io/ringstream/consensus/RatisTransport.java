@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -42,6 +43,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final Peers peers;
   private final Probation probation;
   private final Supplier<Probation.Standing> standing;
+  private final BooleanSupplier snapshotIsSound;
 
   /** Ratis makes this from its name, and it finds the transport among the parameters. */
   public static final class Type implements RpcType {
@@ -57,7 +59,12 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   }
 
   RatisTransport(
-      int group, Peers peers, Probation probation, Supplier<Probation.Standing> standing) {
+      int group,
+      Peers peers,
+      Probation probation,
+      Supplier<Probation.Standing> standing,
+      BooleanSupplier snapshotIsSound) {
+    this.snapshotIsSound = snapshotIsSound;
     this.group = group;
     this.peers = peers;
     this.probation = probation;
@@ -107,7 +114,9 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
         }
       }
     }
-    return reply;
+    // Ratis does not count a voter with an empty log, so two wiped copies would stop a shard for
+    // good. Control knows where a shard must end; nothing could vouch for control in the same way.
+    return group < 0 ? reply : reply.toBuilder().clearLastEntry().build();
   }
 
   @Override
@@ -121,6 +130,9 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     try {
+      if (request.getSnapshotChunk().getRequestIndex() == 0 && !snapshotIsSound.getAsBoolean()) {
+        throw new IOException("the snapshot may be damaged");
+      }
       return InstallSnapshotReplyProto.parseFrom(
           call(Verb.INSTALL_SNAPSHOT, request.getServerRequest(), request));
     } catch (IOException failure) {

@@ -30,6 +30,9 @@ public interface ReplicatedLog<R> {
   /** Completes when no entry that this member has applied by now is left in its log files. */
   CompletableFuture<Request.Done> erase();
 
+  /** Reads this member's files, and has them written anew if one is damaged. Blocks. */
+  default void scrub() {}
+
   /** False once it has stopped by itself, and has to be opened again. */
   boolean isAlive();
 

@@ -87,6 +87,10 @@ public final class Seat<R, M extends Machine<R>> {
     }
   }
 
+  public void scrub() {
+    upkeep.execute(() -> taken().ifPresent(now -> now.log().scrub()));
+  }
+
   /** Closes the log, and deletes all of this copy. */
   public void leave() {
     if (!changing && !vacated) {

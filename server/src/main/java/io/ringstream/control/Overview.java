@@ -36,6 +36,7 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
                         plan.placement(group).isAtRest()
                             && roster.leaderOf(plan, group).isPresent())
             && generations.getFirst().state() != Status.RingState.RECOVERING
+            && roster.shortShards().findAny().isEmpty()
             && hasAllCopies(plan.serving());
     long saved = state.ledger().saved();
     return new Status(
@@ -178,6 +179,14 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
                 + " full: order a cut, or free some space.");
       }
     }
+    roster
+        .shortShards()
+        .forEach(
+            shard ->
+                warnings.add(
+                    "Shard "
+                        + shard
+                        + " has lost acknowledged links on all its copies, and takes no more: bring back one of its disks, or restore a backup."));
     for (Status.Shard shard : shards) {
       if (shard.leader() == null && 2 * shard.copies() <= shard.members().size()) {
         warnings.add(

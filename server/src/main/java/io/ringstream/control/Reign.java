@@ -124,6 +124,7 @@ final class Reign implements Rounds.Listener {
 
   CompletableFuture<Covered> reached(Reached report) {
     int shard = report.shard();
+    roster.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);
     if (report.end() >= reached[shard]) {
       reached[shard] = report.end();
       leaders[shard] = report.node();

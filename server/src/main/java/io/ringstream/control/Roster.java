@@ -4,12 +4,14 @@ import io.ringstream.config.Member;
 import io.ringstream.forest.Extent;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** What control's leader has heard from the nodes. A new leader starts again from nothing. */
 final class Roster {
@@ -23,6 +25,8 @@ final class Roster {
   private final Map<Integer, Long> suspectedAt = new HashMap<>();
 
   private final Map<Integer, Announcement> announcements = new TreeMap<>();
+
+  private final BitSet shortShards = new BitSet();
 
   private record Heard(Vitals vitals, long atMillis) {}
 
@@ -54,6 +58,17 @@ final class Roster {
     return Optional.ofNullable(announcements.get(node))
         .filter(last -> clock.getAsLong() - last.atMillis() < SILENCE_MILLIS)
         .map(Announcement::node);
+  }
+
+  /**
+   * Notes whether a shard's leader has less than was acknowledged, which only lost disks explain.
+   */
+  void noteShort(int shard, boolean isShort) {
+    shortShards.set(shard, isShort);
+  }
+
+  IntStream shortShards() {
+    return shortShards.stream();
   }
 
   /** Another node cannot reach it, though control may. */

@@ -5,6 +5,7 @@ import io.ringstream.disk.DamagedFile;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Wire;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,6 +81,19 @@ public final class Briefing {
       CheckedFile.write(file, MAGIC, Wire.encode(next));
       plan = next;
       listeners.forEach(listener -> listener.accept(next));
+    }
+  }
+
+  /** Writes the plan's file again if it is damaged. Only the thread that adopts may call this. */
+  public void scrub() {
+    Plan known = plan;
+    if (known != null) {
+      try {
+        CheckedFile.read(file, MAGIC);
+      } catch (DamagedFile | UncheckedIOException damage) {
+        LOG.warn("{}; it is written again", damage.getMessage());
+        CheckedFile.write(file, MAGIC, Wire.encode(known));
+      }
     }
   }
 

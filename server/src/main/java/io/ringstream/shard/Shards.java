@@ -75,6 +75,10 @@ public final class Shards {
         new Sieves(config.budget().sieveBytes()));
     main.serve(Save.class, this::save);
     briefing.watch(main.loop(), this::arrange);
+    main.loop()
+        .every(
+            config.scrubEvery().toMillis(),
+            () -> copies.values().forEach(copy -> copy.seat.scrub()));
     main.loop().every(TICK_MILLIS, () -> copies.forEach(this::tick));
   }
 
