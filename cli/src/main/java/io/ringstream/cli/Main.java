@@ -18,6 +18,7 @@ import io.ringstream.cli.order.CutCommand;
 import io.ringstream.cli.order.MuteCommand;
 import io.ringstream.cli.order.PolicyCommand;
 import io.ringstream.cli.order.TagCommand;
+import io.ringstream.cli.remote.ConsoleCommand;
 import io.ringstream.cli.send.SendCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
@@ -66,6 +67,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       MembersCommand.class,
       PathCommand.class,
       SummaryCommand.class,
+      ConsoleCommand.class,
       CutCommand.class,
       MuteCommand.class,
       TagCommand.class,

@@ -2,6 +2,7 @@ package io.ringstream.cli.demo;
 
 import io.ringstream.cli.local.LocalCluster;
 import io.ringstream.cli.local.Manifest;
+import io.ringstream.cli.remote.Location;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.CtrlC;
 import io.ringstream.cli.terminal.Exit;
@@ -59,10 +60,12 @@ public final class DemoCommand implements Callable<Integer> {
       terminal.print("Starting " + NODES + " nodes, each a process of its own...");
       var plan = new LocalCluster.Plan(NODES, basePort, null, Map.of(Setting.FOREST_MEMORY, "32m"));
       Manifest manifest = LocalCluster.in(dir).start(plan);
+      String console = Location.of(manifest).console();
       terminal.print("The cluster is at " + manifest.urls().getFirst());
+      terminal.print("Its console is at " + console);
       try (Ringstream cluster = Ringstream.at(manifest.urls()).token(manifest.token()).connect()) {
         new Tour(cluster, terminal, this::run, exit ? Duration.ZERO : READING_TIME)
-            .give(exit ? _ -> {} : stream -> stayUp(stream, terminal));
+            .give(exit ? _ -> {} : stream -> stayUp(stream, console, terminal));
       }
     }
     return Exit.OK;
@@ -73,10 +76,13 @@ public final class DemoCommand implements Callable<Integer> {
     return spec.root().commandLine().execute(arguments.toArray(String[]::new));
   }
 
-  private void stayUp(Future<?> stream, Terminal terminal) throws InterruptedException {
+  private void stayUp(Future<?> stream, String console, Terminal terminal)
+      throws InterruptedException {
     String where = dir.equals(Remote.demoDir()) ? "" : " --dir " + dir;
     terminal.print("");
-    terminal.print("Traffic is still flowing. In another terminal, try:");
+    terminal.print("Traffic is still flowing. Open the console in a browser:");
+    terminal.print("  " + console);
+    terminal.print("Or in another terminal, try:");
     terminal.print("  bin/ringstream status" + where);
     terminal.print("  bin/ringstream members " + Traffic.BAD_DOMAIN + where);
     terminal.print("  bin/ringstream cut list" + where);

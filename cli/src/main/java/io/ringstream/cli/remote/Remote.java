@@ -63,7 +63,10 @@ public final class Remote {
   }
 
   public Ringstream.Builder locate(Duration usualPatience) throws IOException {
-    return locate().patience(Objects.requireNonNullElse(patience, usualPatience));
+    Location location = location();
+    return Ringstream.at(location.urls())
+        .token(location.token())
+        .patience(Objects.requireNonNullElse(patience, usualPatience));
   }
 
   public Terminal terminal() {
@@ -83,29 +86,24 @@ public final class Remote {
     }
   }
 
-  private Ringstream.Builder locate() throws IOException {
+  Location location() throws IOException {
     if (dir != null && !urls.isEmpty()) {
       throw new Failure("Both --dir and --url name a cluster: give only one.");
     }
     if (dir != null) {
-      return local(dir);
+      return Location.of(Manifest.read(dir));
     }
     String inEnvironment = environment("RINGSTREAM_URL");
     List<String> named =
         urls.isEmpty() && inEnvironment != null ? List.of(inEnvironment.split(",")) : urls;
     if (!named.isEmpty()) {
-      return Ringstream.at(named.stream().map(Remote::url).toList())
-          .token(environment("RINGSTREAM_TOKEN"));
+      return new Location(
+          named.stream().map(Remote::url).toList(), environment("RINGSTREAM_TOKEN"));
     }
     if (!Manifest.isIn(demoDir())) {
       throw new Failure("Say which cluster: give --url or --dir, or set RINGSTREAM_URL.");
     }
-    return local(demoDir());
-  }
-
-  private static Ringstream.Builder local(Path dir) throws IOException {
-    Manifest manifest = Manifest.read(dir);
-    return Ringstream.at(manifest.urls()).token(manifest.token());
+    return Location.of(Manifest.read(demoDir()));
   }
 
   private static URI url(String text) {

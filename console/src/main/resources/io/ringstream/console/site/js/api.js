@@ -21,7 +21,7 @@ export async function ask(question, terms = {}) {
     return `${question}?${new URLSearchParams({ min_watermark: newest.watermark, ...terms })}`;
   });
   newest.watermark = Math.max(newest.watermark, answer.watermark);
-  return answer;
+  return { ...answer, received: new Date().toISOString() };
 }
 
 export function call(method, path, body) {
@@ -42,7 +42,8 @@ async function request(method, path, body) {
     const { status, json } = await exchange(method, path(), body, used);
     if (status < 300) return json;
     if (status !== 401) throw new Refusal(json);
-    if (used === token()) await askForToken(used ? "The cluster does not know the token that this tab has." : "");
+    if (used === token())
+      await askForToken(used ? "The cluster does not know the token that this tab has." : "");
   }
 }
 

@@ -9,7 +9,11 @@ import { ringView } from "./ring/view.js";
 import { disarm } from "./text.js";
 import { takeTokenFromAddress } from "./token.js";
 
-const VIEWS = new Map([["look", lookView], ["orders", ordersView], ["ring", ringView]]);
+const VIEWS = new Map([
+  ["look", lookView],
+  ["orders", ordersView],
+  ["ring", ringView],
+]);
 const THEME = "ringstream.theme";
 const main = document.querySelector("main");
 let showing = new AbortController();
@@ -39,7 +43,8 @@ function setTheme(theme) {
 }
 
 const prefersDark = matchMedia("(prefers-color-scheme: dark)");
-prefersDark.onchange = () => setTheme(localStorage.getItem(THEME) ?? (prefersDark.matches ? "dark" : "light"));
+prefersDark.onchange = () =>
+  setTheme(localStorage.getItem(THEME) ?? (prefersDark.matches ? "dark" : "light"));
 prefersDark.onchange();
 
 document.getElementById("theme").onclick = () => {

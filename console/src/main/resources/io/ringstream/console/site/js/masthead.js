@@ -27,7 +27,10 @@ export function startMasthead() {
   });
 
   poll(PERIOD_MILLIS, forever, async () => {
-    const [status, refusal] = await call("GET", "status").then((s) => [s], (r) => [null, r]);
+    const [status, refusal] = await call("GET", "status").then(
+      (s) => [s],
+      (r) => [null, r],
+    );
     if (status) samples.push({ millis: performance.now(), status });
     if (samples.length > KEPT_SAMPLES) samples.shift();
     patch(health, describeHealth(status));
@@ -38,12 +41,25 @@ export function startMasthead() {
 function describeGraph(answer, isCurrent) {
   const mutes = answer?.mutes ?? [];
   return [
-    el("span", {},
+    el(
+      "span",
+      {},
       mutes.length > 0 &&
-        el("a", { href: address("orders", { kind: "mute" }), title: mutes.join(", ") }, `${count(mutes.length, "mute")} in force`),
+        el(
+          "a",
+          { href: address("orders", { kind: "mute" }), title: mutes.join(", ") },
+          `${count(mutes.length, "mute")} in force`,
+        ),
     ),
-    el("span", { id: "watermark" }, "Watermark ", el("strong", {}, answer ? number(answer.watermark) : "–")),
-    isCurrent ? freshness(answer) : badge("bad", "no answer", "The watermark is the last that was seen"),
+    el(
+      "span",
+      { id: "watermark" },
+      "Watermark ",
+      el("strong", {}, answer ? number(answer.watermark) : "–"),
+    ),
+    isCurrent
+      ? freshness(answer)
+      : badge("bad", "no answer", "The watermark is the last that was seen"),
   ];
 }
 
@@ -53,5 +69,7 @@ function describeHealth(status) {
   const down = status.nodes.filter((node) => !node.up).length;
   if (down > 0) return badge("bad", `${count(down, "node")} down`);
   if (status.warnings.length > 0) return badge("warn", count(status.warnings.length, "warning"));
-  return status.whole ? badge("good", `${count(status.nodes.length, "node")}, whole`) : badge("warn", "catching up");
+  return status.whole
+    ? badge("good", `${count(status.nodes.length, "node")}, whole`)
+    : badge("warn", "catching up");
 }

@@ -1,7 +1,7 @@
 // The small parts that all views are made of.
 import { lookAt } from "./address.js";
 import { el } from "./dom.js";
-import { SPELLING, count, csv, disarm, number, percent } from "./text.js";
+import { SPELLING, count, csv, disarm, number, percent, time } from "./text.js";
 
 const PIECES = new RegExp(`(${SPELLING.source}|[^ -~‹]+)`);
 
@@ -37,18 +37,26 @@ export function freshness(answer) {
     : badge("good", "fresh", "It shows every link that had been saved when it was asked for");
 }
 
-/** Which graph an answer describes. */
+/** Which graph an answer describes, and when it came, since it may stay on the screen for hours. */
 export function stamp(answer) {
   const mutes = answer.mutes;
-  return el("span.stamp", {},
+  return el(
+    "span.stamp",
+    {},
     mutes.length > 0 && el("span", { title: mutes.join(", ") }, `${count(mutes.length, "mute")} ·`),
-    `at watermark ${number(answer.watermark)}`,
+    el(
+      "span",
+      { title: `Answered ${time(answer.received)} UTC. Press r to ask again.` },
+      `watermark ${number(answer.watermark)} · ${answer.received.slice(11, 16)}Z`,
+    ),
     freshness(answer),
   );
 }
 
 export function panel(title, aside, ...body) {
-  return el("section.panel", { "aria-label": title },
+  return el(
+    "section.panel",
+    { "aria-label": title },
     el("header", {}, el("h2", {}, title), aside),
     body,
   );
@@ -59,22 +67,38 @@ export function note(...text) {
 }
 
 export function figure(label, value, ...more) {
-  return el("div.figure", {}, el("dt", {}, label), el("dd", {}, value), more.map((part) => el("dd.more", {}, part)));
+  return el(
+    "div.figure",
+    {},
+    el("dt", {}, label),
+    el("dd", {}, value),
+    more.map((part) => el("dd.more", {}, part)),
+  );
 }
 
 export function bar(share, tone = "plain") {
-  return el(`span.bar.${tone}`, { "--share": Math.min(1, share), role: "img", "aria-label": percent(share) });
+  return el(`span.bar.${tone}`, {
+    "--share": Math.min(1, share),
+    role: "img",
+    "aria-label": percent(share),
+  });
 }
 
 /** A column is [heading, what to show of a row, class]. */
 export function table(columns, rows, rowAttributes = () => ({})) {
   const heading = ([title, , kind]) => el("th", { class: kind, scope: "col" }, title);
   const line = (row, index) =>
-    el("tr", rowAttributes(row, index),
+    el(
+      "tr",
+      rowAttributes(row, index),
       columns.map(([, show, kind]) => el("td", { class: kind }, show(row, index))),
     );
-  return el("div.scroll", {},
-    el("table", {},
+  return el(
+    "div.scroll",
+    {},
+    el(
+      "table",
+      {},
       el("thead", {}, el("tr", {}, columns.map(heading))),
       el("tbody", {}, rows.map(line)),
     ),

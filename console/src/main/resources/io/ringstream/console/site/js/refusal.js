@@ -7,12 +7,27 @@ import { disarm } from "./text.js";
 import { askForToken } from "./token.js";
 
 const MEANINGS = {
-  no_reply: ["This node is silent", "Every node serves this console, so another may answer. An order may or may not have arrived: sending it again under the same id is safe."],
-  unavailable: ["No sure answer now", "The cluster refuses rather than guess. This usually passes within seconds."],
-  ring_behind: ["The ring is behind", "Links are saved that the groups do not show yet, so an answer now might be out of date."],
-  ring_full: ["The ring is full", "Links are still saved, but the groups stand still until a cut or more nodes make room."],
+  no_reply: [
+    "This node is silent",
+    "Every node serves this console, so another may answer. An order may or may not have arrived: sending it again under the same id is safe.",
+  ],
+  unavailable: [
+    "No sure answer now",
+    "The cluster refuses rather than guess. This usually passes within seconds.",
+  ],
+  ring_behind: [
+    "The ring is behind",
+    "Links are saved that the groups do not show yet, so an answer now might be out of date.",
+  ],
+  ring_full: [
+    "The ring is full",
+    "Links are still saved, but the groups stand still until a cut or more nodes make room.",
+  ],
   backpressure: ["This node is busy", "Nothing was done. Try again in a moment."],
-  cursor_expired: ["These pages are gone", "All pages are of one watermark, and that graph has been replaced."],
+  cursor_expired: [
+    "These pages are gone",
+    "All pages are of one watermark, and that graph has been replaced.",
+  ],
   invalid_predicate: ["This predicate cannot be used", "Nothing was ordered."],
   invalid_request: ["This cannot succeed as written", "Nothing was done."],
   conflict: ["This conflicts with an order", "Nothing was changed."],
@@ -24,7 +39,9 @@ export function explain(refusal, retry) {
   if (!(refusal instanceof Refusal)) throw refusal;
   const { code, status, title, detail } = refusal.problem;
   const [heading, meaning] = MEANINGS[code] ?? [title];
-  return el("div.refusal", { role: "alert", "data-code": code },
+  return el(
+    "div.refusal",
+    { role: "alert", "data-code": code },
     el("h3", {}, heading, el("code", {}, status && `${status} ${code}`)),
     el("p", {}, disarm(detail ?? "")),
     meaning && el("p.hint", {}, meaning),
@@ -40,7 +57,10 @@ function remedies(code, status, retry) {
     retry && mayPass && button("Try again", retry),
     code === "cursor_expired" && button("Start from the first page", retry),
     code === "forbidden" && button("Use another token", () => askForToken("").then(retry)),
-    code?.startsWith("ring_") && view === "look" && !terms.stale && button("Accept a stale answer", acceptStale),
+    code?.startsWith("ring_") &&
+      view === "look" &&
+      !terms.stale &&
+      button("Accept a stale answer", acceptStale),
     status === 503 && view !== "ring" && el("a", { href: address("ring") }, "See the ring"),
   ];
 }

@@ -35,7 +35,10 @@ export function touching(...entities) {
 
 /** A spreadsheet would run a cell that starts with one of these signs, so it gets an apostrophe. */
 export function csv(rows) {
-  const cell = (text) => disarm(text).replace(/^[=+\-@＝＋－＠]/, "'$&").replaceAll('"', '""');
+  const cell = (text) =>
+    disarm(text)
+      .replace(/^[=+\-@＝＋－＠]/, "'$&")
+      .replaceAll('"', '""');
   return rows.map((row) => row.map((text) => `"${cell(text)}"`).join(",") + "\r\n").join("");
 }
 

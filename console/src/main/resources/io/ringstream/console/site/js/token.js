@@ -10,9 +10,10 @@ export function token() {
 }
 
 export function takeTokenFromAddress() {
-  const given = location.hash.match(/^#token=([!-~]+)$/);
-  if (given) {
-    sessionStorage.setItem(KEY, new URLSearchParams(`t=${given[1].replaceAll("+", "%2B")}`).get("t"));
+  const given =
+    location.hash.startsWith("#token=") && new URLSearchParams(location.hash).get("#token");
+  if (given && /^[!-~]+$/.test(given)) {
+    sessionStorage.setItem(KEY, given);
     history.replaceState(null, "", "#/look");
     dialog.close();
   }

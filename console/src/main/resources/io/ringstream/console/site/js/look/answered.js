@@ -10,7 +10,13 @@ export function answered(title, produce) {
   const place = el("div.answered", {}, panel(title, null, note("Asking…")));
   const show = async (step) => {
     place.setAttribute("aria-busy", "true");
-    const content = await step(show).catch((refusal) => panel(title, null, explain(refusal, () => show(produce))));
+    const content = await step(show).catch((refusal) =>
+      panel(
+        title,
+        null,
+        explain(refusal, () => show(produce)),
+      ),
+    );
     const focused = place.contains(document.activeElement) && document.activeElement.id;
     fill(place, content);
     place.removeAttribute("aria-busy");

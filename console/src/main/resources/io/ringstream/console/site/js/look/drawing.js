@@ -1,124 +1,94 @@
-// Draws links with Cytoscape. Names reach it only as labels on a canvas, never as ids or selectors.
+// Draws links with Cytoscape, and says what is picked in the drawing.
 import cytoscape from "../../cytoscape/cytoscape.esm.min.mjs";
 import { go, lookAt } from "../address.js";
 import { el, fill } from "../dom.js";
 import { button, entity, name } from "../parts.js";
-import { disarm, time, touching } from "../text.js";
+import { time, touching } from "../text.js";
+import { chainElements, treeElements } from "./layouts.js";
 import { looks } from "./looks.js";
 import { muteLink, orderLink } from "./links.js";
 
-const PADDING = 36;
+const PADDING = 16;
 const MOST_ZOOM_TO_FIT = 1.1;
-const STEP = { x: 250, y: 125, perRow: 5 };
-const LABEL_CHARS = 34;
+const ZOOM_STEP = 1.4;
 
-/** In larger drawings only the junctions are named, until one zooms in. */
-const FULLY_NAMED_LINKS = 25;
-const ZOOM_THAT_NAMES_ALL = 1.6;
-
-/** A chain winds from left to right and back, like a road up a hill. */
-export function drawChain(steps, goal, signal) {
-  const names = [steps[0].from, ...steps.map((step) => step.to)];
-  const positions = (node) => {
-    const index = node.data("index");
-    const [row, column] = [Math.floor(index / STEP.perRow), index % STEP.perRow];
-    return { x: STEP.x * (row % 2 ? STEP.perRow - 1 - column : column), y: STEP.y * row };
-  };
-  const elements = toElements(names, steps, [names[0], goal], true);
-  const drawing = draw(elements, steps, { name: "preset", positions }, signal);
+/** Returns the `element`, and `point`, which lights up a link by its index. */
+export function drawChain(steps, signal) {
+  const { rows, ...elements } = chainElements(steps);
+  const drawing = draw(elements, signal);
   drawing.element.classList.add("chain");
-  drawing.element.style.setProperty("--rows", Math.ceil(names.length / STEP.perRow));
+  drawing.element.style.setProperty("--rows", rows);
   return drawing;
 }
 
-export function drawTree(links, hidden, subject, signal) {
-  const names = [...new Set([subject, ...links.flatMap((link) => [link.src, link.dst])])];
-  const small = links.length <= FULLY_NAMED_LINKS;
-  const layout = {
-    name: "cose",
-    animate: false,
-    randomize: true,
-    nodeDimensionsIncludeLabels: true,
-    idealEdgeLength: () => (small ? 90 : 30),
-    nodeRepulsion: () => (small ? 90_000 : 9000),
-  };
-  const elements = toElements(names, links, [subject], false);
-  for (const { data } of elements.nodes.filter(({ data }) => hidden.get(data.name) > 0)) {
-    data.label += ` +${hidden.get(data.name)}`;
-    data.degree += hidden.get(data.name);
-  }
-  return draw(elements, links, layout, signal);
+export function drawTree(places, signal) {
+  return draw(treeElements(places), signal);
 }
 
-function toElements(names, links, asked, isChain) {
-  const ids = new Map(names.map((text, index) => [text, `n${index}`]));
-  const degree = (text) => links.filter((link) => link.src === text || link.dst === text).length;
-  const node = (text, index) => ({
-    data: { id: ids.get(text), index, name: text, label: shorten(text), degree: degree(text) },
-    classes: [
-      asked.includes(text) && "asked",
-      (isChain || links.length <= FULLY_NAMED_LINKS || degree(text) > 2) && "named",
-    ].filter(Boolean),
+function draw(elements, signal) {
+  const canvas = el("div.canvas", {
+    tabindex: 0,
+    role: "application",
+    "aria-label": "Drawing. The arrow keys pick an entity.",
   });
-  const edge = (link, index) => ({
-    data: { id: `e${index}`, index, source: ids.get(link.src), target: ids.get(link.dst), label: caption(link) },
-    classes: [isChain && "named", link.tags.length > 0 && "tagged"].filter(Boolean),
-  });
-  return { nodes: names.map(node), edges: links.map(edge) };
-}
-
-function caption(link) {
-  const tags = link.tags.length > 0 && `#${link.tags.join(" #")}`;
-  return [time(link.time), link.sensor, tags].filter(Boolean).map((line) => shorten(line, 24)).join("\n");
-}
-
-function shorten(text, most = LABEL_CHARS) {
-  const chars = [...disarm(text)];
-  return chars.length > most ? `${chars.slice(0, most - 1).join("")}…` : chars.join("");
-}
-
-function draw(elements, links, layout, signal) {
-  const canvas = el("div.canvas", { tabindex: 0, role: "application", "aria-label": "Drawing. The arrow keys pick an entity." });
   const picked = el("div.picked", { "aria-live": "polite" });
-  const cy = cytoscape({ elements, styleEnabled: true, headless: true, minZoom: 0.15, maxZoom: 4, boxSelectionEnabled: false, layout: { name: "null" } });
+  const cy = cytoscape({
+    elements,
+    styleEnabled: true,
+    headless: true,
+    minZoom: 0.15,
+    maxZoom: 4,
+    boxSelectionEnabled: false,
+    layout: { name: "preset", fit: false },
+  });
   const subject = cy.nodes()[0];
 
   cy.on("select", ({ target }) =>
-    fill(picked, target.isNode() ? describeEntity(target.data("name"), subject.data("name")) : describeLink(links[target.data("index")])),
+    fill(
+      picked,
+      target.isNode()
+        ? describeEntity(target.data("name"), subject.data("name"))
+        : describeLink(target.data("link")),
+    ),
   );
-  cy.on("mouseover mouseout", "node, edge", ({ target, type }) => target.toggleClass("pointed", type === "mouseover"));
+  cy.on("mouseover mouseout", "node, edge", ({ target, type }) =>
+    target.toggleClass("pointed", type === "mouseover"),
+  );
   cy.on("dbltap", "node", ({ target }) => go(lookAt(target.data("name"))));
-  cy.on("zoom", () => cy.nodes().toggleClass("near", cy.zoom() >= ZOOM_THAT_NAMES_ALL));
   canvas.addEventListener("keydown", (event) => steer(cy, event));
   subject.select();
-  mountOnceShown(cy, canvas, layout, signal);
+  mountOnceShown(cy, canvas, signal);
 
   const control = (label, title, action) => button(label, action, { title, "aria-label": title });
-  const element = el("div.drawing", {},
+  const element = el(
+    "div.drawing",
+    {},
     canvas,
-    el("div.zoom", {},
-      control("+", "Zoom in", () => zoom(cy, 1.4)),
-      control("−", "Zoom out", () => zoom(cy, 1 / 1.4)),
+    el(
+      "div.zoom",
+      {},
+      control("+", "Zoom in", () => zoom(cy, ZOOM_STEP)),
+      control("−", "Zoom out", () => zoom(cy, 1 / ZOOM_STEP)),
       control("Fit", "Show all", () => fit(cy)),
     ),
     picked,
   );
   const point = (index) => {
     cy.elements().removeClass("pointed");
-    if (index !== null) cy.$id(`e${index}`).addClass("pointed").connectedNodes().addClass("pointed");
+    if (index !== null)
+      cy.$id(`e${index}`).addClass("pointed").connectedNodes().addClass("pointed");
   };
   return { element, point };
 }
 
-/** A layout needs to know its room, and the size of its labels in their own font. */
-function mountOnceShown(cy, canvas, layout, signal) {
+/** To fit, it needs to know its room, and the size of its labels in their own font. */
+function mountOnceShown(cy, canvas, signal) {
   const observer = new ResizeObserver(async () => {
     await document.fonts.load('11px "JetBrains Mono"');
     if (signal.aborted) return;
     if (!cy.container()) {
       cy.mount(canvas);
       cy.style(looks());
-      cy.layout(layout).run();
     }
     cy.resize();
     fit(cy);
@@ -140,7 +110,10 @@ function fit(cy) {
 
 function zoom(cy, factor) {
   const middle = { x: cy.width() / 2, y: cy.height() / 2 };
-  cy.zoom({ level: cy.zoom() * factor, renderedPosition: cy.$("node:selected").renderedPosition() ?? middle });
+  cy.zoom({
+    level: cy.zoom() * factor,
+    renderedPosition: cy.$("node:selected").renderedPosition() ?? middle,
+  });
 }
 
 function steer(cy, event) {
@@ -156,8 +129,8 @@ function steer(cy, event) {
     ArrowRight: () => pick(1),
     ArrowLeft: () => pick(-1),
     Enter: () => go(lookAt(nodes[index].data("name"))),
-    "+": () => zoom(cy, 1.4),
-    "-": () => zoom(cy, 1 / 1.4),
+    "+": () => zoom(cy, ZOOM_STEP),
+    "-": () => zoom(cy, 1 / ZOOM_STEP),
     0: () => fit(cy),
   }[event.key];
   if (action && !event.ctrlKey && !event.metaKey && !event.altKey) {
@@ -169,7 +142,9 @@ function steer(cy, event) {
 function describeEntity(text, subject) {
   return [
     entity(text),
-    el("span.actions", {},
+    el(
+      "span.actions",
+      {},
       text !== subject && el("a.button.quiet", { href: lookAt(subject, text) }, "Path to here"),
       orderLink("Tag its links", { kind: "tagging", where: touching(text) }),
       muteLink(text),
@@ -178,8 +153,14 @@ function describeEntity(text, subject) {
 }
 
 function describeLink(link) {
-  return el("span.link", {},
-    entity(link.src), "→", entity(link.dst), el("time", {}, `${time(link.time)} UTC`), name(link.sensor),
+  return el(
+    "span.link",
+    {},
+    entity(link.src),
+    "→",
+    entity(link.dst),
+    el("time", {}, `${time(link.time)} UTC`),
+    name(link.sensor),
     link.tags.map((tag) => el("span.tag", {}, name(tag))),
   );
 }

@@ -20,7 +20,13 @@ export function linksPanel(links, drawing, ...actions) {
     onfocusout: () => drawing.point(null),
   });
   // Tags go as JSON, because a tag may hold any separator.
-  const rows = links.map((link) => [link.src, link.dst, link.time, link.sensor, JSON.stringify(link.tags)]);
+  const rows = links.map((link) => [
+    link.src,
+    link.dst,
+    link.time,
+    link.sensor,
+    JSON.stringify(link.tags),
+  ]);
   const file = download("links.csv", [["src", "dst", "time", "sensor", "tags"], ...rows]);
   return panel("Links", el("span.actions", {}, actions, file), table(columns, links, pointing));
 }

@@ -2,67 +2,81 @@
 
 /** An entity's kind is what comes before the colon. Shape tells kinds apart as well as colour. */
 const KINDS = new Map([
-  ["host", ["round-rectangle", "--kind-1"]],
-  ["domain", ["ellipse", "--kind-2"]],
-  ["account", ["diamond", "--kind-3"]],
+  ["host", { shape: "round-rectangle", size: 10, colour: "--kind-1" }],
+  ["domain", { shape: "ellipse", size: 11, colour: "--kind-2" }],
+  ["account", { shape: "diamond", size: 13, colour: "--kind-3" }],
 ]);
-const OTHER = ["hexagon", "--faint"];
+const OTHER = { shape: "hexagon", size: 11, colour: "--faint" };
 
 export function looks() {
   const theme = getComputedStyle(document.documentElement);
   const colour = (variable) => theme.getPropertyValue(variable);
   const kind = (node) => KINDS.get(node.data("name").split(":")[0]) ?? OTHER;
-  const size = (node) => 8 + 3 * Math.log2(1 + node.data("degree")) + (kind(node)[0] === "diamond" ? 4 : 0);
+  const stroke = (width, variable) => ({
+    width,
+    "line-color": colour(variable),
+    "source-arrow-color": colour(variable),
+    "target-arrow-color": colour(variable),
+  });
   const text = {
+    label: "data(label)",
     "font-family": "JetBrains Mono, monospace",
     "text-background-color": colour("--surface"),
-    "text-background-opacity": 0.85,
+    "text-background-opacity": 1,
     "text-background-padding": 2,
+    "text-events": "yes",
     "overlay-opacity": 0,
   };
   const rules = {
     node: {
       ...text,
-      shape: (node) => kind(node)[0],
-      width: size,
-      height: size,
-      "background-color": (node) => colour(kind(node)[1]),
+      shape: (node) => kind(node).shape,
+      width: (node) => kind(node).size,
+      height: (node) => kind(node).size,
+      "background-color": (node) => colour(kind(node).colour),
       color: colour("--ink"),
       "font-size": 11.5,
-      "text-valign": "bottom",
-      "text-margin-y": 6,
     },
     edge: {
       ...text,
-      width: 1.25,
+      ...stroke(1.25, "--edge"),
       "curve-style": "straight",
-      "line-color": colour("--edge"),
-      "target-arrow-color": colour("--edge"),
-      "target-arrow-shape": "triangle",
-      "arrow-scale": 0.7,
+      "arrow-scale": 0.75,
       color: colour("--soft"),
       "font-size": 10,
       "line-height": 1.3,
       "text-wrap": "wrap",
-      "text-background-opacity": 1,
+    },
+    // In a chain the names go above the line and the captions below, so that they never meet.
+    "node.step": { "text-valign": "top", "text-margin-y": -7 },
+    "edge.step": { "text-margin-y": (edge) => 6 + 7 * edge.data("label").split("\n").length },
+    "edge.turn": { "text-margin-y": -6 },
+    ".step.along, .turn.along": { "target-arrow-shape": "triangle" },
+    ".step.against, .turn.against": { "source-arrow-shape": "triangle" },
+    "node.branch": {
+      "text-halign": "right",
+      "text-valign": "center",
+      "text-margin-x": 4,
       "text-background-padding": 4,
     },
-    ".named, .near, .asked, .pointed, :selected": { label: "data(label)" },
-    ".tagged": { width: 2, "line-color": colour("--warn"), "target-arrow-color": colour("--warn") },
-    ".asked": { "border-width": 2, "border-color": colour("--ink"), "font-weight": "bold", "z-index": 2 },
+    "edge.branch": {
+      label: "",
+      "curve-style": "round-taxi",
+      "taxi-direction": "rightward",
+      "edge-distances": "node-position",
+      "taxi-turn": -20,
+      "taxi-radius": 6,
+    },
+    ".tagged": { ...stroke(2, "--warn"), "z-index": 1 },
+    "#n0": { "font-weight": "bold" },
     "node:selected, node.pointed": {
+      color: colour("--accent"),
       "underlay-color": colour("--accent"),
       "underlay-opacity": 0.25,
-      "underlay-padding": 6,
+      "underlay-padding": 4,
       "underlay-shape": "ellipse",
-      "z-index": 3,
     },
-    "edge:selected, edge.pointed": {
-      width: 2.5,
-      "line-color": colour("--accent"),
-      "target-arrow-color": colour("--accent"),
-      "z-compound-depth": "top",
-    },
+    "edge:selected, edge.pointed": { ...stroke(2, "--accent"), "z-index": 2 },
   };
   return Object.entries(rules).map(([selector, style]) => ({ selector, style }));
 }

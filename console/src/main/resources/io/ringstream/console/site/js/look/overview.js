@@ -6,7 +6,7 @@ import { count, number, percent } from "../text.js";
 import { answered } from "./answered.js";
 import { muteLink } from "./links.js";
 
-const ROWS = 20;
+const ROWS = 16;
 
 export function overview(freshness) {
   const section = (title, question, terms, describe) =>
@@ -16,7 +16,9 @@ export function overview(freshness) {
     });
   return [
     section("The graph", "summary", {}, summary),
-    el("div.columns.overview", {},
+    el(
+      "div.columns.overview",
+      {},
       section("Largest groups", "groups", { limit: ROWS }, largest),
       section("Busiest entities", "hubs", { limit: ROWS }, busiest),
       section("Groups by size", "histogram", {}, sizes),
@@ -25,18 +27,28 @@ export function overview(freshness) {
 }
 
 function summary({ links, entities, groups, largest }) {
-  return el("dl.figures", {},
+  return el(
+    "dl.figures",
+    {},
     figure("Links", number(links)),
     figure("Entities", number(entities)),
     figure("Groups", number(groups)),
-    figure("Largest group", [number(largest), entities > 0 && el("small", {}, `${percent(largest / entities)} of all entities`)]),
+    figure("Largest group", [
+      number(largest),
+      entities > 0 && el("small", {}, `${percent(largest / entities)} of all entities`),
+    ]),
   );
 }
 
 function largest({ groups, truncated }) {
-  const columns = [["A member", (group) => entity(group.member)], ...measure("Members", groups, (group) => group.size)];
+  const columns = [
+    ["A member", (group) => entity(group.member)],
+    ...measure("Members", groups, (group) => group.size),
+  ];
   return [
-    groups.length > 0 ? table(columns, groups) : note("None yet. ", el("code", {}, "ringstream send"), " brings links in."),
+    groups.length > 0
+      ? table(columns, groups)
+      : note("None yet. ", el("code", {}, "ringstream send"), " brings links in."),
     truncated && note("Time ran out, so the list may be short. What it has is right."),
   ];
 }
@@ -49,13 +61,18 @@ function busiest({ hubs, approximate, sampled_links }) {
   ];
   return [
     hubs.length > 0 ? table(columns, hubs) : note("None yet."),
-    approximate && note(`These are estimates, from ${count(sampled_links, "link")}. An entity may be missing.`),
+    approximate &&
+      note(`These are estimates, from ${count(sampled_links, "link")}. An entity may be missing.`),
   ];
 }
 
 function sizes({ buckets }) {
-  const range = ({ min_size, max_size }) => (min_size === max_size ? min_size : `${number(min_size)}–${number(max_size)}`);
-  const columns = [["Members", range, "number"], ...measure("Groups", buckets, (bucket) => bucket.groups)];
+  const range = ({ min_size, max_size }) =>
+    min_size === max_size ? min_size : `${number(min_size)}–${number(max_size)}`;
+  const columns = [
+    ["Members", range, "number"],
+    ...measure("Groups", buckets, (bucket) => bucket.groups),
+  ];
   return buckets.length > 0 ? table(columns, buckets) : note("None yet.");
 }
 

@@ -13,15 +13,21 @@ export function pair(a, b, freshness, signal) {
   return answered("Path", async () => {
     const chain = await ask("path", { a, b, limit: MOST_LINKS, ...freshness });
     if (!chain.connected) return apart(a, b, chain, freshness);
-    if (a === b) return panel("Connected", stamp(chain), note("These are one and the same entity."));
+    if (a === b)
+      return panel("Connected", stamp(chain), note("These are one and the same entity."));
     const steps = walk(a, chain.links);
-    const drawing = drawChain(steps, b, signal);
+    const drawing = drawChain(steps, signal);
     const length = `${chain.truncated ? "more than " : ""}${count(steps.length, "link")}`;
     const tag = orderLink("Tag these links", { kind: "tagging", where: exactly(chain.links) });
     return [
-      panel(`Connected by ${length}`, stamp(chain),
+      panel(
+        `Connected by ${length}`,
+        stamp(chain),
         drawing.element,
-        note("This is one chain of evidence. There may be others, and shorter ones.", chain.truncated && " Only its beginning is shown."),
+        note(
+          "This is one chain of evidence. There may be others, and shorter ones.",
+          chain.truncated && " Only its beginning is shown.",
+        ),
       ),
       linksPanel(steps, drawing, tag),
     ];
@@ -39,7 +45,8 @@ function walk(start, links) {
 }
 
 function exactly(links) {
-  const one = (link) => `(src == ${quote(link.src)} && dst == ${quote(link.dst)} && time == timestamp(${quote(link.time)}))`;
+  const one = (link) =>
+    `(src == ${quote(link.src)} && dst == ${quote(link.dst)} && time == timestamp(${quote(link.time)}))`;
   return links.map(one).join("\n|| ");
 }
 
@@ -47,14 +54,25 @@ function apart(a, b, chain, freshness) {
   const side = (end) =>
     answered("Group", async () => {
       const found = await ask("group", { entity: end, ...freshness });
-      const body = found.group === null
-        ? note("No link in the graph names ", name(end), ".")
-        : el("dl.figures", {}, figure("Entity", entity(end)), figure("Group", count(found.size, "member"), name(found.group)));
+      const body =
+        found.group === null
+          ? note("No link in the graph names ", name(end), ".")
+          : el(
+              "dl.figures",
+              {},
+              figure("Entity", entity(end)),
+              figure("Group", count(found.size, "member"), name(found.group)),
+            );
       return panel(found.group === null ? "Unknown entity" : "Group", stamp(found), body);
     });
-  const unless = chain.mutes.length > 0 && `, leaving aside the links muted by ${chain.mutes.join(", ")}`;
+  const unless =
+    chain.mutes.length > 0 && `, leaving aside the links muted by ${chain.mutes.join(", ")}`;
   return [
-    panel("Not connected", stamp(chain), note("No chain of links joins ", name(a), " to ", name(b), unless, ".")),
+    panel(
+      "Not connected",
+      stamp(chain),
+      note("No chain of links joins ", name(a), " to ", name(b), unless, "."),
+    ),
     el("div.columns", {}, side(a), side(b)),
   ];
 }

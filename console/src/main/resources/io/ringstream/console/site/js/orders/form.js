@@ -9,17 +9,20 @@ import { count, disarm, legible, number, percent, rearm } from "../text.js";
 const KINDS = {
   cut: {
     title: "Cut",
-    meaning: "Deletes the matching links saved so far, all at once and for good. Links that arrive later are not touched.",
+    meaning:
+      "Deletes the matching links saved so far, all at once and for good. Links that arrive later are not touched.",
     body: (where) => ({ drop: where }),
   },
   mute: {
     title: "Mute",
-    meaning: "Keeps matching links, past and future, out of the groups for everyone. They stay stored, and lifting the mute brings them back.",
+    meaning:
+      "Keeps matching links, past and future, out of the groups for everyone. They stay stored, and lifting the mute brings them back.",
     body: (where) => ({ where }),
   },
   tagging: {
     title: "Tagging",
-    meaning: "Adds a tag to the matching links saved so far. Every later cut sees it, so a tag can keep evidence.",
+    meaning:
+      "Adds a tag to the matching links saved so far. Every later cut sees it, so a tag can keep evidence.",
     body: (where, tag) => ({ where, tag }),
   },
 };
@@ -37,7 +40,12 @@ export function orderForm(terms) {
   const { kind, where, tag, id } = form.elements;
   kind.value = Object.hasOwn(KINDS, terms.kind) ? terms.kind : "cut";
 
-  const draft = () => ({ kind: kind.value, where: legible(where.value), tag: rearm(tag.value.trim()), id: id.value || id.placeholder });
+  const draft = () => ({
+    kind: kind.value,
+    where: legible(where.value),
+    tag: rearm(tag.value.trim()),
+    id: id.value || id.placeholder,
+  });
   const arrange = () => {
     form.querySelector(".meaning").textContent = KINDS[kind.value].meaning;
     tag.disabled = tag.parentNode.hidden = kind.value !== "tagging";
@@ -52,7 +60,10 @@ export function orderForm(terms) {
     event.preventDefault();
     const order = draft();
     fill(result, el("p.hint", {}, "Counting…"));
-    const outcome = await preview(order, result).catch((refusal) => [fault(where, refusal), explain(refusal, () => form.requestSubmit())]);
+    const outcome = await preview(order, result).catch((refusal) => [
+      fault(where, refusal),
+      explain(refusal, () => form.requestSubmit()),
+    ]);
     // The form may have changed meanwhile, and a preview must never stand for another order.
     if (JSON.stringify(order) === JSON.stringify(draft())) fill(result, outcome);
   });
@@ -65,24 +76,62 @@ export function orderForm(terms) {
 
 function fields(terms) {
   const plain = { spellcheck: "false", autocomplete: "off" };
-  const where = el("textarea", { name: "where", rows: 6, required: true, ...plain }, legible(terms.where ?? ""));
+  const where = el(
+    "textarea",
+    { name: "where", rows: 6, required: true, ...plain },
+    legible(terms.where ?? ""),
+  );
   const use = (predicate) => () => {
     where.value = predicate;
     where.dispatchEvent(new Event("input", { bubbles: true }));
     where.focus();
   };
-  const choice = ([value, { title }]) => el("label", {}, el("input", { type: "radio", name: "kind", value }), title);
+  const choice = ([value, { title }]) =>
+    el("label", {}, el("input", { type: "radio", name: "kind", value }), title);
   return [
-    el("div.choices", { role: "radiogroup", "aria-label": "Kind" }, Object.entries(KINDS).map(choice)),
+    el(
+      "div.choices",
+      { role: "radiogroup", "aria-label": "Kind" },
+      Object.entries(KINDS).map(choice),
+    ),
     el("p.meaning"),
     el("label", {}, "Which links", where),
-    el("p.hint", {}, "CEL over ", el("code", {}, "time now src dst sensor tags"), ". To start from:"),
-    el("div.examples", {}, Object.entries(EXAMPLES).map(([title, predicate]) => button(title, use(predicate)))),
-    el("label", {}, "Tag to add", el("input", { name: "tag", required: true, value: disarm(terms.tag ?? ""), ...plain })),
-    el("label", {}, "Id of the order",
-      el("input", { name: "id", pattern: String.raw`[A-Za-z0-9][A-Za-z0-9._\-]{0,127}`, title: "Letters, digits, dots and dashes", value: terms.id, ...plain }),
+    el(
+      "p.hint",
+      {},
+      "CEL over ",
+      el("code", {}, "time now src dst sensor tags"),
+      ". To start from:",
     ),
-    el("div.actions", {}, el("button.primary", { id: "preview" }, "Preview"), el("span.hint", {}, "Counts the links, and changes nothing.")),
+    el(
+      "div.examples",
+      {},
+      Object.entries(EXAMPLES).map(([title, predicate]) => button(title, use(predicate))),
+    ),
+    el(
+      "label",
+      {},
+      "Tag to add",
+      el("input", { name: "tag", required: true, value: disarm(terms.tag ?? ""), ...plain }),
+    ),
+    el(
+      "label",
+      {},
+      "Id of the order",
+      el("input", {
+        name: "id",
+        pattern: String.raw`[A-Za-z0-9][A-Za-z0-9._\-]{0,127}`,
+        title: "Letters, digits, dots and dashes",
+        value: terms.id,
+        ...plain,
+      }),
+    ),
+    el(
+      "div.actions",
+      {},
+      el("button.primary", { id: "preview" }, "Preview"),
+      el("span.hint", {}, "Counts the links, and changes nothing."),
+    ),
   ];
 }
 
@@ -94,12 +143,24 @@ async function preview(order, result) {
   const isCut = order.kind === "cut";
   const give = () => place(order, result);
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
-  return el("div.preview", {},
+  return el(
+    "div.preview",
+    {},
     el("p", {}, "Matches ", el("strong", {}, links), ` of ${number(all)} (${percent(share)})`),
     bar(share, isCut ? "bad" : "busy"),
-    el("p.hint", {}, `At watermark ${number(run.watermark)}${run.exact ? "" : ", from a sample"}. More may match by the time it is ordered.`),
-    el("div.actions", {},
-      button(`${verb} ${links}${isCut ? "…" : ""}`, isCut ? () => confirmCut(order, links, share, give) : give, { id: "give", class: isCut ? "danger" : "primary" }),
+    el(
+      "p.hint",
+      {},
+      `At watermark ${number(run.watermark)}${run.exact ? "" : ", from a sample"}. More may match by the time it is ordered.`,
+    ),
+    el(
+      "div.actions",
+      {},
+      button(
+        `${verb} ${links}${isCut ? "…" : ""}`,
+        isCut ? () => confirmCut(order, links, share, give) : give,
+        { id: "give", class: isCut ? "danger" : "primary" },
+      ),
     ),
   );
 }
@@ -109,12 +170,25 @@ function confirmCut(order, links, share, give) {
     dialog.remove();
     if (dialog.returnValue === "cut") give();
   };
-  const dialog = el("dialog", { onclose, "aria-label": "Confirm the cut" },
-    el("form", { method: "dialog" },
+  const dialog = el(
+    "dialog",
+    { onclose, "aria-label": "Confirm the cut" },
+    el(
+      "form",
+      { method: "dialog" },
       el("h2", {}, `Delete ${links} for good?`),
       el("pre", {}, order.where),
-      el("p", {}, `That is ${percent(share)} of all that is stored. A cut can be cancelled while it runs, but not once it is done.`),
-      el("div.actions", {}, el("button", { autofocus: true }, "Keep them"), el("button.danger", { id: "confirm", value: "cut" }, "Order the cut")),
+      el(
+        "p",
+        {},
+        `That is ${percent(share)} of all that is stored. A cut can be cancelled while it runs, but not once it is done.`,
+      ),
+      el(
+        "div.actions",
+        {},
+        el("button", { autofocus: true }, "Keep them"),
+        el("button.danger", { id: "confirm", value: "cut" }, "Order the cut"),
+      ),
     ),
   );
   document.querySelector("main").append(dialog);
@@ -123,15 +197,36 @@ function confirmCut(order, links, share, give) {
 
 async function place(order, result) {
   try {
-    const placed = await call("PUT", `${order.kind}s/${order.id}`, KINDS[order.kind].body(order.where, order.tag));
-    fill(result,
-      el("div.preview", {},
-        el("p", {}, el("strong", {}, placed.id), ` is ordered, with scope ${number(placed.scope)}.`),
-        el("p.hint", {}, "Follow it in the list, or ", el("a", { href: address("ring") }, "watch the ring"), "."),
+    const placed = await call(
+      "PUT",
+      `${order.kind}s/${order.id}`,
+      KINDS[order.kind].body(order.where, order.tag),
+    );
+    fill(
+      result,
+      el(
+        "div.preview",
+        {},
+        el(
+          "p",
+          {},
+          el("strong", {}, placed.id),
+          ` is ordered, with scope ${number(placed.scope)}.`,
+        ),
+        el(
+          "p.hint",
+          {},
+          "Follow it in the list, or ",
+          el("a", { href: address("ring") }, "watch the ring"),
+          ".",
+        ),
       ),
     );
   } catch (refusal) {
-    fill(result, explain(refusal, () => place(order, result)));
+    fill(
+      result,
+      explain(refusal, () => place(order, result)),
+    );
   }
   result.querySelector("a, button")?.focus();
 }
@@ -141,5 +236,11 @@ function fault(where, refusal) {
   const { line, column } = refusal.problem ?? {};
   if (!line || !column) return null;
   const chars = [...(legible(where.value).split("\n")[line - 1] ?? "")];
-  return el("pre.fault", {}, chars.slice(0, column - 1), el("mark", {}, chars[column - 1] ?? " "), chars.slice(column));
+  return el(
+    "pre.fault",
+    {},
+    chars.slice(0, column - 1),
+    el("mark", {}, chars[column - 1] ?? " "),
+    chars.slice(column),
+  );
 }

@@ -14,20 +14,32 @@ const TONES = { queued: "plain", running: "busy", done: "good", cancelled: "plai
 export function ordersView(terms, signal) {
   const [trouble, list] = [el("div"), el("div", {}, note("Asking…"))];
   const withdraw = (path) =>
-    call("DELETE", path).then(() => fill(trouble), (refusal) => fill(trouble, explain(refusal)));
+    call("DELETE", path).then(
+      () => fill(trouble),
+      (refusal) => fill(trouble, explain(refusal)),
+    );
   poll(PERIOD_MILLIS, signal, async () => {
     patch(list, await allOrders().then((orders) => ordersTable(orders, withdraw), explain));
   });
-  return el("div.columns.orders", {},
+  return el(
+    "div.columns.orders",
+    {},
     orderForm(terms),
-    panel("Orders", el("span.stamp", {}, "newest first; they take effect in the order of their scopes"), trouble, list),
+    panel(
+      "Orders",
+      el("span.stamp", {}, "newest first; they take effect in the order of their scopes"),
+      trouble,
+      list,
+    ),
   );
 }
 
 /** Newest first. */
 export async function allOrders() {
   const lists = await Promise.all(
-    LISTS.map(async (list) => (await call("GET", list))[list].map((order) => ({ ...order, path: `${list}/${order.id}` }))),
+    LISTS.map(async (list) =>
+      (await call("GET", list))[list].map((order) => ({ ...order, path: `${list}/${order.id}` })),
+    ),
   );
   return lists.flat().sort((a, b) => b.scope - a.scope);
 }
@@ -51,7 +63,8 @@ function ordersTable(orders, withdraw) {
   ];
   return [
     table(columns, shown, (order) => ({ "data-order": `${order.kind}/${order.id}` })),
-    shown.length < orders.length && note(`${count(orders.length - shown.length, "older order")} not shown.`),
+    shown.length < orders.length &&
+      note(`${count(orders.length - shown.length, "older order")} not shown.`),
   ];
 }
 
@@ -69,7 +82,11 @@ function describe(order) {
     el("strong", {}, order.id),
     order.tag !== null && el("span.tag", {}, name(order.tag)),
     el("pre", {}, legible(order.predicate)),
-    el("div.hint", {}, `${disarm(order.ordered_by)} · ${time(order.ordered_at)} UTC · scope ${number(order.scope)}`),
+    el(
+      "div.hint",
+      {},
+      `${disarm(order.ordered_by)} · ${time(order.ordered_at)} UTC · scope ${number(order.scope)}`,
+    ),
   ];
 }
 
@@ -89,5 +106,8 @@ function outcome(order) {
 function undoing(order, isInForce, withdraw) {
   const isUnderWay = ["queued", "running"].includes(order.state) && order.kind !== "unmute";
   const verb = isInForce ? "Lift" : isUnderWay && "Cancel";
-  return verb && button(verb, () => withdraw(order.path), { "aria-label": `${verb} ${order.kind} ${order.id}` });
+  return (
+    verb &&
+    button(verb, () => withdraw(order.path), { "aria-label": `${verb} ${order.kind} ${order.id}` })
+  );
 }

@@ -4,7 +4,7 @@ import { count, number, percent } from "../text.js";
 const RADIUS = 76;
 const MOST_NUMBERED_STAGES = 24;
 
-export function fillTone(share) {
+function fillTone(share) {
   if (share >= 0.9) return "bad";
   return share >= 0.7 ? "warn" : "plain";
 }
@@ -23,14 +23,19 @@ export function dial(ring, down) {
     });
   const filled = (stage) => {
     const kind = down.has(stage.host) ? "down" : stage.sealed ? "sealed" : "builder";
-    return [arc(`${kind}.open`, stage.index, 1), arc(kind, stage.index, stage.capacity && Math.min(1, stage.blocks / stage.capacity))];
+    return [
+      arc(`${kind}.open`, stage.index, 1),
+      arc(kind, stage.index, stage.capacity && Math.min(1, stage.blocks / stage.capacity)),
+    ];
   };
   const numbered = ({ index }) => {
     const angle = (2 * Math.PI * (index + 0.5)) / slots;
     return svg("text.index", { x: 96 * Math.sin(angle), y: 3.5 - 96 * Math.cos(angle) }, index);
   };
   const label = ring ? `${percent(ring.fill)} full, in ${count(stages.length, "stage")}` : "Empty";
-  return svg("svg.dial", { viewBox: "-106 -106 212 212", role: "img", "aria-label": label },
+  return svg(
+    "svg.dial",
+    { viewBox: "-106 -106 212 212", role: "img", "aria-label": label },
     Array.from({ length: slots }, (_, slot) => arc("free", slot, 1)),
     stages.map(filled),
     slots <= MOST_NUMBERED_STAGES && stages.map(numbered),
@@ -52,8 +57,12 @@ function room({ stages, fill }) {
 export function sparkline(values) {
   const peak = Math.max(0, ...values);
   const last = Math.max(1, values.length - 1);
-  const points = values.map((value, index) => `${(100 * index) / last},${20 - (19 * value) / (peak || 1)}`).join(" ");
-  return svg("svg.sparkline", { viewBox: "0 0 100 21", preserveAspectRatio: "none", role: "img" },
+  const points = values
+    .map((value, index) => `${(100 * index) / last},${20 - (19 * value) / (peak || 1)}`)
+    .join(" ");
+  return svg(
+    "svg.sparkline",
+    { viewBox: "0 0 100 21", preserveAspectRatio: "none", role: "img" },
     svg("title", {}, `At most ${number(peak)} lately`),
     svg("polygon", { points: `0,21 ${points} 100,21` }),
     svg("polyline", { points }),

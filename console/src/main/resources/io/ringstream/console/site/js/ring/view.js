@@ -6,7 +6,7 @@ import { allOrders, progress } from "../orders/view.js";
 import { badge, bar, figure, note, panel, table } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, number, percent } from "../text.js";
-import { dial, fillTone, sparkline } from "./charts.js";
+import { dial, sparkline } from "./charts.js";
 
 /** The rate is taken over this many samples, since batches come in lumps. */
 const RATE_SAMPLES = 4;
@@ -14,12 +14,19 @@ const RATE_SAMPLES = 4;
 export function ringView(_, signal) {
   const view = el("div.stack");
   const show = async (refusal) => {
-    const status = samples.at(-1)?.status;
-    const building = status?.generations.length > 1 && !refusal;
+    const building = samples.at(-1)?.status.generations.length > 1 && !refusal;
     const orders = building ? await allOrders().catch(() => []) : [];
-    patch(view,
-      el("div.alerts", {}, refusal && explain(refusal), status?.warnings.map((text) => el("p.warning", {}, disarm(text)))),
-      status?.generations.length > 0 && el(refusal ? "div.stack.outdated" : "div.stack", {}, describe(status, orders)),
+    const status = samples.at(-1)?.status;
+    patch(
+      view,
+      el(
+        "div.alerts",
+        {},
+        refusal && explain(refusal),
+        status?.warnings.map((text) => el("p.warning", {}, disarm(text))),
+      ),
+      status?.generations.length > 0 &&
+        el(refusal ? "div.stack.outdated" : "div.stack", {}, describe(status, orders)),
     );
   };
   heartbeat.addEventListener("status", (event) => show(event.detail), { signal });
@@ -32,7 +39,9 @@ function describe(status, orders) {
   const running = orders.filter((order) => order.state === "running");
   return [
     flow(status, serving),
-    el("div.columns", {},
+    el(
+      "div.columns",
+      {},
       generation(serving, "answering", status),
       next ? generation(next, "being built", status, running) : idle(),
     ),
@@ -44,47 +53,95 @@ function flow(status, serving) {
   const known = samples.filter((sample) => sample.status.control_leader !== null);
   const rates = known.slice(1).map((sample, index) => {
     const before = known[Math.max(0, index + 1 - RATE_SAMPLES)];
-    return Math.max(0, (1000 * (sample.status.links_saved - before.status.links_saved)) / (sample.millis - before.millis));
+    return Math.max(
+      0,
+      (1000 * (sample.status.links_saved - before.status.links_saved)) /
+        (sample.millis - before.millis),
+    );
   });
   const unit = (text) => el("small", {}, text);
   const up = status.nodes.filter((node) => node.up).length;
   const copied = status.shards.filter((shard) => shard.copies >= shard.members.length).length;
-  return el("dl.figures.panel", {},
-    figure("Rate", [rates.length > 0 ? number(rates.at(-1)) : "–", unit("links/s"), status.throttled && badge("warn", "throttled")], sparkline(rates)),
-    figure("Lag", [number(status.lag_links), unit("links")], sparkline(known.map((sample) => sample.status.lag_links))),
-    figure("Saved through watermark", number(status.watermark), `The ring stands at ${number(serving.watermark)}`),
+  return el(
+    "dl.figures.panel",
+    {},
+    figure(
+      "Rate",
+      [
+        rates.length > 0 ? number(rates.at(-1)) : "–",
+        unit("links/s"),
+        status.throttled && badge("warn", "throttled"),
+      ],
+      sparkline(rates),
+    ),
+    figure(
+      "Lag",
+      [number(status.lag_links), unit("links")],
+      sparkline(known.map((sample) => sample.status.lag_links)),
+    ),
+    figure(
+      "Saved through watermark",
+      number(status.watermark),
+      `The ring stands at ${number(serving.watermark)}`,
+    ),
     figure("Links ever saved", number(status.links_saved), "Dropped ones included"),
-    figure("Nodes up", [up, unit(`of ${status.nodes.length}`)], `${copied} of ${count(status.shards.length, "shard")} with every copy`),
+    figure(
+      "Nodes up",
+      [up, unit(`of ${status.nodes.length}`)],
+      `${copied} of ${count(status.shards.length, "shard")} with every copy`,
+    ),
   );
 }
 
 function generation(ring, purpose, status, orders = []) {
   const down = new Set(status.nodes.filter((node) => !node.up).map((node) => node.id));
   const share = (stage) => (stage.capacity ? stage.blocks / stage.capacity : 0);
-  const role = (stage) => [stage.index === 0 && "head", stage.sealed ? "sealed" : "builder"].filter(Boolean).join(", ");
+  const role = (stage) =>
+    [stage.index === 0 && "head", stage.sealed ? "sealed" : "builder"].filter(Boolean).join(", ");
   const columns = [
     ["Stage", (stage) => stage.index, "number"],
     ["Role", (stage) => (stage.sealed ? role(stage) : el("strong", {}, role(stage))), "tight"],
-    ["Node", (stage) => (down.has(stage.host) ? badge("bad", `${stage.host} down`) : stage.host), "number"],
+    [
+      "Node",
+      (stage) => (down.has(stage.host) ? badge("bad", `${stage.host} down`) : stage.host),
+      "number",
+    ],
     ["Copies on", (stage) => stage.keepers.join(", "), "tight"],
     ["Fill", (stage) => bar(share(stage), stage.sealed ? "plain" : "busy"), "wide"],
     ["Blocks", (stage) => number(stage.blocks), "number"],
   ];
   const tone = { running: "good", recovering: "warn", full: "bad" }[ring.state];
-  return panel(`Generation ${ring.id}, ${purpose}`,
-    el("span.stamp", {}, `layout ${ring.layout} · at watermark ${number(ring.watermark)}`, badge(tone, ring.state)),
+  return panel(
+    `Generation ${ring.id}, ${purpose}`,
+    el(
+      "span.stamp",
+      {},
+      `layout ${ring.layout} · at watermark ${number(ring.watermark)}`,
+      badge(tone, ring.state),
+    ),
     el("div.generation", {}, dial(ring, down), table(columns, ring.stages)),
     orders.map((order) =>
-      el("footer.building", {}, el("a", { href: address("orders") }, `For ${order.kind} ${order.id}`), progress(order)),
+      el(
+        "footer.building",
+        {},
+        el("a", { href: address("orders") }, `For ${order.kind} ${order.id}`),
+        progress(order),
+      ),
     ),
   );
 }
 
 function idle() {
-  return panel("Next generation", null,
-    el("div.generation", {},
+  return panel(
+    "Next generation",
+    null,
+    el(
+      "div.generation",
+      {},
       dial(null),
-      note("None is being built. A cut or a mute builds a second forest here while the first goes on answering, and then the two change places at one watermark."),
+      note(
+        "None is being built. A cut or a mute builds a second forest here while the first goes on answering, and then the two change places at one watermark.",
+      ),
     ),
   );
 }
@@ -93,21 +150,50 @@ function nodes(status) {
   const shardsOf = (node) => status.shards.filter((shard) => shard.members.includes(node.id));
   const stagesOf = (node) =>
     status.generations.flatMap((ring) =>
-      ring.stages.filter((stage) => stage.host === node.id).map((stage) => `${stage.index} of generation ${ring.id}`),
+      ring.stages
+        .filter((stage) => stage.host === node.id)
+        .map((stage) => `${stage.index} of generation ${ring.id}`),
     );
   const columns = [
     ["Node", (node) => node.id, "number"],
     ["State", state],
-    ["Address", (node) => [el("code", {}, disarm(node.url)), node.id === status.node && el("span.hint", {}, " serves this page")]],
-    ["Control", (node) => (node.id === status.control_leader ? "leader" : node.control && "member")],
+    [
+      "Address",
+      (node) => [
+        el("code", {}, disarm(node.url)),
+        node.id === status.node && el("span.hint", {}, " serves this page"),
+      ],
+    ],
+    [
+      "Control",
+      (node) => (node.id === status.control_leader ? "leader" : node.control && "member"),
+    ],
     ["Shards held", (node) => shardsOf(node).length, "number"],
-    ["Shards led", (node) => shardsOf(node).filter((shard) => shard.leader === node.id).length, "number"],
+    [
+      "Shards led",
+      (node) => shardsOf(node).filter((shard) => shard.leader === node.id).length,
+      "number",
+    ],
     ["Stages", (node) => stagesOf(node).join(", ")],
-    ["Disk", (node) => el("span.gauge", {}, bar(node.disk_fill, fillTone(node.disk_fill)), percent(node.disk_fill))],
+    [
+      "Disk",
+      (node) =>
+        el(
+          "span.gauge",
+          {},
+          bar(node.disk_fill, node.disk_fill >= 0.9 ? "warn" : "plain"),
+          percent(node.disk_fill),
+        ),
+    ],
   ];
   const trouble = (node) => (node.up ? Number(!node.caught_up) : 2);
-  return panel("Nodes", el("span.stamp", {}, "those in trouble first"),
-    table(columns, status.nodes.toSorted((a, b) => trouble(b) - trouble(a))),
+  return panel(
+    "Nodes",
+    el("span.stamp", {}, "those in trouble first"),
+    table(
+      columns,
+      status.nodes.toSorted((a, b) => trouble(b) - trouble(a)),
+    ),
   );
 }
 

@@ -1,0 +1,26 @@
+package io.ringstream.cli.remote;
+
+import io.ringstream.cli.terminal.Exit;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code ringstream console}. */
+@Command(
+    name = "console",
+    description = {
+      "Print the address of the web console.",
+      "It holds your token, so keep it to yourself. The addresses that the console shows hold none."
+    })
+public final class ConsoleCommand implements Callable<Integer> {
+  @Mixin private Remote remote;
+
+  @Override
+  public Integer call() throws IOException {
+    String address = remote.location().console();
+    remote.show(Map.of("console", address), terminal -> terminal.print(address));
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,172 @@
+package io.ringstream.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.ringstream.harness.http.Await;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium. It finds things by CSS selector, and waits for them to appear. */
+final class Browser implements AutoCloseable {
+  private static final int MOST_TABS = 200;
+
+  /** A canvas cannot be read back, so each page notes the text that it paints. */
+  private static final String NOTE_PAINTED_TEXT =
+      """
+      window.painted = new Set();
+      for (const { prototype } of [CanvasRenderingContext2D, OffscreenCanvasRenderingContext2D]) {
+        const paint = prototype.fillText;
+        prototype.fillText = function (text, ...where) {
+          painted.add(text);
+          paint.call(this, text, ...where);
+        };
+      }
+      """;
+
+  private final ChromeDriver driver;
+
+  Browser(Path downloads) {
+    var options = new ChromeOptions();
+    options.setBinary(onPath("chromium").orElseThrow());
+    options.addArguments(
+        "--headless",
+        "--window-size=1440,900",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-dev-shm-usage",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
+    }
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloads.toString()));
+    File chromedriver = onPath("chromedriver").orElseThrow();
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build(), options);
+    driver.executeCdpCommand(
+        "Page.addScriptToEvaluateOnNewDocument", Map.of("source", NOTE_PAINTED_TEXT));
+  }
+
+  /** Skips the tests that need a browser if there is none, except in CI, where they fail. */
+  static void requireInstalled() {
+    boolean installed = onPath("chromium").isPresent() && onPath("chromedriver").isPresent();
+    String missing = "The console's tests need chromium and chromedriver on the PATH.";
+    if ("true".equals(System.getenv("CI"))) {
+      assertThat(installed).as(missing).isTrue();
+    }
+    assumeTrue(installed, missing);
+  }
+
+  /** Loads the page anew, even if only the fragment differs. */
+  void open(String address) {
+    driver.get("about:blank");
+    driver.get(address);
+  }
+
+  String address() {
+    return driver.getCurrentUrl();
+  }
+
+  Object run(String script, Object... arguments) {
+    return driver.executeScript(script, arguments);
+  }
+
+  /** The text of each match, all at one moment. */
+  List<String> texts(String selector) {
+    String script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)";
+    return strings(run(script, selector));
+  }
+
+  /** Returns all the text that has been painted on canvases, once these lines are among it. */
+  List<String> awaitPainted(String... lines) {
+    return Await.until(
+        "a drawing",
+        () -> strings(run("return [...painted]")),
+        all -> all.containsAll(List.of(lines)));
+  }
+
+  List<String> await(String selector, Predicate<List<String>> wanted) {
+    return Await.until(selector, () -> texts(selector), wanted);
+  }
+
+  /** Returns all the text of the first match that has these words. */
+  String await(String selector, String words) {
+    Predicate<String> says = text -> text.contains(words);
+    List<String> all =
+        Await.until(
+            selector + " to say " + words, () -> texts(selector), it -> it.stream().anyMatch(says));
+    return all.stream().filter(says).findFirst().orElseThrow();
+  }
+
+  void click(String selector) {
+    Await.until("a click on " + selector, () -> tryClick(selector), clicked -> clicked);
+  }
+
+  void press(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  /** Moves the focus to a match with the Tab key alone, as someone without a mouse would. */
+  void tabTo(String selector) {
+    await(selector, found -> !found.isEmpty());
+    String arrived = "return document.activeElement.matches(arguments[0])";
+    for (int tabs = 0; !(Boolean) run(arrived, selector); tabs++) {
+      assertThat(tabs).as("presses of Tab to reach %s", selector).isLessThan(MOST_TABS);
+      press(Keys.TAB);
+    }
+  }
+
+  /** Errors of scripts and breaches of the content policy since the last call. Not refusals. */
+  List<String> errors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.matches(".*/v1/\\S* - Failed to load resource.*"))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private boolean tryClick(String selector) {
+    try {
+      var found = driver.findElements(By.cssSelector(selector)).stream().findFirst();
+      found.ifPresent(element -> element.click());
+      return found.isPresent();
+    } catch (StaleElementReferenceException redrawn) {
+      return false;
+    }
+  }
+
+  private static List<String> strings(Object array) {
+    return ((List<?>) array).stream().map(String::valueOf).toList();
+  }
+
+  private static Optional<File> onPath(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> Path.of(folder, program))
+        .filter(Files::isExecutable)
+        .map(Path::toFile)
+        .findFirst();
+  }
+}
