@@ -4,6 +4,11 @@ import { askForToken, token } from "./token.js";
 /** A node answers or refuses within five seconds. */
 const PATIENCE_MILLIS = 8000;
 
+/** These refusals usually pass within a moment, and every request may safely be sent again. */
+const PASSING = ["unavailable", "backpressure"];
+const USUAL_TRIES = 3;
+const RETRY_MILLIS = 1000;
+
 export class Refusal extends Error {
   constructor(problem) {
     super(problem.detail);
@@ -15,35 +20,45 @@ export class Refusal extends Error {
 let newest = { token: null, watermark: 0 };
 
 /** A question about the graph. Its answer is never older than one that this tab has had. */
-export async function ask(question, terms = {}) {
-  const answer = await request("GET", () => {
+export async function ask(question, terms = {}, tries = USUAL_TRIES) {
+  const path = () => {
     if (newest.token !== token()) newest = { token: token(), watermark: 0 };
     return `${question}?${new URLSearchParams({ min_watermark: newest.watermark, ...terms })}`;
-  });
+  };
+  const answer = await request("GET", path, undefined, tries);
   newest.watermark = Math.max(newest.watermark, answer.watermark);
   return { ...answer, received: new Date().toISOString() };
 }
 
-export function call(method, path, body) {
-  return request(method, () => path, body);
+export function call(method, path, body, tries = USUAL_TRIES) {
+  return request(method, () => path, body, tries);
 }
 
 /** Runs `step` again and again, never twice at once, until `signal` ends it. Hidden tabs rest. */
 export async function poll(millis, signal, step) {
   while (!signal.aborted) {
     if (!document.hidden) await step();
-    await new Promise((resolve) => setTimeout(resolve, millis));
+    await pause(millis);
   }
 }
 
-async function request(method, path, body) {
+function pause(millis) {
+  return new Promise((resolve) => setTimeout(resolve, millis));
+}
+
+async function request(method, path, body, tries) {
   for (;;) {
     const used = token();
     const { status, json } = await exchange(method, path(), body, used);
     if (status < 300) return json;
-    if (status !== 401) throw new Refusal(json);
-    if (used === token())
-      await askForToken(used ? "The cluster does not know the token that this tab has." : "");
+    if (status === 401) {
+      const reason = used ? "The cluster does not know the token that this tab has." : "";
+      if (used === token()) await askForToken(reason);
+    } else if (PASSING.includes(json.code) && --tries > 0) {
+      await pause(RETRY_MILLIS);
+    } else {
+      throw new Refusal(json);
+    }
   }
 }
 

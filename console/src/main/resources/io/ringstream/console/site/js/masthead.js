@@ -7,6 +7,9 @@ import { count, number } from "./text.js";
 
 const PERIOD_MILLIS = 1000;
 
+/** Trouble is shown at once, and not after more tries. */
+const TRIES = 1;
+
 /** Two minutes of what the node has said, oldest first, so that the ring's view opens with a past. */
 const KEPT_SAMPLES = 120;
 export const samples = [];
@@ -21,13 +24,13 @@ export function startMasthead() {
 
   let last = null;
   poll(PERIOD_MILLIS, forever, async () => {
-    const answer = await ask("summary", { allow_stale: true }).catch(() => null);
+    const answer = await ask("summary", { allow_stale: true }, TRIES).catch(() => null);
     last = answer ?? last;
     patch(graph, describeGraph(last, answer !== null));
   });
 
   poll(PERIOD_MILLIS, forever, async () => {
-    const [status, refusal] = await call("GET", "status").then(
+    const [status, refusal] = await call("GET", "status", undefined, TRIES).then(
       (s) => [s],
       (r) => [null, r],
     );

@@ -59,20 +59,16 @@ function draw(elements, signal) {
   subject.select();
   mountOnceShown(cy, canvas, signal);
 
-  const control = (label, title, action) => button(label, action, { title, "aria-label": title });
-  const element = el(
-    "div.drawing",
+  const control = (label, title, action) =>
+    button(label, action, { title, "aria-label": title, class: "quiet" });
+  const zoomControls = el(
+    "span.actions",
     {},
-    canvas,
-    el(
-      "div.zoom",
-      {},
-      control("+", "Zoom in", () => zoom(cy, ZOOM_STEP)),
-      control("−", "Zoom out", () => zoom(cy, 1 / ZOOM_STEP)),
-      control("Fit", "Show all", () => fit(cy)),
-    ),
-    picked,
+    control("+", "Zoom in", () => zoom(cy, ZOOM_STEP)),
+    control("−", "Zoom out", () => zoom(cy, 1 / ZOOM_STEP)),
+    control("Fit", "Show all", () => fit(cy)),
   );
+  const element = el("div.drawing", {}, canvas, el("div.toolbar", {}, picked, zoomControls));
   const point = (index) => {
     cy.elements().removeClass("pointed");
     if (index !== null)
