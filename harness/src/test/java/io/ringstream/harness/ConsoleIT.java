@@ -148,7 +148,7 @@ class ConsoleIT {
     String formula = "=cmd|' /C calc'!A0";
     client.save(
         line(markup, "domain:\u202egnp.exe", NOON, "<script>alert(1)</script>", "</td><b>tag")
-            + line(markup, "pay\u200bpal\u2028 ", NOON, "@SUM(1)", "\u2066")
+            + line(markup, "pay\u200bpa\u0301l\u2028 ", NOON, "@SUM(1)", "\u2066")
             + line(markup, "pay‹U+200B›pal", NOON, "-1")
             + line(markup, "javascript:alert(1)#&b=x", NOON, "+1")
             + line(formula, markup, NOON, "tap"));
@@ -159,7 +159,7 @@ class ConsoleIT {
             markup,
             formula,
             "domain:‹U+202E›gnp.exe",
-            "pay‹U+200B›pal‹U+2028›‹U+0020›",
+            "pay‹U+200B›pa‹U+0301›l‹U+2028›‹U+0020›",
             "pay‹U+2039›U+200B›pal",
             "javascript:alert(1)#&b=x");
     assertThat(browser.texts("main :is(img, script, b, a:not([href^='#/']))")).isEmpty();

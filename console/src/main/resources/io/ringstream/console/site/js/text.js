@@ -3,8 +3,11 @@
 /** Whatever can reorder text, hide in it, or pass for a plain space. */
 const HIDDEN = String.raw`[\p{C}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]|(?! )\p{Zs}`;
 
+/** Accents added to ASCII have no width to underline, and sixty of them look like one. */
+const ADDED_ACCENT = String.raw`(?<=[ -~]\p{M}*)\p{M}`;
+
 /** The opening mark is itself spelled out, so that no name can look like another's spelling. */
-const SPELLED_OUT = new RegExp(`${HIDDEN}|‹|^ | $|(?<= ) `, "gu");
+const SPELLED_OUT = new RegExp(`${HIDDEN}|${ADDED_ACCENT}|‹|^ | $|(?<= ) `, "gu");
 const ESCAPED_IN_CEL = new RegExp(HIDDEN, "gu");
 export const SPELLING = /‹U\+(?:10|0?[0-9A-F])?[0-9A-F]{4}›/g;
 
