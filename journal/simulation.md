@@ -31,7 +31,7 @@ At the end every answer is held against a naive graph at its watermark, and the 
    watermarks back, and control does not keep the positions of the watermarks in between. So it still refuses, but now it and `/v1/status` say so.
    The simulation's first demand, a stale answer from every full ring, asked for more than the design gives. It now demands one whenever the
    refusal offers it, and accepts no offer only after a repair, or if the generation never answered.
-3. **Control's leader stopped** if the head of a new generation fell silent between catching up and the switch. One seed in several hundred.
+3. **Control's leader stopped** if the head of a new generation fell silent between catching up and the switch. One seed showed it, after 500 of an earlier version had not.
 
 One stall that looked like a lost keeper was the simulation's own: a connection waited for ever for the greeting of a process that had died.
 
@@ -52,3 +52,10 @@ Each was planted in a copy of the source, and seeds were run from 1 upwards. The
 
 The missing read went unnoticed for several minutes of seeds at first. It needs the head and a deposed leader on the same side of a partition,
 for long enough that the other side moves on. So there is now a fault that cuts off exactly those two, and a deposed leader may hold on for 12 s.
+
+## What seeds bring about
+
+Seeds 1 to 120 all passed, with 20,174 batches, 13,090 answers, 1,910 seals, 530 new layouts, 56 rebuilt forests, 367 overflows, 315 cuts done,
+269 orders failed, 2,057 elections, 915 snapshot jumps, 373 changes of members, 254 partitions and 228 power losses. Seals, rebuilds and overflows are counted
+by the requests for them, so a repeated request counts again. A seed took 1.4 s of CPU on an overloaded machine, with the quick compiler alone.
+A run of more than 500 seeds fails if any kind of event never happened.
