@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.access.TokenCommand;
 import io.ringstream.cli.ask.ConnectedCommand;
+import io.ringstream.cli.ask.ExportCommand;
 import io.ringstream.cli.ask.GroupCommand;
+import io.ringstream.cli.ask.GroupsCommand;
+import io.ringstream.cli.ask.HubsCommand;
+import io.ringstream.cli.ask.LookupCommand;
 import io.ringstream.cli.ask.MembersCommand;
 import io.ringstream.cli.ask.PathCommand;
 import io.ringstream.cli.ask.StatusCommand;
@@ -64,9 +68,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
       KafkaCommand.class,
       ConnectedCommand.class,
       GroupCommand.class,
+      LookupCommand.class,
       MembersCommand.class,
       PathCommand.class,
       SummaryCommand.class,
+      GroupsCommand.class,
+      HubsCommand.class,
+      ExportCommand.class,
       ConsoleCommand.class,
       CutCommand.class,
       MuteCommand.class,

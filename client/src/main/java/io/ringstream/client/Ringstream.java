@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * given, so no answer is older than an earlier answer, or than a batch that it has seen saved.
  */
 public final class Ringstream implements AutoCloseable {
+  private static final int EXPORT_PAGE = 2_000;
+
   private final Transport transport;
   private final Duration patience;
   private final boolean allowStale;
@@ -144,20 +147,78 @@ public final class Ringstream implements AutoCloseable {
 
   /** The first page of the entity's group. */
   public Answer.Members members(String entity, int limit) {
-    return ask(page(entity, limit), Answer.Members.class);
+    return ask(page("/v1/members", entity, limit), Answer.Members.class);
   }
 
   /** The page after one that has a {@code next}. It is of that page's watermark, however old. */
   public Answer.Members membersAfter(Answer.Members previous, String entity, int limit) {
-    String cursor = Objects.requireNonNull(previous.next(), "That was the last page.");
-    return ask(
-        page(entity, limit).query("cursor", cursor), Answer.Members.class, previous.watermark());
+    return after(
+        previous, previous.next(), page("/v1/members", entity, limit), Answer.Members.class);
   }
 
   /** One chain of evidence, which may not be the shortest. */
   public Answer.Chain path(String a, String b, int limit) {
     var request = get("/v1/path").query("a", a).query("b", b).query("limit", limit);
     return ask(request, Answer.Chain.class);
+  }
+
+  /** The first page of the spanning tree of the entity's group. */
+  public Answer.Tree tree(String entity, int limit) {
+    return ask(page("/v1/tree", entity, limit), Answer.Tree.class);
+  }
+
+  public Answer.Tree treeAfter(Answer.Tree previous, String entity, int limit) {
+    return after(previous, previous.next(), page("/v1/tree", entity, limit), Answer.Tree.class);
+  }
+
+  /** Writes out all members of the entity's group, and returns the group that it wrote. */
+  public Answer.Group exportMembers(String entity, ExportFormat format, Consumer<String> lines) {
+    Answer.Members first = members(entity, EXPORT_PAGE);
+    format
+        .writingTo(lines)
+        .members(
+            Stream.iterate(
+                first,
+                Objects::nonNull,
+                page -> page.next() == null ? null : membersAfter(page, entity, EXPORT_PAGE)));
+    return new Answer.Group(
+        first.watermark(), first.stale(), first.mutes(), first.group(), first.size());
+  }
+
+  /** Writes out the whole spanning tree of the entity's group, and returns that group. */
+  public Answer.Group exportTree(String entity, ExportFormat format, Consumer<String> lines) {
+    Answer.Tree first = tree(entity, EXPORT_PAGE);
+    format
+        .writingTo(lines)
+        .tree(
+            Stream.iterate(
+                first,
+                Objects::nonNull,
+                page -> page.next() == null ? null : treeAfter(page, entity, EXPORT_PAGE)));
+    return new Answer.Group(
+        first.watermark(), first.stale(), first.mutes(), first.group(), first.size());
+  }
+
+  public Answer.Groups largestGroups(int limit) {
+    return ask(get("/v1/groups").query("limit", limit), Answer.Groups.class);
+  }
+
+  /** The first page of the groups that have at most {@code maxSize} members. */
+  public Answer.Groups smallGroups(long maxSize, int limit) {
+    return ask(groupsUpTo(maxSize, limit), Answer.Groups.class);
+  }
+
+  public Answer.Groups smallGroupsAfter(Answer.Groups previous, long maxSize, int limit) {
+    return after(previous, previous.next(), groupsUpTo(maxSize, limit), Answer.Groups.class);
+  }
+
+  public Answer.Histogram histogram() {
+    return ask(get("/v1/histogram"), Answer.Histogram.class);
+  }
+
+  /** The entities that most links name. The answer says whether it is an estimate. */
+  public Answer.Hubs hubs(int limit) {
+    return ask(get("/v1/hubs").query("limit", limit), Answer.Hubs.class);
   }
 
   public Status status() {
@@ -239,12 +300,22 @@ public final class Ringstream implements AutoCloseable {
     return answer;
   }
 
+  private <T extends Answer> T after(
+      T previous, @Nullable String next, Request page, Class<T> type) {
+    String cursor = Objects.requireNonNull(next, "That was the last page.");
+    return ask(page.query("cursor", cursor), type, previous.watermark());
+  }
+
   private <T> T call(Request request, Class<T> type) {
     return transport.call(request, type, patience);
   }
 
-  private static Request page(String entity, int limit) {
-    return get("/v1/members").query("entity", entity).query("limit", limit);
+  private static Request groupsUpTo(long maxSize, int limit) {
+    return get("/v1/groups").query("max_size", maxSize).query("limit", limit);
+  }
+
+  private static Request page(String path, String entity, int limit) {
+    return get(path).query("entity", entity).query("limit", limit);
   }
 
   private static Request get(String path) {

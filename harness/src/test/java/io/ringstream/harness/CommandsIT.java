@@ -46,6 +46,16 @@ class CommandsIT {
   }
 
   @Test
+  void groupsCanBeListedAndExported() throws IOException {
+    ok("printf '=x <y>\\n' | ringstream send --format edges");
+    assertThat(ok("ringstream groups --max-size 2 --all")).containsAnyOf("  =x\n", "  <y>\n");
+    assertThat(ok("ringstream groups --histogram")).contains("2 to 3");
+    assertThat(json("ringstream hubs --limit 2").get("hubs")).hasSize(2);
+    assertThat(ok("echo =x | ringstream lookup")).containsPattern("2  \\w{32}  =x");
+    assertThat(ok("ringstream export --tree =x")).contains("\"'=x\",\"<y>\"", "2 members");
+  }
+
+  @Test
   void folderOfCompressedZeekLogsLoadsWholeThoughOnlyItsFirstLinesDescribeIt() throws IOException {
     String header = "#separator \\x09\n#path\tconn\n#fields\tts\tid.resp_h\tid.orig_h\n";
     String rows = lines(60_000, "1767225600.5\t10.9.0.1\t10.9.1.1") + "broken\n";

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code bin/bench}. */
 @Command(
     name = "bin/bench",
+    subcommands = Investigation.class,
     sortOptions = false,
     usageHelpWidth = 100,
     description = {

@@ -26,6 +26,10 @@ public final class Endpoint {
     return url;
   }
 
+  public @Nullable String token() {
+    return token;
+  }
+
   /** Sends exactly once. */
   public Reply send(Request request) {
     Connection connection = idle.pollFirst();

@@ -1,0 +1,39 @@
+package io.ringstream.cli.ask;
+
+import io.ringstream.api.Answer;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.terminal.Text;
+import io.ringstream.client.Ringstream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ringstream hubs}. */
+@Command(
+    name = "hubs",
+    description = {
+      "List the entities that most links name.",
+      "These are the ones to think of muting. The counts may be estimates, and then say so."
+    })
+public final class HubsCommand extends Question {
+  @Option(names = "--limit", paramLabel = "N", description = "Up to 100. Default: 20.")
+  private int limit = 20;
+
+  @Override
+  int ask(Ringstream cluster) {
+    Answer.Hubs hubs = cluster.hubs(limit);
+    show(hubs, terminal -> list(hubs, terminal));
+    return Exit.OK;
+  }
+
+  private static void list(Answer.Hubs hubs, Terminal terminal) {
+    String about = hubs.approximate() ? "~" : "";
+    for (Answer.Hub hub : hubs.hubs()) {
+      terminal.print("%15s  %s".formatted(about + Text.number(hub.links()), hub.entity()));
+    }
+    terminal.note(
+        (hubs.approximate() ? "Estimated from " : "Counted in ")
+            + Text.count(hubs.sampledLinks(), "link")
+            + ".");
+  }
+}

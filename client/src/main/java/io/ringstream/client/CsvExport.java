@@ -1,0 +1,45 @@
+package io.ringstream.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** RFC 4180, made safe to open in a spreadsheet. */
+record CsvExport(Consumer<String> lines) implements Export {
+  /**
+   * Where a formula could begin. In much of the world a spreadsheet splits cells at semicolons, so
+   * those count too. An apostrophe gets another, so that the name can be told from what is written.
+   */
+  private static final Pattern FORMULA =
+      Pattern.compile("(^|[;\\t\\r\\n])(?=[\\p{Z}\\p{C}\"]*+['=+\\-@＝＋－＠])");
+
+  @Override
+  public void members(Stream<Answer.Members> pages) {
+    lines.accept("entity");
+    pages.forEach(page -> page.members().forEach(this::row));
+  }
+
+  @Override
+  public void tree(Stream<Answer.Tree> pages) {
+    lines.accept("src,dst,time,sensor,tags");
+    pages.forEach(page -> page.links().forEach(this::link));
+  }
+
+  private void link(Link link) {
+    String tags = new String(Request.encode(link.tags()), UTF_8);
+    row(link.src(), link.dst(), link.time().toString(), link.sensor(), tags);
+  }
+
+  private void row(String... cells) {
+    lines.accept(Stream.of(cells).map(CsvExport::cell).collect(joining(",")));
+  }
+
+  private static String cell(String text) {
+    return '"' + FORMULA.matcher(text).replaceAll("$1'").replace("\"", "\"\"") + '"';
+  }
+}

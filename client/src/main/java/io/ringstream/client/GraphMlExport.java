@@ -1,0 +1,79 @@
+package io.ringstream.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
+import java.util.Base64;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** GraphML, in plain ASCII. The format lets nodes and edges come in any order. */
+record GraphMlExport(Consumer<String> lines) implements Export {
+  private static final String OPENING =
+      """
+      <?xml version="1.0" encoding="UTF-8"?>
+      <graphml xmlns="http://graphml.graphdrawing.org/xmlns">
+      <key id="label" for="node" attr.name="label" attr.type="string"/>
+      <key id="time" for="edge" attr.name="time" attr.type="string"/>
+      <key id="sensor" for="edge" attr.name="sensor" attr.type="string"/>
+      <key id="tags" for="edge" attr.name="tags" attr.type="string"/>
+      <graph edgedefault="undirected">""";
+  private static final String CLOSING = "</graph></graphml>";
+
+  @Override
+  public void members(Stream<Answer.Members> pages) {
+    OPENING.lines().forEach(lines);
+    pages.forEach(page -> page.members().forEach(this::node));
+    lines.accept(CLOSING);
+  }
+
+  @Override
+  public void tree(Stream<Answer.Tree> pages) {
+    OPENING.lines().forEach(lines);
+    pages.forEach(
+        page -> {
+          page.members().forEach(this::node);
+          page.links().forEach(this::edge);
+        });
+    lines.accept(CLOSING);
+  }
+
+  private void node(String name) {
+    lines.accept("<node id=\"" + id(name) + "\">" + data("label", name) + "</node>");
+  }
+
+  private void edge(Link link) {
+    lines.accept(
+        "<edge source=\"%s\" target=\"%s\">%s%s%s</edge>"
+            .formatted(
+                id(link.src()),
+                id(link.dst()),
+                data("time", link.time().toString()),
+                data("sensor", link.sensor()),
+                data("tags", new String(Request.encode(link.tags()), UTF_8))));
+  }
+
+  /** An id must be an XML token, and numbering the names would mean remembering them all. */
+  private static String id(String name) {
+    return "n" + Base64.getUrlEncoder().withoutPadding().encodeToString(name.getBytes(UTF_8));
+  }
+
+  private static String data(String key, String text) {
+    var xml = new StringBuilder("<data key=\"").append(key).append("\">");
+    text.codePoints()
+        .forEach(
+            point -> {
+              if (point >= ' ' && point <= '~' && "<>&".indexOf(point) < 0) {
+                xml.append((char) point);
+              } else {
+                xml.append("&#").append(isInXml(point) ? point : 0xfffd).append(';');
+              }
+            });
+    return xml.append("</data>").toString();
+  }
+
+  private static boolean isInXml(int point) {
+    return point >= ' ' && point != 0xfffe && point != 0xffff;
+  }
+}
