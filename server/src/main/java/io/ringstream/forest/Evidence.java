@@ -1,6 +1,8 @@
 package io.ringstream.forest;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -8,12 +10,17 @@ import java.util.List;
  * result at any time after the watermark that is asked about, and need not ride the ring.
  */
 public final class Evidence {
+  private static final int MAX_PENDING = 256;
+
   private final int stage;
   private final Blocks blocks;
   private final History history;
 
   /** A tree link on a path, which crosses it from source to destination if {@code forward}. */
   public record Hop(long address, boolean forward) {}
+
+  /** A tree link from the block {@code near} to {@code far}, on the way to {@code goal}. */
+  private record Crossing(Hop hop, int near, int far, int goal) {}
 
   Evidence(int stage, Blocks blocks, History history) {
     this.stage = stage;
@@ -48,8 +55,36 @@ public final class Evidence {
     return unfolded;
   }
 
-  /** The first {@code limit} tree links on the way between two blocks of one set. */
+  /**
+   * The first {@code limit} tree links on the way between two blocks of one set. The join that
+   * first put them in one set is on that way, and splits it into two shorter ones.
+   */
   public List<Hop> path(int from, int to, int limit) {
+    var hops = new ArrayList<Hop>();
+    Deque<Crossing> pending = new ArrayDeque<>();
+    int at = from;
+    int goal = to;
+    while (hops.size() < limit && at != to) {
+      if (pending.size() > MAX_PENDING) {
+        return pathByNeighbours(from, to, limit);
+      } else if (at != goal) {
+        pending.push(crossing(at, goal));
+        goal = pending.getFirst().near();
+      } else {
+        Crossing next = pending.pop();
+        hops.add(next.hop());
+        at = next.far();
+        goal = next.goal();
+      }
+    }
+    return hops;
+  }
+
+  /**
+   * For a chain that grew at one end, where each split takes off only one link. This goes along the
+   * whole chain, but in memory, and its blocks mostly lie side by side.
+   */
+  private List<Hop> pathByNeighbours(int from, int to, int limit) {
     int fromDepth = depth(from);
     int toDepth = depth(to);
     int shared = Math.min(fromDepth, toDepth);
@@ -63,12 +98,12 @@ public final class Evidence {
     int down = Math.min(toDepth - shared, limit - up);
     var hops = new Hop[up + down];
     for (int i = 0, at = from; i < up; i++, at = blocks.neighbour(at)) {
-      hops[i] = hop(at, blocks.neighbour(at));
+      hops[i] = crossing(at, blocks.neighbour(at)).hop();
     }
     for (int i = down - 1, at = climb(to, toDepth - shared - down);
         i >= 0;
         i--, at = blocks.neighbour(at)) {
-      hops[up + i] = hop(blocks.neighbour(at), at);
+      hops[up + i] = crossing(blocks.neighbour(at), at).hop();
     }
     return List.of(hops);
   }
@@ -86,19 +121,30 @@ public final class Evidence {
         : new Portion.Inherited(new Label(blocks.high(block), blocks.low(block)), -origin);
   }
 
-  /** The link between two neighbours is the join that first put them in one set. */
-  private Hop hop(int from, int to) {
+  /** The join that first put two blocks in one set. */
+  private Crossing crossing(int from, int to) {
     int a = from;
     int b = to;
     while (true) {
       boolean climbA = blocks.joinNumber(a) < blocks.joinNumber(b);
-      History.Join join = history.join(blocks.joinNumber(climbA ? a : b));
-      if ((join.src() == from && join.dst() == to) || (join.src() == to && join.dst() == from)) {
-        return new Hop(join.address(), join.src() == from);
+      int number = blocks.joinNumber(climbA ? a : b);
+      History.Join join = history.join(number);
+      if (join.root() == (climbA ? b : a)) {
+        return rootBefore(number, join.src()) == a
+            ? new Crossing(new Hop(join.address(), true), join.src(), join.dst(), to)
+            : new Crossing(new Hop(join.address(), false), join.dst(), join.src(), to);
       }
       a = climbA ? join.root() : a;
       b = climbA ? b : join.root();
     }
+  }
+
+  private int rootBefore(int joinNumber, int block) {
+    int root = block;
+    while (blocks.joinNumber(root) < joinNumber) {
+      root = history.join(blocks.joinNumber(root)).root();
+    }
+    return root;
   }
 
   private int depth(int block) {
