@@ -906,6 +906,32 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/audit:
+    get:
+      operationId: audit
+      tags: [access]
+      summary: Who changed what, oldest first
+      description: |
+        Orders, policies, tokens and membership. The newest 10,000 entries are kept.
+      parameters:
+        - name: after
+          in: query
+          description: The number of the last entry already seen.
+          schema: {type: integer, minimum: 0, default: 0}
+      responses:
+        "200":
+          description: Up to 500 entries. There are none once all have been seen.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -1046,6 +1072,16 @@ components:
         previous_sha256: {type: [string, "null"]}
         created_by: {type: string}
         created_at: {type: string, format: date-time}
+    AuditEntry:
+      type: object
+      required: [number, at, by, action, subject, detail]
+      properties:
+        number: {type: integer, description: From 1 and without gaps.}
+        at: {type: string, format: date-time}
+        by: {type: string}
+        action: {type: string, examples: [cut.ordered, token.revoked, node.added]}
+        subject: {type: string}
+        detail: {type: string}
     Tokens:
       type: object
       required: [tokens]

@@ -1,5 +1,8 @@
 package io.ringstream.cli;
 
+import io.ringstream.cli.access.InitCommand;
+import io.ringstream.cli.access.AuditCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Refusal;
@@ -84,7 +87,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
-      TokenCommand.class,
+      TokenCommand.class, AuditCommand.class, InitCommand.class,
       LocalCommand.class,
       NodeCommand.class,
       CheckCommand.class

@@ -1,14 +1,18 @@
 package io.ringstream.client;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.api.Trust;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -17,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +35,15 @@ public final class Ringstream implements AutoCloseable {
   private final Duration patience;
   private final boolean allowStale;
 
+  private record AuditPage(List<AuditEntry> entries) {}
+
   private record Policies(Map<String, Policy> policies) {}
 
   /** How to reach a cluster. */
   public static final class Builder {
     private final List<URI> urls;
     private @Nullable String token;
+    private @Nullable SSLContext trust;
     private Duration patience = Duration.ofSeconds(30);
     private Duration replyLimit = Duration.ofSeconds(8);
     private Consumer<Refusal> onRetry = _ -> {};
@@ -46,6 +54,12 @@ public final class Ringstream implements AutoCloseable {
 
     public Builder token(@Nullable String token) {
       this.token = token;
+      return this;
+    }
+
+    /** Trusts only nodes signed by the authority in that PEM file. Without one, Java's own list. */
+    public Builder authority(@Nullable Path pem) throws IOException {
+      this.trust = pem == null ? null : Trust.in(pem);
       return this;
     }
 
@@ -69,13 +83,15 @@ public final class Ringstream implements AutoCloseable {
 
     public Ringstream connect() {
       var rotation = new Rotation(urls);
-      HttpClient http =
+      HttpClient.Builder http =
           HttpClient.newBuilder()
               .version(HttpClient.Version.HTTP_1_1)
-              .connectTimeout(Duration.ofSeconds(2))
-              .build();
+              .connectTimeout(Duration.ofSeconds(2));
+      if (trust != null) {
+        http.sslContext(trust);
+      }
       return new Ringstream(
-          new Transport(http, rotation, token, replyLimit, onRetry), patience, false);
+          new Transport(http.build(), rotation, token, replyLimit, onRetry), patience, false);
     }
   }
 
@@ -263,6 +279,11 @@ public final class Ringstream implements AutoCloseable {
 
   public Nodes nodes() {
     return new Nodes(transport, patience);
+  }
+
+  /** One page of the audit log: the first entries with a number above {@code after}, if any. */
+  public List<AuditEntry> audit(long after) {
+    return call(get("/v1/audit").query("after", after), AuditPage.class).entries();
   }
 
   public Tokens tokens() {

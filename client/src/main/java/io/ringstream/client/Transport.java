@@ -13,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +157,10 @@ final class Transport implements AutoCloseable {
       case IOException _ -> " did not reply as a node does.";
       case Exception _ when silence.getCause() instanceof ConnectException ->
           " accepts no connection.";
+      case Exception _
+          when silence.getCause() instanceof SSLHandshakeException refused
+              && refused.getCause() instanceof CertificateException ->
+          " has a certificate that is not trusted: name the cluster's CA, and a host that the certificate names.";
       default -> " did not reply: " + silence.getMessage();
     };
   }

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A node's settings, as lines of {@code key = value}. A line that starts with # is a comment. */
 public final class ConfigFile {
@@ -110,7 +111,14 @@ public final class ConfigFile {
     return new Security(
         isSet(Setting.ADMIN_TOKEN_SHA256)
             ? required(Setting.ADMIN_TOKEN_SHA256, ConfigFile::sha256)
-            : null);
+            : null,
+        Stream.of(Setting.TLS_CERTIFICATE, Setting.TLS_KEY, Setting.TLS_CA).anyMatch(this::isSet)
+            ? new Security.Pem(
+                required(Setting.TLS_CERTIFICATE, file::resolveSibling),
+                required(Setting.TLS_KEY, file::resolveSibling),
+                required(Setting.TLS_CA, file::resolveSibling))
+            : null,
+        required(Setting.PLAINTEXT_BEYOND_LOOPBACK, ConfigFile::flag));
   }
 
   private boolean isSet(Setting setting) {

@@ -11,6 +11,11 @@ public enum Setting {
   MEMBERS("", "This node and the others, each as id@host:http-port:peer-port, between commas."),
   LISTEN("", "The address to bind. By default, this node's host among the members."),
   ADMIN_TOKEN_SHA256("", "The hash of the token \"admin\". A new value replaces that token, once."),
+  TLS_CERTIFICATE("", "This node's certificate, as a PEM file. It turns TLS on, for all traffic."),
+  TLS_KEY("", "The certificate's private key, as a PKCS #8 PEM file."),
+  TLS_CA("", "The authority that signs this cluster's nodes and nothing else, as a PEM file."),
+  PLAINTEXT_BEYOND_LOOPBACK(
+      "false", "Accepts that whoever is on the network can read and delete all links."),
   DATA("data", "The folder for all of this node's state, counted from this file's folder."),
   MEMORY("2g", "All that the process may hold resident: 1g or more."),
   FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),

@@ -2,10 +2,12 @@ package io.ringstream.control;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.api.AuditEntry;
 import io.ringstream.consensus.Machine;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,11 @@ public final class ControlMachine implements Machine<Boolean> {
   private volatile @Nullable ControlState state;
 
   /** It counts only if it follows straight on the state that it was drafted from. */
-  record Round(long round, @Nullable Revision revision, ControlState.Ledger ledger) {}
+  record Round(
+      long round,
+      @Nullable Revision revision,
+      ControlState.Ledger ledger,
+      List<AuditEntry> recorded) {}
 
   private record Snapshot(@Nullable ControlState state) {}
 
@@ -37,7 +43,8 @@ public final class ControlMachine implements Machine<Boolean> {
         new ControlState(
             next.round(),
             revision == null ? requireNonNull(plan) : revision.applyTo(plan),
-            next.ledger());
+            next.ledger(),
+            Audit.extended(before == null ? List.of() : before.audit(), next.recorded()));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.control;
 
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Order;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
@@ -107,7 +108,7 @@ public final class ControlMessages {
   public record Orders(List<Directive> orders, double progress, @Nullable Long secondsLeft) {}
 
   /** Sets a policy, or removes it, or without an id only reads them. */
-  public record SetPolicy(@Nullable String id, @Nullable StandingPolicy policy)
+  public record SetPolicy(@Nullable String id, @Nullable StandingPolicy policy, String by)
       implements Request<Policies> {}
 
   public record Policies(Map<String, StandingPolicy> policies) {}
@@ -121,6 +122,10 @@ public final class ControlMessages {
   public record RevokeToken(String name, String by, long atMillis) implements Request<Keyring> {}
 
   public record ListTokens() implements Request<Keyring> {}
+
+  public record ReadAudit(long after, int limit) implements Request<AuditPage> {}
+
+  public record AuditPage(List<AuditEntry> entries) {}
 
   /** A fresh read of the newest watermark. */
   public record Read() implements Request<Present> {}

@@ -22,6 +22,7 @@ import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlMessages.Remove;
 import io.ringstream.control.ControlMessages.RevokeToken;
 import io.ringstream.control.ControlMessages.SetPolicy;
@@ -36,6 +37,7 @@ import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Placement;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +60,7 @@ public final class ControlSeat {
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final ControlClient client;
+  private final InstantSource calendar;
   private final Supplier<Label> newKey;
   private final Seat<Boolean, ControlMachine> seat;
   private @Nullable Reign reign;
@@ -72,7 +75,9 @@ public final class ControlSeat {
       ReplicatedLog.Factory logs,
       Briefing briefing,
       ControlClient client,
+      InstantSource calendar,
       Supplier<Label> newKey) {
+    this.calendar = calendar;
     this.config = config;
     this.endpoint = endpoint;
     this.briefing = briefing;
@@ -99,20 +104,30 @@ public final class ControlSeat {
     endpoint.serve(Find.class, request -> reign().find(request));
     endpoint.serve(SetPolicy.class, request -> reign().setPolicy(request));
     endpoint.serve(
-        Admit.class, ask -> reign().changeMembers((all, draft) -> all.admit(draft, ask.node())));
+        Admit.class,
+        ask -> reign().changeMembers(ask.by(), (all, draft) -> all.admit(draft, ask.node())));
     endpoint.serve(
-        Drain.class, ask -> reign().changeMembers((all, draft) -> all.drain(draft, ask.node())));
+        Drain.class,
+        ask -> reign().changeMembers(ask.by(), (all, draft) -> all.drain(draft, ask.node())));
     endpoint.serve(
-        Remove.class, ask -> reign().changeMembers((all, draft) -> all.remove(draft, ask.node())));
-    endpoint.serve(AskRoll.class, _ -> reign().changeMembers((_, _) -> {}));
+        Remove.class,
+        ask -> reign().changeMembers(ask.by(), (all, draft) -> all.remove(draft, ask.node())));
+    endpoint.serve(AskRoll.class, _ -> reign().changeMembers(Audit.CLUSTER, (_, _) -> {}));
     endpoint.serve(
-        SetToken.class, set -> reign().tokens(draft -> TokenSteward.set(draft, set.token())));
+        SetToken.class,
+        set ->
+            reign().tokens(set.token().createdBy(), draft -> TokenSteward.set(draft, set.token())));
     endpoint.serve(
         OfferToken.class,
-        offer -> reign().tokens(draft -> TokenSteward.offer(draft, offer.token())));
+        offer ->
+            reign()
+                .tokens(
+                    offer.token().createdBy(), draft -> TokenSteward.offer(draft, offer.token())));
     endpoint.serve(
-        RevokeToken.class, revoke -> reign().tokens(draft -> TokenSteward.revoke(draft, revoke)));
-    endpoint.serve(ListTokens.class, _ -> reign().tokens(_ -> {}));
+        RevokeToken.class,
+        revoke -> reign().tokens(revoke.by(), draft -> TokenSteward.revoke(draft, revoke)));
+    endpoint.serve(ListTokens.class, _ -> reign().tokens(Audit.CLUSTER, _ -> {}));
+    endpoint.serve(ReadAudit.class, request -> reign().audit(request));
     endpoint.serve(Read.class, _ -> reign().read());
     endpoint.serve(AskStatus.class, request -> reign().status(request));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
@@ -217,7 +232,10 @@ public final class ControlSeat {
     log.append(
         Wire.encode(
             new ControlMachine.Round(
-                1, Revision.of(plan, 0), ControlState.Ledger.empty(plan.shards().size()))));
+                1,
+                Revision.of(plan, 0),
+                ControlState.Ledger.empty(plan.shards().size()),
+                List.of())));
   }
 
   /** Begins or ends the reign, as the log's leadership comes and goes. */
@@ -229,8 +247,7 @@ public final class ControlSeat {
       reign = null;
     }
     if (reign == null && leading.isPresent()) {
-      reign =
-          new Reign(endpoint, leading.get().log(), leading.get().machine(), config.replaceAfter());
+      reign = new Reign(endpoint, leading.get().log(), leading.get().machine(), config, calendar);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.control;
 
+import io.ringstream.api.AuditEntry;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
@@ -12,8 +13,9 @@ import java.util.stream.LongStream;
  * All that control has committed.
  *
  * @param round how many rounds led to it
+ * @param audit oldest first. It is no part of the plan, so only control's members hold it.
  */
-record ControlState(long round, Plan plan, Ledger ledger) {
+record ControlState(long round, Plan plan, Ledger ledger, List<AuditEntry> audit) {
 
   /**
    * The part that changes many times a second.

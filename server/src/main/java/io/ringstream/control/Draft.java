@@ -15,6 +15,7 @@ final class Draft {
   private final long[] positions;
   private final List<List<Stamp>> stamps;
   private final Map<Long, Checkpoint> checkpoints;
+  private final Audit audit;
   private Plan plan;
   private long watermark;
   private boolean changed;
@@ -22,6 +23,7 @@ final class Draft {
   Draft(ControlState before) {
     this.before = before;
     this.plan = before.plan();
+    this.audit = new Audit(before.audit());
     this.watermark = before.ledger().watermark();
     this.positions = before.ledger().positions().clone();
     this.stamps = new ArrayList<>(before.ledger().stamps());
@@ -32,7 +34,12 @@ final class Draft {
     return plan;
   }
 
+  Audit audit() {
+    return audit;
+  }
+
   void revise(Plan next) {
+    audit.note(plan, next);
     plan = next;
     changed = true;
   }
@@ -90,6 +97,7 @@ final class Draft {
     return new ControlMachine.Round(
         before.round() + 1,
         revision,
-        new ControlState.Ledger(watermark, positions, stamps, checkpoints));
+        new ControlState.Ledger(watermark, positions, stamps, checkpoints),
+        audit.entries());
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.control;
 
 import io.ringstream.api.Status;
 import io.ringstream.config.Member;
+import io.ringstream.config.Security;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
@@ -12,7 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Describes the cluster to an operator. Touches nothing. */
-record Overview(ControlState state, Roster roster, RingWatch watch, Throttle throttle) {
+record Overview(
+    ControlState state, Roster roster, RingWatch watch, Throttle throttle, Security security) {
   private static final double WARN_AT_FILL = 0.7;
   private static final double WARN_AT_DISK_FILL = 0.9;
 
@@ -68,7 +70,7 @@ record Overview(ControlState state, Roster roster, RingWatch watch, Throttle thr
                             || roster.hasCompleteCopy(id, group));
     return new Status.Node(
         id,
-        "http://" + member.host() + ":" + member.httpPort(),
+        security.url(member),
         roster.isUp(id),
         caughtUp,
         plan.control().target().contains(id),

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.api.Order;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.Security;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.ControlMessages.AskStatus;
+import io.ringstream.control.ControlMessages.AuditPage;
 import io.ringstream.control.ControlMessages.Broken;
 import io.ringstream.control.ControlMessages.Covered;
 import io.ringstream.control.ControlMessages.Extend;
@@ -23,6 +26,7 @@ import io.ringstream.control.ControlMessages.Policies;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Reached;
+import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlMessages.Role;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.Withdraw;
@@ -35,7 +39,7 @@ import io.ringstream.plan.Generation;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
-import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +60,8 @@ final class Reign implements Rounds.Listener {
 
   private final int self;
   private final Loop loop;
+  private final Security security;
+  private final InstantSource calendar;
   private final Rounds rounds;
   private final Roster roster;
   private final RingWatch watch;
@@ -83,14 +89,17 @@ final class Reign implements Rounds.Listener {
       Endpoint endpoint,
       ReplicatedLog<Boolean> log,
       ControlMachine machine,
-      Duration replaceAfter) {
+      NodeConfig config,
+      InstantSource calendar) {
+    this.security = config.security();
+    this.calendar = calendar;
     int shards = requireNonNull(machine.state()).plan().shards().size();
     this.self = endpoint.self();
     this.loop = endpoint.loop();
     this.roster = new Roster(loop::nowMillis);
     this.watch = new RingWatch(loop::nowMillis);
     this.ring = new RingSteward(roster, watch);
-    this.copies = new CopySteward(roster, replaceAfter);
+    this.copies = new CopySteward(roster, config.replaceAfter());
     this.orders = new OrderSteward(roster, watch);
     this.members = new MemberSteward(roster);
     this.reached = new long[shards];
@@ -205,13 +214,13 @@ final class Reign implements Rounds.Listener {
 
   CompletableFuture<Orders> place(Place request) {
     return rounds.petition(
-        draft -> orders.place(draft, request.terms()),
+        by(request.terms().by(), draft -> orders.place(draft, request.terms())),
         state -> find(state, request.terms().kind(), request.terms().id()));
   }
 
   CompletableFuture<Orders> withdraw(Withdraw request) {
     return rounds.petition(
-        draft -> orders.withdraw(draft, request),
+        by(request.by(), draft -> orders.withdraw(draft, request)),
         state -> find(state, request.kind(), request.id()));
   }
 
@@ -221,17 +230,27 @@ final class Reign implements Rounds.Listener {
 
   CompletableFuture<Policies> setPolicy(SetPolicy request) {
     return rounds.petition(
-        draft -> OrderSteward.setPolicy(draft, request),
+        by(request.by(), draft -> OrderSteward.setPolicy(draft, request)),
         state -> new Policies(state.plan().policies()));
   }
 
-  CompletableFuture<Roll> changeMembers(BiConsumer<MemberSteward, Draft> change) {
+  CompletableFuture<Roll> changeMembers(String author, BiConsumer<MemberSteward, Draft> change) {
     return rounds.petition(
-        draft -> change.accept(members, draft), state -> members.roll(state.plan()));
+        by(author, draft -> change.accept(members, draft)), state -> members.roll(state.plan()));
   }
 
-  CompletableFuture<Keyring> tokens(Consumer<Draft> change) {
-    return rounds.petition(change, state -> state.plan().keyring());
+  CompletableFuture<Keyring> tokens(String author, Consumer<Draft> change) {
+    return rounds.petition(by(author, change), state -> state.plan().keyring());
+  }
+
+  CompletableFuture<AuditPage> audit(ReadAudit request) {
+    return rounds.read(
+        state ->
+            new AuditPage(
+                state.audit().stream()
+                    .filter(entry -> entry.number() > request.after())
+                    .limit(request.limit())
+                    .toList()));
   }
 
   CompletableFuture<Present> read() {
@@ -242,11 +261,13 @@ final class Reign implements Rounds.Listener {
   }
 
   CompletableFuture<Status> status(AskStatus asker) {
-    return rounds.read(state -> new Overview(state, roster, watch, throttle).describe(self, asker));
+    return rounds.read(
+        state -> new Overview(state, roster, watch, throttle, security).describe(self, asker));
   }
 
   @Override
   public void beforePetitions(Draft draft) {
+    draft.audit().date(calendar.instant());
     draft.advance(reached, stampedThrough);
   }
 
@@ -277,6 +298,10 @@ final class Reign implements Rounds.Listener {
             throttle::ringStands);
     List<Held<?>> due = held.stream().filter(reply -> reply.isDue().test(state)).toList();
     due.forEach(this::release);
+  }
+
+  private static Consumer<Draft> by(String author, Consumer<Draft> decision) {
+    return draft -> draft.audit().attribute(author, () -> decision.accept(draft));
   }
 
   private Orders find(ControlState state, Order.Kind kind, @Nullable String id) {

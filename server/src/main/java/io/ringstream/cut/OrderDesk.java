@@ -103,7 +103,7 @@ public final class OrderDesk implements Cluster.Orders {
 
   @Override
   public CompletableFuture<Map<String, Policy>> policies() {
-    return policies(new SetPolicy(null, null));
+    return policies(new SetPolicy(null, null, ""));
   }
 
   @Override
@@ -111,11 +111,11 @@ public final class OrderDesk implements Cluster.Orders {
       String id, @Nullable Policy policy, String by) {
     long now = calendar.millis();
     if (policy == null) {
-      return policies(new SetPolicy(id, null));
+      return policies(new SetPolicy(id, null, by));
     }
     return compiler
         .submit(() -> compile(PolicyRunner.validate(policy), now))
-        .thenCompose(_ -> policies(new SetPolicy(id, new StandingPolicy(policy, by, now))));
+        .thenCompose(_ -> policies(new SetPolicy(id, new StandingPolicy(policy, by, now), by)));
   }
 
   /** What each shard makes of a predicate, at one watermark. */

@@ -3,7 +3,9 @@ package io.ringstream.gateway;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.fair.FairShare;
+import io.ringstream.fair.Places;
 import io.ringstream.fair.Sender;
+import java.util.List;
 
 /**
  * Decides which requests the node has room for. It does no I/O, and any thread may call it.
@@ -25,14 +27,14 @@ final class Admission {
     COSTLY
   }
 
-  private final Limits limits;
   private final ParseQueue<?> parseQueue;
   private final FairShare memory;
-  private int questions;
-  private int costlyQuestions;
+  private final Places questions;
+  private final Places costlyQuestions;
 
   Admission(Limits limits, ParseQueue<?> parseQueue) {
-    this.limits = limits;
+    this.questions = new Places(limits.questions());
+    this.costlyQuestions = new Places(limits.costlyQuestions());
     this.parseQueue = parseQueue;
     this.memory = new FairShare(limits.roomBytes());
   }
@@ -107,12 +109,11 @@ final class Admission {
         if (cost == Cost.BATCH) {
           return;
         }
-        if (questions == limits.questions()
-            || (cost == Cost.COSTLY && costlyQuestions == limits.costlyQuestions())) {
+        if (!places().stream().allMatch(kind -> kind.hasOneFor(sender))) {
           throw new Refusal(Code.BACKPRESSURE, "Too many such questions are under way. Ask again.");
         }
         placed = true;
-        countQuestion(1);
+        places().forEach(kind -> kind.take(sender));
       }
     }
 
@@ -124,7 +125,7 @@ final class Admission {
         hold(0);
         if (placed) {
           placed = false;
-          countQuestion(-1);
+          places().forEach(kind -> kind.release(sender));
         }
       }
     }
@@ -134,11 +135,8 @@ final class Admission {
       heldBytes = bytes;
     }
 
-    private void countQuestion(int change) {
-      questions += change;
-      if (cost == Cost.COSTLY) {
-        costlyQuestions += change;
-      }
+    private List<Places> places() {
+      return cost == Cost.COSTLY ? List.of(questions, costlyQuestions) : List.of(questions);
     }
   }
 }

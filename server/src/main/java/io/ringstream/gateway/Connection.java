@@ -43,7 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    readWasUnderstood = arriving != null;
+    readWasUnderstood = arriving != null || all.isShakingHands(this);
     context.fireChannelRead(bytes);
     if (!readWasUnderstood && isOpen() && all.markBulkyHead(this) && unwrittenReplies == 0) {
       allow(HEAD_TICKS);
@@ -68,16 +68,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     readWasUnderstood = true;
     unwrittenReplies++;
     all.markBusy(this);
+    all.markArriving(this, "");
     if (exchange.hasLongHead()) {
       all.markBulkyHead(this);
     }
     return true;
   }
 
+  void requestAdmitted(String token) {
+    all.markArriving(this, token);
+  }
+
   void requestEnded(Exchange exchange) {
     if (arriving == exchange) {
       arriving = null;
       all.unmarkBulkyHead(this);
+      all.unmarkArriving(this);
       settle();
     }
   }

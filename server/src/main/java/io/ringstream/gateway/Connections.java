@@ -1,6 +1,8 @@
 package io.ringstream.gateway;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import io.ringstream.net.Tls;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.HashMap;
@@ -22,25 +24,44 @@ final class Connections {
    */
   private static final int MAX_BULKY_HEADS = 128;
 
+  /**
+   * A handshake holds buffers and half-made keys, and anyone may begin one. The oldest gives way.
+   */
+  private static final int MAX_HANDSHAKES = 512;
+
+  private static final int MIN_HOARD = 8;
+
   private final int limit;
+  private final @Nullable Tls tls;
   private final Map<HttpConnection, Connection> open = new HashMap<>();
   private final SequencedSet<Connection> idle = new LinkedHashSet<>();
   private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
 
-  Connections(int limit) {
+  private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
+
+  /** Those with a request that is still arriving, by its token; under "" if it has shown none. */
+  private final Map<String, SequencedSet<Connection>> arriving = new HashMap<>();
+
+  private final Map<Connection, String> tokens = new HashMap<>();
+
+  Connections(int limit, @Nullable Tls tls) {
+    this.tls = tls;
     this.limit = limit;
   }
 
-  /** At the limit the longest idle makes way, so that hoarding sockets locks nobody out. */
+  /** TLS is added here and not by Vert.x, so that these limits hold from before the handshake. */
   void accept(HttpConnection http) {
     Channel channel = ((ConnectionBase) http).channel();
     Connection connection = new Connection(this, channel);
+    if (tls != null) {
+      shakeHands(connection, tls.acceptClient(channel));
+    }
     channel.pipeline().addFirst(connection);
     open.put(http, connection);
     idle.add(connection);
     channel.closeFuture().addListener(_ -> forget(http, connection));
     if (open.size() > limit) {
-      idle.removeFirst().close();
+      mostExpendable().close();
     }
   }
 
@@ -56,6 +77,24 @@ final class Connections {
   void markBusy(Connection connection) {
     idle.remove(connection);
     bulkyHeads.remove(connection);
+  }
+
+  void markArriving(Connection connection, String token) {
+    unmarkArriving(connection);
+    tokens.put(connection, token);
+    arriving.computeIfAbsent(token, _ -> new LinkedHashSet<>()).add(connection);
+  }
+
+  void unmarkArriving(Connection connection) {
+    String token = tokens.remove(connection);
+    if (token != null) {
+      arriving.computeIfPresent(
+          token, (_, its) -> its.remove(connection) && its.isEmpty() ? null : its);
+    }
+  }
+
+  boolean isShakingHands(Connection connection) {
+    return handshakes.contains(connection);
   }
 
   void markIdle(Connection connection) {
@@ -75,7 +114,28 @@ final class Connections {
     bulkyHeads.remove(connection);
   }
 
+  /**
+   * Hoarding sockets must lock nobody out, whether they are idle or dribble their bodies. So a
+   * token that keeps half of them busy loses its oldest; and otherwise the longest idle makes way.
+   */
+  private Connection mostExpendable() {
+    return arriving.values().stream()
+        .filter(its -> its.size() > Math.max(MIN_HOARD, limit / 2))
+        .findAny()
+        .orElse(idle)
+        .removeFirst();
+  }
+
+  private void shakeHands(Connection connection, SslHandler handler) {
+    handshakes.add(connection);
+    handler.handshakeFuture().addListener(_ -> handshakes.remove(connection));
+    if (handshakes.size() > MAX_HANDSHAKES) {
+      handshakes.removeFirst().close();
+    }
+  }
+
   private void forget(HttpConnection http, Connection connection) {
+    unmarkArriving(connection);
     open.remove(http);
     idle.remove(connection);
     bulkyHeads.remove(connection);

@@ -118,6 +118,7 @@ final class Exchange {
   private void enter(Route route, CompletableFuture<String> token, Admission admission) {
     try {
       arriving = new Call(request, route, token.join(), admission);
+      connection.requestAdmitted(arriving.caller());
       if (waitsToSend()) {
         request.response().writeContinue();
       }

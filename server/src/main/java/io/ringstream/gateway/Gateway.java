@@ -1,5 +1,8 @@
 package io.ringstream.gateway;
 
+import io.ringstream.net.Tls;
+import org.jspecify.annotations.Nullable;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.config.NodeConfig;
@@ -43,7 +46,7 @@ public final class Gateway implements AutoCloseable {
   private final Vertx vertx;
   private final ConsoleFiles console = new ConsoleFiles();
 
-  private Gateway(Cluster cluster, Limits limits, Counters counters) {
+  private Gateway(Cluster cluster, Limits limits, @Nullable Tls tls, Counters counters) {
     ParseQueue<Runnable> parseQueue = new ParseQueue<>();
     this.limits = limits;
     this.door = new Door(cluster.tokens());
@@ -51,7 +54,7 @@ public final class Gateway implements AutoCloseable {
     this.ingest = new Ingest(cluster, parseQueue);
     this.watching = new Watching(cluster, counters);
     this.routes = new Routes(cluster, ingest, watching);
-    this.connections = new Connections(limits.connections());
+    this.connections = new Connections(limits.connections(), tls);
     this.vertx = Vertx.vertx(vertxOptions());
   }
 
@@ -60,13 +63,13 @@ public final class Gateway implements AutoCloseable {
    *
    * @throws StartFailure if it cannot be
    */
-  public static Gateway start(NodeConfig config, Cluster cluster, Counters counters) {
+  public static Gateway start(NodeConfig config, @Nullable Tls tls, Cluster cluster, Counters counters) {
     return start(
-        config.listen(), config.self().httpPort(), Limits.of(config.budget()), cluster, counters);
+        config.listen(), config.self().httpPort(), tls, Limits.of(config.budget(), tls != null), cluster, counters);
   }
 
-  static Gateway start(String host, int port, Limits limits, Cluster cluster, Counters counters) {
-    Gateway gateway = new Gateway(cluster, limits, counters);
+  static Gateway start(String host, int port, @Nullable Tls tls, Limits limits, Cluster cluster, Counters counters) {
+    Gateway gateway = new Gateway(cluster, limits, tls, counters);
     try {
       gateway.listen(host, port);
       return gateway;

@@ -22,11 +22,16 @@ record Limits(
 
   static final int MAX_BODY_BYTES = 16 << 20;
   private static final int ROOM_BYTES_PER_CONNECTION = 8 << 10;
+
+  /** The engine and its keys, and a record that has not all arrived. */
+  private static final int ROOM_BYTES_PER_TLS_CONNECTION = 48 << 10;
+
   private static final int DESCRIPTORS_KEPT_BACK = 2048;
 
-  static Limits of(MemoryBudget budget) {
+  static Limits of(MemoryBudget budget, boolean tls) {
     long room = budget.gatewayBytes();
-    long connections = Math.min(room / ROOM_BYTES_PER_CONNECTION, spareDescriptors());
+    long each = tls ? ROOM_BYTES_PER_TLS_CONNECTION : ROOM_BYTES_PER_CONNECTION;
+    long connections = Math.min(room / each, spareDescriptors());
     return new Limits(room, (int) connections, 1024, 16, 1000, 4500);
   }
 

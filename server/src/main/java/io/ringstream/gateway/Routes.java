@@ -77,6 +77,7 @@ final class Routes {
     add(GET, "/v1/tokens", ADMINISTER, 200, LIGHT, NONE, _ -> tokens.list());
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
+    add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
     add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.backups().begin());

@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 
 /** The serving end of a connection. */
 final class Inbound extends Connection {
+  private static final int HELLO_TICKS = 40;
   private static final long PONG_EVERY_NANOS =
       TimeUnit.MILLISECONDS.toNanos(2 * Outbound.TICK_MILLIS);
 
@@ -14,6 +15,7 @@ final class Inbound extends Connection {
   private final Executor network;
   private final BiFunction<String, byte[], CompletableFuture<?>> handler;
   private long lastSentNanos = System.nanoTime();
+  private int ticksUngreeted;
   private boolean greeted;
   private boolean open = true;
 
@@ -23,8 +25,13 @@ final class Inbound extends Connection {
     this.handler = handler;
   }
 
-  void closeUnlessGreeted() {
-    if (!greeted) {
+  boolean isStranger() {
+    return open && !greeted;
+  }
+
+  /** Called once a tick, until it has said hello. */
+  void closeIfOverdue() {
+    if (++ticksUngreeted > HELLO_TICKS) {
       close();
     }
   }

@@ -25,19 +25,26 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Peers over TCP, on one thread. A request to this node itself skips the wire. */
 public final class TcpPeers implements Peers, AutoCloseable {
   private static final int CONNECT_MILLIS = 2_000;
-  private static final int HELLO_MILLIS = 10_000;
+
+  /** Anyone can open a connection. Beyond this many that have yet to say hello, the oldest goes. */
+  private static final int MAX_STRANGERS = 256;
+
   private static final WriteBufferWaterMark SOCKET_QUEUE =
       new WriteBufferWaterMark(64 * 1024, 128 * 1024);
   // Netty's default allocator gets, and zeroes, fresh memory for most large writes.
@@ -54,6 +61,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
   private final String cluster;
   private final int self;
   private final Counters counters = new Counters();
+  private final @Nullable Tls tls;
   private final EventLoop network =
       new MultiThreadIoEventLoopGroup(
               1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
@@ -61,6 +69,8 @@ public final class TcpPeers implements Peers, AutoCloseable {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
   private final Map<Lane, Outbound> connections = new HashMap<>();
+
+  private final SequencedSet<Inbound> strangers = new LinkedHashSet<>();
 
   private record Lane(int node, boolean bulk) {}
 
@@ -74,16 +84,14 @@ public final class TcpPeers implements Peers, AutoCloseable {
     }
   }
 
-  public TcpPeers(NodeConfig config) {
+  public TcpPeers(NodeConfig config, @Nullable Tls tls) {
+    this.tls = tls;
     this.cluster = config.cluster();
     this.self = config.id();
     meet(config.members());
     listen(config.listen(), config.self().peerPort());
     network.scheduleWithFixedDelay(
-        () -> List.copyOf(connections.values()).forEach(Outbound::tick),
-        Outbound.TICK_MILLIS,
-        Outbound.TICK_MILLIS,
-        TimeUnit.MILLISECONDS);
+        this::tick, Outbound.TICK_MILLIS, Outbound.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** The node's counters, in which this counts the bytes of each call. */
@@ -134,6 +142,12 @@ public final class TcpPeers implements Peers, AutoCloseable {
     network.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  private void tick() {
+    List.copyOf(connections.values()).forEach(Outbound::tick);
+    strangers.removeIf(known -> !known.isStranger());
+    strangers.forEach(Inbound::closeIfOverdue);
+  }
+
   private CompletableFuture<?> callSelf(String name, Request<?> request, long timeoutMillis) {
     Handler<?> handler = handlers.get(name);
     return (handler == null ? notServed(name) : handler.handle(request))
@@ -179,7 +193,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
         .group(network)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-        .handler(pipeline(() -> connection))
+        .handler(pipeline(() -> connection, (secure, channel) -> secure.callPeer(channel, member)))
         .connect(member.host(), member.peerPort())
         .addListener(
             attempt -> {
@@ -195,7 +209,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
             .group(network)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(pipeline(this::accept))
+            .childHandler(pipeline(this::accept, Tls::acceptPeer))
             .bind(host, port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -213,11 +227,16 @@ public final class TcpPeers implements Peers, AutoCloseable {
 
   private Connection accept() {
     var connection = new Inbound(new Hello(Hello.PROTOCOL, cluster, self), network, this::handle);
-    network.schedule(connection::closeUnlessGreeted, HELLO_MILLIS, TimeUnit.MILLISECONDS);
+    strangers.removeIf(known -> !known.isStranger());
+    strangers.add(connection);
+    if (strangers.size() > MAX_STRANGERS) {
+      strangers.removeFirst().close();
+    }
     return connection;
   }
 
-  private static ChannelInitializer<Channel> pipeline(Supplier<Connection> connection) {
+  private ChannelInitializer<Channel> pipeline(
+      Supplier<Connection> connection, BiConsumer<Tls, Channel> secure) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -228,6 +247,9 @@ public final class TcpPeers implements Peers, AutoCloseable {
         channel
             .config()
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 256 * 1024));
+        if (tls != null) {
+          secure.accept(tls, channel);
+        }
         channel.pipeline().addLast(connection.get());
       }
     };

@@ -1,5 +1,7 @@
 package io.ringstream.node;
 
+import io.ringstream.net.Tls;
+
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -41,10 +43,11 @@ public final class Main {
   }
 
   private static void start(NodeConfig config) {
-    Loops loops = Loops.named(ThreadLoop::new);
+    Tls tls = Tls.of(config);
+Loops loops = Loops.named(ThreadLoop::new);
     Watchdog.watch(loops.main(), new ThreadLoop("watchdog"));
     var folder = new DataFolder(config, loops.upkeep());
-    var peers = new TcpPeers(config);
+    var peers = new TcpPeers(config, tls);
     var logs = new RatisLogs(new Endpoint(peers, loops.main()), config.trustDisk());
     var world =
         new Surroundings(
@@ -55,7 +58,7 @@ public final class Main {
             InstantSource.system(),
             folder::disk,
             Stage.capacityOf(config.budget().stageBytes()));
-    Gateway.start(config, new Node(config, world), peers.counters());
+    Gateway.start(config, tls, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
   }

@@ -1,12 +1,15 @@
 package io.ringstream.node;
 
 import io.ringstream.access.TokenDesk;
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.backup.BackupDesk;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.AskStatus;
+import io.ringstream.control.ControlMessages.AuditPage;
+import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlSeat;
 import io.ringstream.control.MemberDesk;
 import io.ringstream.control.Vitals;
@@ -66,6 +69,7 @@ public final class Node implements Cluster {
             world.logs(),
             briefing,
             control,
+            world.calendar(),
             () -> new Label(random.nextLong(), random.nextLong()));
     this.shards = new Shards(config, world.peers(), loops, world.logs(), briefing, control);
     this.ring =
@@ -110,6 +114,12 @@ public final class Node implements Cluster {
     return asMember(
         new BackupDesk(
             new Endpoint(world.peers(), world.loops().scan()), briefing, control, dispatch, desk));
+}
+
+  public CompletableFuture<List<AuditEntry>> audit(long after, int limit) {
+    return control
+        .call(new ReadAudit(after, limit), STATUS_PATIENCE_MILLIS)
+        .thenApply(AuditPage::entries);
   }
 
   @Override

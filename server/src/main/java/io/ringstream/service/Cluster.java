@@ -2,6 +2,7 @@ package io.ringstream.service;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
@@ -34,6 +35,9 @@ public interface Cluster {
   Backups backups();
 
   Tokens tokens();
+
+  /** The first entries of the audit log that have a number above {@code after}. */
+  CompletableFuture<List<AuditEntry>> audit(long after, int limit);
 
   /** Never fails: a node that is out of touch says so. */
   CompletableFuture<Status> status();

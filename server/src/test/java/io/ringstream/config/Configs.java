@@ -26,6 +26,6 @@ public final class Configs {
         scrubEvery,
         Long.MAX_VALUE,
         false,
-        new Security(null));
+        new Security(null, null, false));
   }
 }

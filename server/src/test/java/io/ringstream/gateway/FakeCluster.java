@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
@@ -255,6 +256,15 @@ final class FakeCluster
   @Override
   public CompletableFuture<List<Token>> revoke(String name, String by) {
     return answer(List.of(), "revoke", name, by);
+  }
+
+  @Override
+  public CompletableFuture<List<AuditEntry>> audit(long after, int limit) {
+    return answer(
+        List.of(new AuditEntry(after + 1, TIME, "me", "cut.ordered", "c", "true")),
+        "audit",
+        after,
+        limit);
   }
 
   private static Optional<Token> accepting(String sha256) {

@@ -3,7 +3,10 @@ package io.ringstream.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Token;
 import io.ringstream.gateway.Wire.Response;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -156,5 +159,20 @@ class OverloadOverHttpTest extends GatewayFixture {
 
   private static String from(String producer) {
     return "Ringstream-Producer: " + producer + "\r\nRingstream-Sequence: 0";
+  }
+
+  @Test
+  void aTokenThatKeepsAllConnectionsBusyLosesItsOldest() throws Exception {
+    start(new Limits(ROOM, 20, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
+    List<Wire> hoard = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      hoard.add(
+          connect()
+              .bearing(FakeCluster.SECRETS.get(Token.Role.SENSOR))
+              .head(POST, "Expect: 100-continue", "Content-Length: 9"));
+      assertThat(hoard.getLast().read().status()).isEqualTo(100);
+    }
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
+    assertThat(hoard.getFirst().isHungUpOn()).isTrue();
   }
 }

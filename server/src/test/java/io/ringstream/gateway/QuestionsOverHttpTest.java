@@ -162,9 +162,9 @@ class QuestionsOverHttpTest extends GatewayFixture {
 
   @Test
   void aTakenPortGetsOnePlainSentence() {
-    Limits limits = Limits.of(MemoryBudget.of(1L << 30, Long.MAX_VALUE));
+    Limits limits = Limits.of(MemoryBudget.of(1L << 30, Long.MAX_VALUE), false);
 
-    assertThatThrownBy(() -> Gateway.start(ME, port, limits, cluster, new Counters()))
+    assertThatThrownBy(() -> Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters()))
         .isInstanceOf(StartFailure.class)
         .hasMessageContaining("port " + port)
         .hasMessageContaining("free that port");

@@ -142,7 +142,7 @@ class TcpPeersTest {
                     List.copyOf(members),
                     Path.of("unused"),
                     Duration.ofMinutes(2),
-                    Duration.ofHours(6))));
+                    Duration.ofHours(6)), null));
         return started.getLast();
       } catch (StartFailure portTaken) {
         members.removeLast();

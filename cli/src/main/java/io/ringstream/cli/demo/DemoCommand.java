@@ -58,12 +58,12 @@ public final class DemoCommand implements Callable<Integer> {
     try (var _ = CtrlC.calls(Thread.currentThread()::interrupt);
         var _ = DemoFolder.claim(dir)) {
       terminal.print("Starting " + NODES + " nodes, each a process of its own...");
-      var plan = new LocalCluster.Plan(NODES, basePort, null, Map.of(Setting.FOREST_MEMORY, "32m"));
+      var plan = new LocalCluster.Plan(NODES, basePort, null, Map.of(Setting.FOREST_MEMORY, "32m"), false);
       Manifest manifest = LocalCluster.in(dir).start(plan);
       String console = Location.of(manifest).console();
       terminal.print("The cluster is at " + manifest.urls().getFirst());
       terminal.print("Its console is at " + console);
-      try (Ringstream cluster = Ringstream.at(manifest.urls()).token(manifest.token()).connect()) {
+      try (Ringstream cluster = manifest.client(manifest.urls()).connect()) {
         new Tour(cluster, terminal, this::run, exit ? Duration.ZERO : READING_TIME)
             .give(exit ? _ -> {} : stream -> stayUp(stream, console, terminal));
       }

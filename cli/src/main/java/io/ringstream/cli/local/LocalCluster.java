@@ -1,5 +1,7 @@
 package io.ringstream.cli.local;
 
+import io.ringstream.cli.access.Authority;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -43,7 +45,7 @@ public final class LocalCluster {
    * @param pin the core for node 0
    */
   public record Plan(
-      int nodes, int basePort, @Nullable Integer pin, Map<Setting, String> settings) {}
+      int nodes, int basePort, @Nullable Integer pin, Map<Setting, String> settings, boolean tls) {}
 
   private LocalCluster(Path dir) throws IOException {
     this.dir = dir.toRealPath();
@@ -106,8 +108,7 @@ public final class LocalCluster {
       node.awaitJvm(process);
     }
     try (Ringstream client =
-        Ringstream.at(manifest.urls())
-            .token(manifest.token())
+        manifest.client(manifest.urls())
             .patience(START_LIMIT)
             .onRetry(_ -> node.requireAlive(process))
             .connect()) {
@@ -161,9 +162,10 @@ public final class LocalCluster {
       for (var setting : plan.settings().entrySet()) {
         file = file.with(setting.getKey(), setting.getValue());
       }
-      NodeConfig config = file.config();
+      if (plan.tls() && file.config().security().tls() == null) { file = certify(file); }
+NodeConfig config = file.config();
       long pid = before == null ? 0 : before.nodes().get(nodes.size()).pid();
-      URI url = URI.create("http://" + config.self().host() + ":" + config.self().httpPort());
+      URI url = URI.create(config.security().url(config.self()));
       nodes.add(new Manifest.Node(nodes.size(), url, pid, config.data().toString()));
       files.add(file);
     }
@@ -172,9 +174,10 @@ public final class LocalCluster {
       node(id).makeFolder();
       files.get(id).write();
     }
-    return before == null
-        ? new Manifest(token, plan.pin(), nodes)
-        : new Manifest(token, plan.pin() == null ? before.pin() : plan.pin(), nodes);
+    String ca = files.getFirst().config().security().tls() == null ? null : Authority.certificateIn(dir).toString();
+return before == null
+        ? new Manifest(token, ca, plan.pin(), nodes)
+        : new Manifest(token, ca, plan.pin() == null ? before.pin() : plan.pin(), nodes);
   }
 
   /** Every node is told of the newcomer, so that none could found a second cluster after a wipe. */
@@ -196,7 +199,7 @@ public final class LocalCluster {
             .at(node(id).configFile())
             .with(Setting.ID, Integer.toString(id))
             .withMembers(members);
-    added.write();
+    (before.ca() == null ? added : certify(added)).write();
     node(id).requireFreePorts(Deadline.after(PORT_GRACE));
     for (ConfigFile file : files) {
       file.withMembers(members).write();
@@ -205,13 +208,19 @@ public final class LocalCluster {
     nodes.add(
         new Manifest.Node(
             id,
-            URI.create("http://" + LOOPBACK + ":" + port),
+            URI.create(added.config().security().url(members.getLast())),
             0,
             added.config().data().toString()));
-    return new Manifest(before.token(), before.pin(), nodes);
+    return new Manifest(before.token(), before.ca(), before.pin(), nodes);
   }
 
-  private List<ConfigFile> founders(Plan plan) {
+  private ConfigFile certify(ConfigFile file) throws IOException {
+ LocalNode node = node(file.config().id());
+ node.makeFolder();
+ return Authority.in(dir).certify(file, node.folder());
+}
+
+private List<ConfigFile> founders(Plan plan) {
     String name = "local-" + UUID.randomUUID();
     int base = plan.basePort();
     List<Member> members =
@@ -235,11 +244,9 @@ public final class LocalCluster {
         .toList();
   }
 
-  private void awaitWhole(Manifest manifest, Map<LocalNode, Process> launched)
-      throws InterruptedException {
-    Deadline deadline = Deadline.after(START_LIMIT);
+  private void awaitWhole(Manifest manifest, Map<LocalNode, Process> launched) throws IOException, InterruptedException { Deadline deadline = Deadline.after(START_LIMIT);
     for (Manifest.Node node : manifest.nodes()) {
-      var once = Ringstream.at(List.of(node.url())).token(manifest.token()).patience(Duration.ZERO);
+      var once = manifest.client(List.of(node.url())).patience(Duration.ZERO);
       try (Ringstream client = once.connect()) {
         BooleanSupplier whole =
             () -> {

@@ -64,6 +64,8 @@ public final class LocalCommand {
     @Option(names = "--pin", paramLabel = "C", description = "Run node i on core C + i alone.")
     private @Nullable Integer pin;
 
+@Option(names = "--tls", description = "Use TLS for all traffic. Clients must trust DIR/ca.pem.") private boolean tls;
+
     @Option(
         names = "--set",
         paramLabel = "KEY=VALUE",
@@ -75,7 +77,7 @@ public final class LocalCommand {
       if (nodes < 1 || nodes > MAX_NODES) {
         throw new StartFailure("A local cluster has 1 to 64 nodes: change --nodes.");
       }
-      var plan = new LocalCluster.Plan(nodes, basePort, pin, settings());
+      var plan = new LocalCluster.Plan(nodes, basePort, pin, settings(), tls);
       for (Manifest.Node node : LocalCluster.in(folder.dir).start(plan).nodes()) {
         System.out.printf("node %d  %s  pid %d%n", node.id(), node.url(), node.pid());
       }

@@ -1,5 +1,7 @@
 package io.ringstream.cli.local;
 
+import io.ringstream.cli.access.OwnerOnly;
+
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -33,8 +35,7 @@ record LocalNode(Path dir, int id) {
    * For its owner alone: without TLS, the cluster's name in the settings is all that a peer shows.
    */
   void makeFolder() throws IOException {
-    Files.setPosixFilePermissions(
-        Files.createDirectories(folder()), PosixFilePermissions.fromString("rwx------"));
+    OwnerOnly.folder(folder());
   }
 
   Path configFile() {

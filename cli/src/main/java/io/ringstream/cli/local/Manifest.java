@@ -1,5 +1,8 @@
 package io.ringstream.cli.local;
 
+import io.ringstream.cli.access.OwnerOnly;
+import io.ringstream.client.Ringstream;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Json;
 import io.ringstream.config.StartFailure;
@@ -15,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file {@code cluster.json}: where a local cluster's nodes are.
  *
+ * @param ca the certificate that clients must trust, if the nodes use TLS
  * @param pin the core of node 0, if each node is kept to a core
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Manifest(@Nullable String token, @Nullable Integer pin, List<Node> nodes) {
+public record Manifest(@Nullable String token, @Nullable String ca, @Nullable Integer pin, List<Node> nodes) {
   private static final String NAME = "cluster.json";
 
   /** {@code pid} is of the node's latest process, which may have ended; 0 if it never had one. */
@@ -44,17 +48,14 @@ public record Manifest(@Nullable String token, @Nullable Integer pin, List<Node>
     return nodes.stream().map(Node::url).toList();
   }
 
-  Manifest withPid(int id, long pid) {
+  /** A client of those nodes, with the admin token. */
+public Ringstream.Builder client(List<URI> urls) throws IOException { return Ringstream.at(urls).token(token).authority(ca == null ? null : Path.of(ca)); }
+
+Manifest withPid(int id, long pid) {
     var changed = new ArrayList<>(nodes);
     changed.set(id, new Node(id, nodes.get(id).url(), pid, nodes.get(id).data()));
-    return new Manifest(token, pin, List.copyOf(changed));
+    return new Manifest(token, ca, pin, List.copyOf(changed));
   }
 
   void write(Path dir) throws IOException {
-    // A temporary file is readable by its owner alone, as one that holds a token should be.
-    Path draft = Files.createTempFile(dir, NAME, ".new");
-    Files.writeString(
-        draft, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
-    Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-  }
-}
+OwnerOnly.write(dir.resolve(NAME), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n"); } }

@@ -43,6 +43,9 @@ public final class Remote {
       description = "The folder of a cluster on this machine, in place of --url.")
   private @Nullable Path dir;
 
+@Option(names = "--ca", paramLabel = "FILE", scope = INHERIT, description = "The cluster's ca.pem, for https URLs. Default: $RINGSTREAM_CA.")
+private @Nullable Path authority;
+
   @Option(
       names = "--patience",
       paramLabel = "TIME",
@@ -65,7 +68,7 @@ public final class Remote {
   public Ringstream.Builder locate(Duration usualPatience) throws IOException {
     Location location = location();
     return Ringstream.at(location.urls())
-        .token(location.token())
+        .token(location.token()).authority(location.authority())
         .patience(Objects.requireNonNullElse(patience, usualPatience));
   }
 
@@ -98,7 +101,7 @@ public final class Remote {
         urls.isEmpty() && inEnvironment != null ? List.of(inEnvironment.split(",")) : urls;
     if (!named.isEmpty()) {
       return new Location(
-          named.stream().map(Remote::url).toList(), environment("RINGSTREAM_TOKEN"));
+          named.stream().map(Remote::url).toList(), environment("RINGSTREAM_TOKEN"), authority());
     }
     if (!Manifest.isIn(demoDir())) {
       throw new Failure("Say which cluster: give --url or --dir, or set RINGSTREAM_URL.");
@@ -106,7 +109,12 @@ public final class Remote {
     return Location.of(Manifest.read(demoDir()));
   }
 
-  private static URI url(String text) {
+  private @Nullable Path authority() {
+ String inEnvironment = environment("RINGSTREAM_CA");
+ return authority == null && inEnvironment != null ? Path.of(inEnvironment) : authority;
+}
+
+private static URI url(String text) {
     if (!text.strip().matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
       throw new Failure(text + " is no node's URL: write one such as http://127.0.0.1:7400.");
     }

@@ -1,5 +1,10 @@
 package io.ringstream.harness.bench;
 
+import io.ringstream.api.Trust;
+import java.io.IOException;
+import javax.net.ssl.SSLContext;
+import java.io.UncheckedIOException;
+
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.http.Client;
@@ -48,15 +53,20 @@ final class ClusterOptions {
   @Option(names = "--token", description = "Goes with --urls.")
   @Nullable String token;
 
+@Option(names = "--tls", description = "Starts the nodes with TLS.") boolean tls;
+
+@Option(names = "--ca", description = "Goes with https --urls.") @Nullable Path ca;
+
   Client runningCluster() {
-    return new Client(urls.stream().map(url -> new Endpoint(url, token)).toList());
+    try { SSLContext trust = ca == null ? null : Trust.in(ca); return new Client(urls.stream().map(url -> new Endpoint(url, token, trust)).toList()); } catch (IOException e) { throw new UncheckedIOException(e); }
   }
 
   ClusterSpec spec() {
     ClusterSpec spec = ClusterSpec.ofNodes(nodes).withMemory(memory);
     spec = launcher == null ? spec : spec.launchedBy(launcher.toAbsolutePath());
     spec = forestMemory == null ? spec : spec.withForestMemory(forestMemory);
-    spec = pin == null ? spec : spec.pinnedFrom(pin);
+    spec = tls ? spec.withTls() : spec;
+spec = pin == null ? spec : spec.pinnedFrom(pin);
     for (String setting : settings) {
       spec = spec.withSetting(setting);
     }

@@ -12,10 +12,11 @@ import java.util.stream.Stream;
  */
 public record ClusterSpec(Path launcher, int nodes, String memory, List<String> options) {
 
-  /** Nodes of 1 GB, from the checkout that the property {@code ringstream.home} names. */
+  /** Nodes of 1 GB, from the checkout that the property {@code ringstream.home} names. They use TLS if the property {@code ringstream.tls} is true. */
   public static ClusterSpec ofNodes(int nodes) {
     Path home = Path.of(System.getProperty("ringstream.home", "."));
-    return new ClusterSpec(home.resolve("bin/ringstream"), nodes, "1g", List.of());
+    var spec = new ClusterSpec(home.resolve("bin/ringstream"), nodes, "1g", List.of());
+return Boolean.getBoolean("ringstream.tls") ? spec.withTls() : spec;
   }
 
   public ClusterSpec launchedBy(Path script) {
@@ -30,7 +31,9 @@ public record ClusterSpec(Path launcher, int nodes, String memory, List<String> 
     return withOption("--forest-memory", size);
   }
 
-  public ClusterSpec pinnedFrom(int core) {
+  public ClusterSpec withTls() { return options.contains("--tls") ? this : withOption("--tls"); }
+
+public ClusterSpec pinnedFrom(int core) {
     return withOption("--pin", Integer.toString(core));
   }
 
@@ -45,8 +48,8 @@ public record ClusterSpec(Path launcher, int nodes, String memory, List<String> 
     return Long.parseLong(size.substring(0, size.length() - 1)) << shift;
   }
 
-  private ClusterSpec withOption(String name, String value) {
-    List<String> more = Stream.concat(options.stream(), Stream.of(name, value)).toList();
+  private ClusterSpec withOption(String... words) {
+    List<String> more = Stream.concat(options.stream(), Stream.of(words)).toList();
     return new ClusterSpec(launcher, nodes, memory, more);
   }
 }

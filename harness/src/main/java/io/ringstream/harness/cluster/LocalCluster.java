@@ -1,5 +1,9 @@
 package io.ringstream.harness.cluster;
 
+import java.util.Optional;
+import io.ringstream.api.Trust;
+import javax.net.ssl.SSLContext;
+
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Json;
@@ -34,7 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<Long> endedOnPurpose = ConcurrentHashMap.newKeySet();
 
   /** What {@code cluster.json} holds. */
-  private record Listing(@Nullable String token, List<Node> nodes) {}
+  private record Listing(@Nullable String token, @Nullable String ca, List<Node> nodes) {}
 
   private record Node(int id, String url, long pid, String data) {}
 
@@ -62,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
       this.client =
           new Client(
               listing.nodes().stream()
-                  .map(node -> new Endpoint(URI.create(node.url()), listing.token()))
+                  .map(node -> new Endpoint(URI.create(node.url()), listing.token(), trust(listing)))
                   .toList());
       client.awaitWhole();
     } catch (RuntimeException e) {
@@ -99,7 +103,10 @@ public final class LocalCluster implements AutoCloseable {
     return requireNonNull(listing().token());
   }
 
-  public Client client() {
+  /** The file that clients must trust, if the nodes use TLS. */
+public Optional<String> authority() { return Optional.ofNullable(listing().ca()); }
+
+public Client client() {
     return client;
   }
 
@@ -152,7 +159,7 @@ public final class LocalCluster implements AutoCloseable {
     launch("add", List.of());
     Listing listing = listing();
     var nodes = new ArrayList<>(client.nodes());
-    nodes.add(new Endpoint(URI.create(listing.nodes().getLast().url()), listing.token()));
+    nodes.add(new Endpoint(URI.create(listing.nodes().getLast().url()), listing.token(), trust(listing)));
     client = new Client(nodes);
     return nodes.size() - 1;
   }
@@ -229,7 +236,11 @@ public final class LocalCluster implements AutoCloseable {
     Command.run(words).requireSuccess();
   }
 
-  private List<Long> pids() {
+  private static @Nullable SSLContext trust(Listing listing) {
+ try { return listing.ca() == null ? null : Trust.in(Path.of(listing.ca())); } catch (IOException e) { throw new UncheckedIOException(e); }
+}
+
+private List<Long> pids() {
     return listing().nodes().stream().map(Node::pid).toList();
   }
 
@@ -238,7 +249,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       return Files.exists(file)
           ? Json.MAPPER.readValue(file.toFile(), Listing.class)
-          : new Listing(null, List.of());
+          : new Listing(null, null, List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

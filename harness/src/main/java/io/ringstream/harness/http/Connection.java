@@ -1,5 +1,7 @@
 package io.ringstream.harness.http;
 
+import javax.net.ssl.SSLContext;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -33,11 +35,16 @@ public final class Connection implements AutoCloseable {
 
   private final URI url;
   private final @Nullable String token;
-  private final Socket socket = new Socket();
+  private final @Nullable SSLContext trust;
+private final Socket socket = new Socket();
+
+/** The socket, or TLS over it. Only the socket is ever closed, since that cannot block. */
+private Socket stream = socket;
+
   private @Nullable InputStream input;
   private long lastUsedNanos = System.nanoTime();
 
-  Connection(URI url, @Nullable String token) {
+  Connection(URI url, @Nullable String token, @Nullable SSLContext trust) { this.trust = trust;
     this.url = url;
     this.token = token;
   }
@@ -70,7 +77,8 @@ public final class Connection implements AutoCloseable {
       socket.connect(
           new InetSocketAddress(url.getHost(), url.getPort()), (int) PATIENCE.toMillis());
       socket.setSoTimeout((int) PATIENCE.toMillis());
-      input = new BufferedInputStream(socket.getInputStream(), 2048);
+      if (trust != null) { stream = trust.getSocketFactory().createSocket(socket, url.getHost(), url.getPort(), true); }
+input = new BufferedInputStream(stream.getInputStream(), 2048);
     }
     var head = new StringBuilder(256);
     head.append(request.method()).append(' ').append(request.target()).append(" HTTP/1.1\r\n");
@@ -80,12 +88,12 @@ public final class Connection implements AutoCloseable {
       head.append("Authorization: Bearer ").append(token).append("\r\n");
     }
     request.headers().forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
-    socket.getOutputStream().write(head.append("\r\n").toString().getBytes(UTF_8));
+    stream.getOutputStream().write(head.append("\r\n").toString().getBytes(UTF_8));
   }
 
   public void send(ByteBuffer bytes) throws IOException {
     int start = bytes.arrayOffset() + bytes.position();
-    socket.getOutputStream().write(bytes.array(), start, bytes.remaining());
+    stream.getOutputStream().write(bytes.array(), start, bytes.remaining());
   }
 
   public Reply receive() {

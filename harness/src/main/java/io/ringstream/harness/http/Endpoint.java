@@ -1,5 +1,7 @@
 package io.ringstream.harness.http;
 
+import javax.net.ssl.SSLContext;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.BlockingDeque;
@@ -14,15 +16,21 @@ public final class Endpoint {
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(3);
 
   private final URI url;
-  private final @Nullable String token;
+  private final @Nullable String token; private final @Nullable SSLContext trust;
   private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS);
 
-  public Endpoint(URI url, @Nullable String token) {
+  public Endpoint(URI url, @Nullable String token) { this(url, token, null); }
+
+/** With {@code trust}, it speaks TLS. */
+public Endpoint(URI url, @Nullable String token, @Nullable SSLContext trust) { this.trust = trust;
     this.url = url;
     this.token = token;
   }
 
-  public URI url() {
+  /** The same node, as the bearer of another token sees it. */
+public Endpoint bearing(@Nullable String other) { return new Endpoint(url, other, trust); }
+
+public URI url() {
     return url;
   }
 
@@ -49,7 +57,7 @@ public final class Endpoint {
 
   /** A connection of the caller's own. */
   public Connection connect() {
-    return new Connection(url, token);
+    return new Connection(url, token, trust);
   }
 
   /** Closes the idle connections. The endpoint can still be used. */

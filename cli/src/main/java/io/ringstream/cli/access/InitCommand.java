@@ -1,0 +1,157 @@
+package io.ringstream.cli.access;
+
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.api.Secrets;
+import picocli.CommandLine.Option;
+import java.util.Map;
+import java.util.regex.Pattern;
+import io.ringstream.config.Member;
+import java.io.IOException;
+import io.ringstream.cli.terminal.Exit;
+import java.util.SortedMap;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.config.ConfigFile;
+import java.nio.file.Files;
+import java.util.UUID;
+import java.util.LinkedHashMap;
+import picocli.CommandLine.Spec;
+import java.nio.file.Path;
+import io.ringstream.config.Setting;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.ArrayList;
+
+/** {@code ringstream init}. It touches no cluster: it only writes files, to be copied to hosts. */
+@Command(
+    name = "init",
+    description = {
+      "Turn a list of hosts into settings, certificates and an admin token.%n",
+      "  ringstream init --dir keys a.example b.example c.example",
+      "  ringstream init --dir keys --add d.example%n"
+    })
+public final class InitCommand implements Callable<Integer> {
+  private static final String SETTINGS = "node.conf";
+  private static final String ADMIN_TOKEN = "admin-token";
+  private static final Pattern HOST = Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:]+])(?::(\\d{1,5}))?");
+  private static final int USUAL_PORT = 7400;
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where the files go. It holds the key to the whole cluster: keep it safe.")
+  private Path dir;
+
+  @Option(names = "--add", description = "Write the files for more nodes of the cluster in DIR.")
+  private boolean add;
+
+  @Option(names = "--renew", description = "Give every node in DIR a new key and certificate.")
+  private boolean renew;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any setting of node.conf, such as memory=4g or data=/var/lib/ringstream.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Parameters(paramLabel = "HOST[:PORT]", description = "As clients and other nodes will name it. Clients use PORT (7400), and nodes the next.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    SortedMap<Integer, ConfigFile> known = known();
+    requireSense(!known.isEmpty());
+    var terminal = new Terminal(command.commandLine());
+    if (renew) {
+      issue(List.copyOf(known.values()), terminal);
+      terminal.print("Then restart the nodes, one at a time.");
+    } else if (add) {
+      enlarge(known, terminal);
+    } else {
+      found(terminal);
+    }
+    return Exit.OK;
+  }
+
+  private void requireSense(boolean used) {
+    if (hosts.isEmpty() != renew || (renew && add)) {
+      throw new Failure("Name the hosts, or give --renew alone.");
+    }
+    if (used != (add || renew)) {
+      throw new Failure(used ? dir + " holds a cluster already: give --add or --renew, or another --dir." : "There is no cluster in " + dir + ": name the --dir that \"init\" was first given.");
+    }
+  }
+
+  private void found(Terminal terminal) throws IOException {
+    String secret = Secrets.generate();
+    List<Member> members = members(List.of());
+    ConfigFile common = ConfigFile.blank(dir.resolve(SETTINGS)).with(Setting.CLUSTER, "ringstream-" + UUID.randomUUID()).with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
+    issue(members.stream().map(member -> settingsOf(member, common, members)).toList(), terminal);
+    OwnerOnly.write(dir.resolve(ADMIN_TOKEN), secret + "\n");
+    terminal.print("On each, run: ringstream node --config FOLDER/" + SETTINGS);
+    terminal.print("Then, to use the cluster from here:");
+    terminal.print("  export RINGSTREAM_URL=" + members.stream().limit(3).map(member -> "https://" + member.host() + ":" + member.httpPort()).collect(Collectors.joining(",")));
+    terminal.print("  export RINGSTREAM_CA=" + Authority.certificateIn(dir).toAbsolutePath());
+    terminal.print("  export RINGSTREAM_TOKEN=$(cat " + dir.resolve(ADMIN_TOKEN).toAbsolutePath() + ")");
+  }
+
+  private void enlarge(SortedMap<Integer, ConfigFile> known, Terminal terminal) throws IOException {
+    List<Member> members = members(known.values().stream().map(file -> file.config().self()).toList());
+    List<Member> added = members.subList(known.size(), members.size());
+    ConfigFile model = known.lastEntry().getValue().with(Setting.TRUST_DISK, "");
+    issue(added.stream().map(member -> settingsOf(member, model, members)).toList(), terminal);
+    added.forEach(member -> terminal.print("Start it, and then run: ringstream nodes add " + member.id()));
+  }
+
+  /** Nothing is written until all the settings have been found sound. */
+  private void issue(List<ConfigFile> files, Terminal terminal) throws IOException {
+    List<Member> nodes = files.stream().map(file -> file.config().self()).toList();
+    Authority authority = Authority.in(OwnerOnly.folder(dir));
+    for (int index = 0; index < files.size(); index++) {
+      Path folder = OwnerOnly.folder(folder(nodes.get(index).id()));
+      authority.certify(files.get(index), folder).write();
+      terminal.print("Copy " + folder + " to " + nodes.get(index).host() + ".");
+    }
+  }
+
+  private ConfigFile settingsOf(Member member, ConfigFile model, List<Member> members) {
+    ConfigFile file = model.at(folder(member.id()).resolve(SETTINGS));
+    for (var setting : settings.entrySet()) {
+      file = file.with(Setting.named(setting.getKey()), setting.getValue());
+    }
+    return file.with(Setting.ID, Integer.toString(member.id())).withMembers(members);
+  }
+
+  /** The earlier members, and then one for each host. An id is never used twice. */
+  private List<Member> members(List<Member> earlier) {
+    var members = new ArrayList<>(earlier);
+    for (String host : hosts) {
+      Matcher parts = HOST.matcher(host);
+      if (!parts.matches()) {
+        throw new Failure(host + " is no host: write a name or an address, and perhaps :PORT.");
+      }
+      int port = parts.group(2) == null ? USUAL_PORT : Integer.parseInt(parts.group(2));
+      if (members.stream().skip(earlier.size()).anyMatch(other -> other.host().equals(parts.group(1)) && Math.abs(other.httpPort() - port) < 2)) {
+        throw new Failure("Two nodes on " + parts.group(1) + " would share a port: each needs two.");
+      }
+      members.add(new Member(members.isEmpty() ? 0 : members.getLast().id() + 1, parts.group(1), port, port + 1));
+    }
+    return members;
+  }
+
+  private SortedMap<Integer, ConfigFile> known() throws IOException {
+    var known = new TreeMap<Integer, ConfigFile>();
+    if (Files.isDirectory(dir)) {
+      try (Stream<Path> folders = Files.list(dir)) {
+        folders.map(folder -> folder.resolve(SETTINGS)).filter(Files::exists).map(ConfigFile::load).forEach(file -> known.put(file.config().id(), file));
+      }
+    }
+    return known;
+  }
+
+  private Path folder(int id) {
+    return dir.resolve("node-" + id);
+  }
+}

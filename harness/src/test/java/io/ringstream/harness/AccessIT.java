@@ -1,0 +1,145 @@
+package io.ringstream.harness;
+
+import io.ringstream.api.Token;
+import io.ringstream.config.ConfigFile;
+import java.util.Map;
+import java.nio.file.Files;
+import javax.net.ssl.SSLContext;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Await;
+import java.io.IOException;
+import io.ringstream.api.Secrets;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import java.net.Socket;
+import io.ringstream.api.Trust;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import io.ringstream.cli.local.Manifest;
+import java.io.UncheckedIOException;
+import java.util.List;
+import io.ringstream.api.Order;
+import io.ringstream.harness.http.Endpoint;
+import io.ringstream.harness.http.Request;
+import org.junit.jupiter.api.Test;
+import java.nio.file.attribute.PosixFilePermissions;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.client.Ringstream;
+import io.ringstream.config.Member;
+import io.ringstream.api.Policy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Tokens and the audit log, on real nodes that speak TLS. */
+class AccessIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final String LINK = "{\"src\":\"a\",\"dst\":\"b\"}\n";
+  private static final Request SUMMARY = Request.get("/v1/summary");
+
+  private static LocalCluster cluster;
+  private static Ringstream admin;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = clusters.start(ClusterSpec.ofNodes(3).withTls());
+    Manifest manifest = Manifest.read(cluster.dir());
+    admin = manifest.client(manifest.urls()).patience(Await.LIMIT).connect();
+  }
+
+  @AfterAll
+  static void hangUp() {
+    admin.close();
+  }
+
+  @Test
+  void aTokenWorksOnEveryNodeFromItsCreationToItsRevocation() {
+    String secret = admin.tokens().create("desk", Token.Role.VIEWER);
+    for (Endpoint node : cluster.client().nodes()) {
+      assertThat(send(node, secret, SUMMARY).status()).isEqualTo(200);
+      assertThat(send(node, secret, Request.links(LINK)).status()).isEqualTo(403);
+      assertThat(send(node, Secrets.generate(), SUMMARY).status()).isEqualTo(401);
+    }
+    admin.tokens().revoke("desk");
+    for (Endpoint node : cluster.client().nodes()) {
+      Await.until("the revocation", () -> send(node, secret, SUMMARY), reply -> reply.status() == 401);
+    }
+  }
+
+  @Test
+  void retriesStayExactAcrossARotationAndNoOtherTokenCanSpoilThem() {
+    Request batch = Request.links(LINK).from("p", 0);
+    Endpoint node = cluster.endpoint(0);
+    String old = admin.tokens().create("branch", Token.Role.SENSOR);
+    String rival = admin.tokens().create("rival", Token.Role.SENSOR);
+    assertThat(send(node, rival, Request.links(LINK + LINK).from("p", 0)).status()).isEqualTo(200);
+    Reply first = send(node, old, batch);
+    assertThat(first.status()).isEqualTo(200);
+
+    String fresh = admin.tokens().rotate("branch");
+    assertThat(send(node, fresh, batch).json()).isEqualTo(first.json());
+    assertThat(send(node, old, batch).json()).isEqualTo(first.json());
+    admin.tokens().retire("branch");
+    Await.until("the retirement", () -> send(node, old, batch), reply -> reply.status() == 401);
+    assertThat(admin.summary().links()).isEqualTo(3);
+  }
+
+  @Test
+  void theAuditLogSaysWhoDidWhatOnceEach() {
+    String secret = admin.tokens().create("alice", Token.Role.ANALYST);
+    Request cut = Request.put("/v1/cuts/tidy", Map.of("drop", "src == 'nobody'"));
+    for (Endpoint node : cluster.client().nodes()) {
+      assertThat(send(node, secret, cut).as(Order.class).orderedBy()).isEqualTo("alice");
+    }
+    cluster.client().awaitCut("tidy", Order::purged);
+    admin.setPolicy("weekly", new Policy.Schedule("src == 'nobody'", 604_800));
+    admin.removePolicy("weekly");
+
+    assertThat(admin.audit(0))
+        .filteredOn(entry -> List.of("alice", "tidy", "weekly").contains(entry.subject()))
+        .extracting(entry -> entry.by() + " " + entry.action())
+        .containsExactly("admin token.created", "alice cut.ordered", "(cluster) cut.done", "(cluster) cut.purged", "admin policy.set", "admin policy.removed");
+    assertThat(Script.run("audit", "--dir", cluster.dir()).output()).contains("src == 'nobody'");
+  }
+
+  @Test
+  void secretsAreForTheOwnerAloneAndNoNodeStoresOne() throws IOException {
+    for (String file : List.of("cluster.json", "ca-key.pem", "node-0/node-key.pem", "node-0/data")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.dir().resolve(file)))).as(file).endsWith("------");
+    }
+    String plan = new String(Files.readAllBytes(cluster.data(0).resolve("plan")), UTF_8);
+    assertThat(plan).contains(Secrets.sha256(cluster.token())).doesNotContain(cluster.token());
+  }
+
+  @Test
+  void aNodeSpeaksOnlyTlsAndOnlyNodesMayUseItsPeerPort() throws IOException {
+    assertThat(admin.status().nodes()).allMatch(node -> node.url().startsWith("https://"));
+    assertThat(new Endpoint(cluster.endpoint(0).url(), cluster.token()).send(SUMMARY).status()).isEqualTo(Reply.SILENCE);
+
+    Member node = ConfigFile.read(cluster.dir().resolve("node-0/node.conf")).self();
+    SSLContext noCertificate = Trust.in(cluster.dir().resolve("ca.pem"));
+    try (var socket = new Socket(node.host(), node.peerPort());
+        Socket tls = noCertificate.getSocketFactory().createSocket(socket, node.host(), node.peerPort(), true)) {
+      assertThatThrownBy(() -> tls.getInputStream().read()).isInstanceOf(IOException.class);
+    }
+    Await.until("the refusal to be logged", AccessIT::log, text -> text.contains("Empty client certificate chain"));
+  }
+
+  private static String log() {
+    try {
+      return Files.readString(cluster.dir().resolve("node-0/node.log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Reply send(Endpoint node, String secret, Request request) {
+    Endpoint bearer = node.bearing(secret);
+    try {
+      return Await.until("a sure reply", () -> bearer.send(request), reply -> !reply.invitesRetry());
+    } finally {
+      bearer.hangUp();
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.ringstream.control;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Json;
+import io.ringstream.api.Order;
+import io.ringstream.api.Token;
+import io.ringstream.config.Member;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Keyring;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.StandingPolicy;
+import io.ringstream.plan.Terms;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Works the audit log out from how the plan changes. So nothing can change without an entry, the
+ * entry is committed with the change, and a request that is repeated is recorded once.
+ */
+final class Audit {
+  /** The log lives in memory and in control's snapshots, so older entries are forgotten. */
+  static final int KEPT_ENTRIES = 10_000;
+
+  /** The author of what nobody asked for. No token can have this name. */
+  static final String CLUSTER = "(cluster)";
+
+  private static final int MAX_DETAIL_CHARS = 300;
+
+  private final List<AuditEntry> entries = new ArrayList<>();
+  private final long lastNumber;
+  private Instant now = Instant.EPOCH;
+  private String author = CLUSTER;
+
+  Audit(List<AuditEntry> earlier) {
+    this.lastNumber = earlier.isEmpty() ? 0 : earlier.getLast().number();
+  }
+
+  static List<AuditEntry> extended(List<AuditEntry> log, List<AuditEntry> more) {
+    return more.isEmpty()
+        ? log
+        : Stream.concat(log.stream(), more.stream())
+            .skip(Math.max(0, log.size() + more.size() - KEPT_ENTRIES))
+            .toList();
+  }
+
+  List<AuditEntry> entries() {
+    return entries;
+  }
+
+  void date(Instant time) {
+    now = time;
+  }
+
+  /** What {@code change} does to the plan is put down to {@code by}. */
+  void attribute(String by, Runnable change) {
+    author = by;
+    try {
+      change.run();
+    } finally {
+      author = CLUSTER;
+    }
+  }
+
+  void note(Plan before, Plan after) {
+    noteOrders(before.orders(), after.orders(), before.settledOrders());
+    notePolicies(before.policies(), after.policies());
+    noteTokens(before.keyring(), after.keyring());
+    noteMembers(before, after);
+  }
+
+  private void noteOrders(List<Directive> before, List<Directive> after, int settled) {
+    for (int index = settled; index < after.size(); index++) {
+      Directive order = after.get(index);
+      Terms terms = order.terms();
+      String kind = word(terms.kind()) + ".";
+      if (index >= before.size()) {
+        add(
+            kind + "ordered",
+            terms.id(),
+            (terms.tag() == null ? "" : terms.tag() + " where ") + terms.predicate());
+      } else if (!order.state().equals(before.get(index).state())) {
+        switch (order.state()) {
+          case Directive.Done done when done.purged() -> add(kind + "purged", terms.id(), "");
+          case Directive.Done done ->
+              add(
+                  kind + "done",
+                  terms.id(),
+                  "at watermark "
+                      + done.watermark()
+                      + (terms.kind() == Order.Kind.CUT
+                          ? ", dropping " + done.dropped() + " links"
+                          : ""));
+          case Directive.Cancelled _ -> add(kind + "cancelled", terms.id(), "");
+          case Directive.Failed failed -> add(kind + "failed", terms.id(), failed.reason());
+          case Directive.Queued _, Directive.Running _ -> {}
+        }
+      }
+    }
+  }
+
+  private void notePolicies(Map<String, StandingPolicy> before, Map<String, StandingPolicy> after) {
+    after.forEach(
+        (id, standing) -> {
+          if (!standing.equals(before.get(id))) {
+            add("policy.set", id, Json.MAPPER.valueToTree(standing.policy()).toString());
+          }
+        });
+    before.keySet().stream()
+        .filter(id -> !after.containsKey(id))
+        .forEach(id -> add("policy.removed", id, ""));
+  }
+
+  private void noteTokens(Keyring before, Keyring after) {
+    if (before.equals(after)) {
+      return;
+    }
+    for (Token token : after.tokens()) {
+      Token known = before.named(token.name()).orElse(null);
+      if (known == null) {
+        add("token.created", token.name(), word(token.role()));
+      } else if (!token.equals(known)) {
+        add(
+            token.sha256().equals(known.sha256()) ? "token.retired" : "token.rotated",
+            token.name(),
+            word(token.role()));
+      }
+    }
+    before.tokens().stream()
+        .filter(token -> after.named(token.name()).isEmpty())
+        .forEach(token -> add("token.revoked", token.name(), word(token.role())));
+  }
+
+  private void noteMembers(Plan before, Plan after) {
+    for (Member member : after.members()) {
+      int id = member.id();
+      boolean drains = after.draining().contains(id);
+      if (!before.members().contains(member)) {
+        add(before.member(id).isEmpty() ? "node.added" : "node.moved", member);
+      }
+      if (drains != before.draining().contains(id)) {
+        add(drains ? "node.draining" : "node.working", member);
+      }
+    }
+    before.members().stream()
+        .filter(member -> after.member(member.id()).isEmpty())
+        .forEach(member -> add("node.removed", member));
+  }
+
+  private void add(String action, Member member) {
+    add(action, Integer.toString(member.id()), member.address());
+  }
+
+  private void add(String action, String subject, String detail) {
+    String brief =
+        detail.codePointCount(0, detail.length()) <= MAX_DETAIL_CHARS
+            ? detail
+            : detail.substring(0, detail.offsetByCodePoints(0, MAX_DETAIL_CHARS)) + "…";
+    entries.add(
+        new AuditEntry(lastNumber + entries.size() + 1, now, author, action, subject, brief));
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

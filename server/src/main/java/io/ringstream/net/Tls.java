@@ -1,0 +1,176 @@
+package io.ringstream.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.ringstream.config.Member;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.config.Security;
+import io.ringstream.config.StartFailure;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's certificate, put to work: shown to clients, and exchanged with peers. */
+public final class Tls {
+  private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+  private static final Duration WARN_BEFORE_EXPIRY = Duration.ofDays(60);
+  private static final int CACHED_SESSIONS = 256;
+
+  /** A record that has not all arrived pins the read that brought its start. */
+  private static final int CLIENT_READ_BYTES = 16 << 10;
+
+  private static final int PEER_READ_BYTES = 64 << 10;
+
+  static {
+    // In TLS 1.2 a client could otherwise ask for one costly handshake after another.
+    System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+  }
+
+  private final SslContext toClients;
+  private final SslContext toCallingPeers;
+  private final SslContext toCalledPeers;
+
+  private Tls(Security.Pem pem) throws SSLException {
+    File certificate = pem.certificate().toFile();
+    File key = pem.key().toFile();
+    File authority = pem.authority().toFile();
+    toClients =
+        build(
+            SslContextBuilder.forServer(certificate, key)
+                .trustManager(authority)
+                .protocols("TLSv1.3", "TLSv1.2"));
+    toCallingPeers =
+        build(
+            SslContextBuilder.forServer(certificate, key)
+                .trustManager(authority)
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols("TLSv1.3"));
+    toCalledPeers =
+        build(
+            SslContextBuilder.forClient()
+                .keyManager(certificate, key)
+                .trustManager(authority)
+                .endpointIdentificationAlgorithm("HTTPS")
+                .protocols("TLSv1.3"));
+  }
+
+  /**
+   * Null if the node may, and does, talk in plain text.
+   *
+   * @throws StartFailure if it may not, or if its files are of no use
+   */
+  public static @Nullable Tls of(NodeConfig config) {
+    Security.Pem pem = config.security().tls();
+    if (pem == null) {
+      requirePlaintextIsAllowed(config);
+      return null;
+    }
+    try {
+      requireCurrent(pem.certificate());
+      return new Tls(pem);
+    } catch (IOException | CertificateException | IllegalArgumentException unusable) {
+      throw new StartFailure(
+          "Cannot use the files for TLS (%s): check tls-certificate, tls-key and tls-ca."
+              .formatted(unusable.getMessage()));
+    }
+  }
+
+  /** Each of these puts TLS at the front of the channel's pipeline. */
+  public SslHandler acceptClient(Channel channel) {
+    return install(channel, toClients.newHandler(channel.alloc()), CLIENT_READ_BYTES);
+  }
+
+  void acceptPeer(Channel channel) {
+    install(channel, toCallingPeers.newHandler(channel.alloc()), PEER_READ_BYTES);
+  }
+
+  void callPeer(Channel channel, Member peer) {
+    install(
+        channel,
+        toCalledPeers.newHandler(channel.alloc(), peer.host(), peer.peerPort()),
+        PEER_READ_BYTES);
+  }
+
+  private static SslHandler install(Channel channel, SslHandler handler, int maxReadBytes) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, maxReadBytes));
+    handler.setCumulator(Tls::gatherOnHeap);
+    channel.pipeline().addFirst(handler);
+    return handler;
+  }
+
+  /**
+   * Netty would leave half a record in direct memory, of which slow senders could then take all.
+   */
+  private static ByteBuf gatherOnHeap(ByteBufAllocator allocator, ByteBuf earlier, ByteBuf read) {
+    try {
+      return allocator
+          .heapBuffer(earlier.readableBytes() + read.readableBytes())
+          .writeBytes(earlier)
+          .writeBytes(read);
+    } finally {
+      earlier.release();
+      read.release();
+    }
+  }
+
+  private static SslContext build(SslContextBuilder builder) throws SSLException {
+    return builder.sslProvider(SslProvider.JDK).sessionCacheSize(CACHED_SESSIONS).build();
+  }
+
+  private static void requireCurrent(Path file) throws IOException, CertificateException {
+    try (InputStream pem = Files.newInputStream(file)) {
+      var certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      Instant expiry = certificate.getNotAfter().toInstant();
+      String advice = "renew it with \"ringstream init --renew\".";
+      if (expiry.isBefore(Instant.now())) {
+        throw new StartFailure(
+            "The certificate %s expired at %s: %s".formatted(file, expiry, advice));
+      }
+      if (expiry.isBefore(Instant.now().plus(WARN_BEFORE_EXPIRY))) {
+        LOG.warn("The certificate {} expires at {}: {}", file, expiry, advice);
+      }
+    }
+  }
+
+  private static void requirePlaintextIsAllowed(NodeConfig config) {
+    if (!config.security().plaintextBeyondLoopback() && !isLoopback(config.listen())) {
+      throw new StartFailure(
+          "Without TLS, whoever can reach "
+              + config.listen()
+              + " could read and delete all links:"
+              + " make certificates with \"ringstream init\", or set plaintext-beyond-loopback = true.");
+    }
+  }
+
+  private static boolean isLoopback(String address) {
+    try {
+      return InetAddress.getByName(address).isLoopbackAddress();
+    } catch (UnknownHostException unknown) {
+      throw new StartFailure(
+          "There is no address " + address + ": correct members, or set listen.");
+    }
+  }
+}

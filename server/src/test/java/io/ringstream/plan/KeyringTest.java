@@ -1,0 +1,43 @@
+package io.ringstream.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class KeyringTest {
+  private static final Keyring FOUNDED =
+      Keyring.EMPTY.withConfigured(admin("admin", "first", null));
+
+  private static Token admin(String name, String hash, String previous) {
+    return new Token(name, Token.Role.ADMIN, hash, previous, "test", Instant.EPOCH);
+  }
+
+  @Test
+  void aLateRetryOfARotationDoesNotBringTheRetiredSecretBack() {
+    Token rotation = admin("admin", "second", "first");
+    Keyring rotated = FOUNDED.with(rotation);
+    assertThat(rotated.accepting("first")).isPresent();
+    Keyring retired = rotated.with(rotation.withoutPrevious()).with(rotation);
+    assertThat(retired.accepting("first")).isEmpty();
+    assertThat(retired.accepting("second")).isPresent();
+  }
+
+  @Test
+  void theSecretInTheSettingsStaysRevoked() {
+    Keyring revoked = FOUNDED.with(admin("alice", "hers", null)).without("admin");
+    assertThat(revoked.withConfigured(admin("admin", "first", null)).accepting("first")).isEmpty();
+  }
+
+  @Test
+  void nothingIsOverwrittenByAccidentAndTheLastAdminStays() {
+    assertThatThrownBy(() -> FOUNDED.with(admin("admin", "other", null)))
+        .isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> FOUNDED.with(admin("twin", "first", null)))
+        .isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> FOUNDED.without("admin")).isInstanceOf(Refusal.class);
+  }
+}
