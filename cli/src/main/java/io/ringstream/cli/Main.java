@@ -1,11 +1,10 @@
 package io.ringstream.cli;
 
-import io.ringstream.cli.access.InitCommand;
-import io.ringstream.cli.access.AuditCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.cli.access.AuditCommand;
+import io.ringstream.cli.access.InitCommand;
 import io.ringstream.cli.access.TokenCommand;
 import io.ringstream.cli.ask.ConnectedCommand;
 import io.ringstream.cli.ask.ExportCommand;
@@ -87,7 +86,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
-      TokenCommand.class, AuditCommand.class, InitCommand.class,
+      TokenCommand.class,
+      AuditCommand.class,
+      InitCommand.class,
       LocalCommand.class,
       NodeCommand.class,
       CheckCommand.class

@@ -1,35 +1,36 @@
 package io.ringstream.harness;
 
-import io.ringstream.api.Token;
-import io.ringstream.config.ConfigFile;
-import java.util.Map;
-import java.nio.file.Files;
-import javax.net.ssl.SSLContext;
-import io.ringstream.harness.http.Reply;
-import io.ringstream.harness.http.Await;
-import java.io.IOException;
-import io.ringstream.api.Secrets;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.net.Socket;
-import io.ringstream.api.Trust;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.ringstream.cli.local.Manifest;
-import java.io.UncheckedIOException;
-import java.util.List;
-import io.ringstream.api.Order;
-import io.ringstream.harness.http.Endpoint;
-import io.ringstream.harness.http.Request;
-import org.junit.jupiter.api.Test;
-import java.nio.file.attribute.PosixFilePermissions;
-import io.ringstream.harness.cluster.LocalCluster;
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.client.Ringstream;
-import io.ringstream.config.Member;
-import io.ringstream.api.Policy;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token;
+import io.ringstream.api.Trust;
+import io.ringstream.cli.local.Manifest;
+import io.ringstream.client.Ringstream;
+import io.ringstream.config.ConfigFile;
+import io.ringstream.config.Member;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Endpoint;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Tokens and the audit log, on real nodes that speak TLS. */
 class AccessIT {
@@ -63,7 +64,8 @@ class AccessIT {
     }
     admin.tokens().revoke("desk");
     for (Endpoint node : cluster.client().nodes()) {
-      Await.until("the revocation", () -> send(node, secret, SUMMARY), reply -> reply.status() == 401);
+      Await.until(
+          "the revocation", () -> send(node, secret, SUMMARY), reply -> reply.status() == 401);
     }
   }
 
@@ -99,14 +101,25 @@ class AccessIT {
     assertThat(admin.audit(0))
         .filteredOn(entry -> List.of("alice", "tidy", "weekly").contains(entry.subject()))
         .extracting(entry -> entry.by() + " " + entry.action())
-        .containsExactly("admin token.created", "alice cut.ordered", "(cluster) cut.done", "(cluster) cut.purged", "admin policy.set", "admin policy.removed");
+        .containsExactly(
+            "admin token.created",
+            "alice cut.ordered",
+            "(cluster) cut.done",
+            "(cluster) cut.purged",
+            "admin policy.set",
+            "admin policy.removed");
     assertThat(Script.run("audit", "--dir", cluster.dir()).output()).contains("src == 'nobody'");
   }
 
   @Test
   void secretsAreForTheOwnerAloneAndNoNodeStoresOne() throws IOException {
-    for (String file : List.of("cluster.json", "ca-key.pem", "node-0/node-key.pem", "node-0/data")) {
-      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.dir().resolve(file)))).as(file).endsWith("------");
+    for (String file :
+        List.of("cluster.json", "ca-key.pem", "node-0/node-key.pem", "node-0/data")) {
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(cluster.dir().resolve(file))))
+          .as(file)
+          .endsWith("------");
     }
     String plan = new String(Files.readAllBytes(cluster.data(0).resolve("plan")), UTF_8);
     assertThat(plan).contains(Secrets.sha256(cluster.token())).doesNotContain(cluster.token());
@@ -115,15 +128,22 @@ class AccessIT {
   @Test
   void aNodeSpeaksOnlyTlsAndOnlyNodesMayUseItsPeerPort() throws IOException {
     assertThat(admin.status().nodes()).allMatch(node -> node.url().startsWith("https://"));
-    assertThat(new Endpoint(cluster.endpoint(0).url(), cluster.token()).send(SUMMARY).status()).isEqualTo(Reply.SILENCE);
+    assertThat(new Endpoint(cluster.endpoint(0).url(), cluster.token()).send(SUMMARY).status())
+        .isEqualTo(Reply.SILENCE);
 
     Member node = ConfigFile.read(cluster.dir().resolve("node-0/node.conf")).self();
     SSLContext noCertificate = Trust.in(cluster.dir().resolve("ca.pem"));
     try (var socket = new Socket(node.host(), node.peerPort());
-        Socket tls = noCertificate.getSocketFactory().createSocket(socket, node.host(), node.peerPort(), true)) {
+        Socket tls =
+            noCertificate
+                .getSocketFactory()
+                .createSocket(socket, node.host(), node.peerPort(), true)) {
       assertThatThrownBy(() -> tls.getInputStream().read()).isInstanceOf(IOException.class);
     }
-    Await.until("the refusal to be logged", AccessIT::log, text -> text.contains("Empty client certificate chain"));
+    Await.until(
+        "the refusal to be logged",
+        AccessIT::log,
+        text -> text.contains("Empty client certificate chain"));
   }
 
   private static String log() {
@@ -137,7 +157,8 @@ class AccessIT {
   private static Reply send(Endpoint node, String secret, Request request) {
     Endpoint bearer = node.bearing(secret);
     try {
-      return Await.until("a sure reply", () -> bearer.send(request), reply -> !reply.invitesRetry());
+      return Await.until(
+          "a sure reply", () -> bearer.send(request), reply -> !reply.invitesRetry());
     } finally {
       bearer.hangUp();
     }

@@ -167,7 +167,12 @@ class CommandsIT {
   private Command shell(String line) {
     return Script.shell(
         "cd '%s'; export RINGSTREAM_CA=%s RINGSTREAM_URL=%s RINGSTREAM_TOKEN=%s; %s"
-            .formatted(dir, cluster.authority().orElse(""), cluster.endpoint(0).url(), cluster.token(), line));
+            .formatted(
+                dir,
+                cluster.authority().orElse(""),
+                cluster.endpoint(0).url(),
+                cluster.token(),
+                line));
   }
 
   private static String lines(int count, String line) {

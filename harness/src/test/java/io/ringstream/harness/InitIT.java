@@ -1,21 +1,22 @@
 package io.ringstream.harness;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Secrets;
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.PortBlock;
-import org.junit.jupiter.api.Test;
 import io.ringstream.harness.http.Await;
-import org.junit.jupiter.api.io.TempDir;
 import java.io.IOException;
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.api.Secrets;
-import org.junit.jupiter.api.AfterEach;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** From a list of hosts to a running cluster, as an operator would do it. */
 class InitIT {
@@ -35,13 +36,17 @@ class InitIT {
   @Test
   @Tag("long")
   void theFilesMakeAClusterThatCanGrowAndThatStrangersCannotJoin() throws IOException {
-    Script.run("init", "--dir", dir, "--set", "memory=1g", "localhost:" + ports.first()).requireSuccess();
+    Script.run("init", "--dir", dir, "--set", "memory=1g", "localhost:" + ports.first())
+        .requireSuccess();
     Script.run("init", "--dir", dir, "--renew").requireSuccess();
     Script.run("init", "--dir", dir, "--add", host(2), host(4)).requireSuccess();
     Path foreign = dir.resolve("foreign");
     Script.run("init", "--dir", foreign, host(4)).requireSuccess();
     for (String file : List.of("node.pem", "node-key.pem")) {
-      Files.copy(foreign.resolve("node-0").resolve(file), dir.resolve("node-2").resolve(file), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          foreign.resolve("node-0").resolve(file),
+          dir.resolve("node-2").resolve(file),
+          StandardCopyOption.REPLACE_EXISTING);
     }
     for (int id = 0; id < 3; id++) {
       launch(id);
@@ -51,14 +56,20 @@ class InitIT {
     String secret = asAdmin("token create desk --role viewer").output().strip();
     assertThat(Secrets.isWellFormed(secret)).isTrue();
     assertThat(asAdmin("audit").output()).contains("node.added", "token.created");
-    Await.until("the stranger to be refused", () -> Script.shell("cat " + dir + "/node-0/log").output(), log -> log.contains("SSLHandshakeException"));
+    Await.until(
+        "the stranger to be refused",
+        () -> Script.shell("cat " + dir + "/node-0/log").output(),
+        log -> log.contains("SSLHandshakeException"));
     assertThat(asAdmin("nodes").output()).contains(host(2)).doesNotContain(host(4));
   }
 
   @Test
   void aNodeDoesNotListenBeyondLoopbackInPlainText() throws IOException {
     Path file = dir.resolve("node.conf");
-    Files.writeString(file, "cluster = c\nid = 0\nlisten = 0.0.0.0\nmembers = 0@%s:%d\n".formatted(host(0), ports.first() + 1));
+    Files.writeString(
+        file,
+        "cluster = c\nid = 0\nlisten = 0.0.0.0\nmembers = 0@%s:%d\n"
+            .formatted(host(0), ports.first() + 1));
     Command start = Script.run("node", "--config", file);
     assertThat(start.output()).contains("plaintext-beyond-loopback = true");
     assertThat(start.exitCode()).isEqualTo(2);
@@ -71,10 +82,16 @@ class InitIT {
   private void launch(int id) throws IOException {
     Path folder = dir.resolve("node-" + id);
     String launcher = ClusterSpec.ofNodes(1).launcher().toString();
-    nodes.add(new ProcessBuilder(launcher, "node", "--config", folder + "/node.conf").redirectErrorStream(true).redirectOutput(folder.resolve("log").toFile()).start());
+    nodes.add(
+        new ProcessBuilder(launcher, "node", "--config", folder + "/node.conf")
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("log").toFile())
+            .start());
   }
 
   private Command asAdmin(String words) {
-    return Script.shell("RINGSTREAM_TOKEN=$(cat %s/admin-token) ringstream %s --url https://localhost:%d --ca %s/ca.pem --patience 2m".formatted(dir, words, ports.first(), dir));
+    return Script.shell(
+        "RINGSTREAM_TOKEN=$(cat %s/admin-token) ringstream %s --url https://localhost:%d --ca %s/ca.pem --patience 2m"
+            .formatted(dir, words, ports.first(), dir));
   }
 }

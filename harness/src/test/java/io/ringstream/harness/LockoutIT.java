@@ -1,20 +1,21 @@
 package io.ringstream.harness;
 
-import io.ringstream.config.ConfigFile;
-import io.ringstream.harness.http.Endpoint;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
+import io.ringstream.config.ConfigFile;
+import io.ringstream.config.Setting;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
-import org.junit.jupiter.api.Test;
-import io.ringstream.harness.http.Await;
 import java.io.IOException;
-import io.ringstream.harness.cluster.LocalCluster;
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.api.Secrets;
-import io.ringstream.config.Setting;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.Tag;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Tokens while nodes are away, and the way back in for an operator who has lost them all. */
 @Tag("long")
@@ -46,14 +47,19 @@ class LockoutIT {
   void aNewHashInOneNodesSettingsReplacesTheAdminTokenForGood() throws IOException {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
     String secret = Secrets.generate();
-    ConfigFile.load(cluster.dir().resolve("node-2/node.conf")).with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret)).write();
+    ConfigFile.load(cluster.dir().resolve("node-2/node.conf"))
+        .with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret))
+        .write();
     cluster.restart(2);
-    Await.until("the new secret", () -> cluster.endpoint(0).bearing(secret).send(TOKENS), Reply::isSuccess);
+    Await.until(
+        "the new secret", () -> cluster.endpoint(0).bearing(secret).send(TOKENS), Reply::isSuccess);
 
     // This node's settings still name the old secret, and it forgets that it was ever replaced.
     cluster.wipe(1);
     cluster.restart(1);
-    Reply old = Await.until("a sure reply", () -> cluster.endpoint(1).send(TOKENS), reply -> !reply.invitesRetry());
+    Reply old =
+        Await.until(
+            "a sure reply", () -> cluster.endpoint(1).send(TOKENS), reply -> !reply.invitesRetry());
     assertThat(old.status()).isEqualTo(401);
     assertThat(cluster.endpoint(1).bearing(secret).send(TOKENS).status()).isNotEqualTo(401);
   }

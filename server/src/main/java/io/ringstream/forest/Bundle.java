@@ -1,5 +1,6 @@
 package io.ringstream.forest;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
@@ -68,7 +69,16 @@ public final class Bundle {
     return out.array();
   }
 
+  /** Throws {@link IllegalArgumentException} if the bytes are no bundle. */
   public static Bundle decode(byte[] bytes) {
+    try {
+      return read(bytes);
+    } catch (IndexOutOfBoundsException | BufferUnderflowException malformed) {
+      throw new IllegalArgumentException("no bundle", malformed);
+    }
+  }
+
+  private static Bundle read(byte[] bytes) {
     var in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int labelCount = Objects.checkIndex(in.getInt(), MAX_LABELS + 1);
     int linkCount = Objects.checkIndex(in.getInt(), bytes.length / 8);
@@ -86,6 +96,9 @@ public final class Bundle {
     }
     take(in, 4 * linkCount).asCharBuffer().get(bundle.ends);
     take(in, 4 * linkCount).asIntBuffer().get(bundle.offsets);
+    for (char end : bundle.ends) {
+      Objects.checkIndex(end, labelCount);
+    }
     return bundle;
   }
 

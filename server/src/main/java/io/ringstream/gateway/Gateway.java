@@ -1,13 +1,11 @@
 package io.ringstream.gateway;
 
-import io.ringstream.net.Tls;
-import org.jspecify.annotations.Nullable;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
 import io.ringstream.metrics.Counters;
+import io.ringstream.net.Tls;
 import io.ringstream.service.Cluster;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -15,6 +13,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,12 +62,19 @@ public final class Gateway implements AutoCloseable {
    *
    * @throws StartFailure if it cannot be
    */
-  public static Gateway start(NodeConfig config, @Nullable Tls tls, Cluster cluster, Counters counters) {
+  public static Gateway start(
+      NodeConfig config, @Nullable Tls tls, Cluster cluster, Counters counters) {
     return start(
-        config.listen(), config.self().httpPort(), tls, Limits.of(config.budget(), tls != null), cluster, counters);
+        config.listen(),
+        config.self().httpPort(),
+        tls,
+        Limits.of(config.budget(), tls != null),
+        cluster,
+        counters);
   }
 
-  static Gateway start(String host, int port, @Nullable Tls tls, Limits limits, Cluster cluster, Counters counters) {
+  static Gateway start(
+      String host, int port, @Nullable Tls tls, Limits limits, Cluster cluster, Counters counters) {
     Gateway gateway = new Gateway(cluster, limits, tls, counters);
     try {
       gateway.listen(host, port);

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import com.google.common.primitives.UnsignedBytes;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A chunk as it is sent and stored. The gateway packs it once, and the three copies keep its bytes.
@@ -27,7 +29,7 @@ import java.util.List;
  * barely vary, and so compress to almost nothing.
  */
 public record PackedChunk(byte[] bytes) {
-  private static final int HEADER_BYTES = 22;
+  public static final int HEADER_BYTES = 22;
   private static final int MAX_PLAIN_BYTES = 512 * 1024;
   private static final int WORTH_COMPRESSING_BYTES = 512;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
@@ -91,24 +93,38 @@ public record PackedChunk(byte[] bytes) {
             .array());
   }
 
+  /** Throws {@link IllegalArgumentException} if the bytes are no chunk. */
   public Chunk unpack() {
+    try {
+      return read();
+    } catch (IndexOutOfBoundsException
+        | BufferUnderflowException
+        | NegativeArraySizeException
+        | ZstdException malformed) {
+      throw new IllegalArgumentException("no chunk", malformed);
+    }
+  }
+
+  private Chunk read() {
     int plainLength = ByteBuffer.wrap(bytes).getInt(18);
     int bodyLength = bytes.length - HEADER_BYTES;
     ByteBuffer plain = ByteBuffer.wrap(bytes, HEADER_BYTES, bodyLength);
     if (bodyLength != plainLength) {
       plain = SCRATCH.get().clear().limit(plainLength);
-      DECOMPRESSOR
-          .get()
-          .decompressByteArray(plain.array(), 0, plainLength, bytes, HEADER_BYTES, bodyLength);
+      // Beyond what comes out, the scratch still holds some other chunk.
+      plain.limit(
+          DECOMPRESSOR
+              .get()
+              .decompressByteArray(plain.array(), 0, plainLength, bytes, HEADER_BYTES, bodyLength));
     }
     int links = links();
     Dictionary names = getDictionary(plain);
     Dictionary sensors = getDictionary(plain);
     List<List<String>> tagSets = getTagSets(plain);
-    int[] src = getNumbers(plain, links);
-    int[] dst = getNumbers(plain, links);
-    int[] sensor = getNumbers(plain, links);
-    int[] tagSet = getNumbers(plain, links);
+    int[] src = getColumn(plain, links, names.size());
+    int[] dst = getColumn(plain, links, names.size());
+    int[] sensor = getColumn(plain, links, sensors.size());
+    int[] tagSet = getColumn(plain, links, tagSets.size());
     return new Chunk(
         names,
         src,
@@ -132,7 +148,7 @@ public record PackedChunk(byte[] bytes) {
     int[] ends = getNumbers(in, in.getChar());
     int total = 0;
     for (int word = 0; word < ends.length; word++) {
-      total += ends[word];
+      total += Objects.checkIndex(ends[word], in.remaining() - total + 1);
       ends[word] = total;
     }
     if (total > in.remaining()) {
@@ -182,6 +198,14 @@ public record PackedChunk(byte[] bytes) {
         array[at + i] = (byte) (numbers[i] >>> (Byte.SIZE * plane));
       }
     }
+  }
+
+  private static int[] getColumn(ByteBuffer in, int links, int words) {
+    int[] column = getNumbers(in, links);
+    for (int word : column) {
+      Objects.checkIndex(word, words);
+    }
+    return column;
   }
 
   private static int[] getNumbers(ByteBuffer in, int count) {

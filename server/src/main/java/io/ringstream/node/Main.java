@@ -1,7 +1,5 @@
 package io.ringstream.node;
 
-import io.ringstream.net.Tls;
-
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -13,6 +11,7 @@ import io.ringstream.net.Halt;
 import io.ringstream.net.Loops;
 import io.ringstream.net.TcpPeers;
 import io.ringstream.net.ThreadLoop;
+import io.ringstream.net.Tls;
 import io.ringstream.net.Watchdog;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -44,7 +43,7 @@ public final class Main {
 
   private static void start(NodeConfig config) {
     Tls tls = Tls.of(config);
-Loops loops = Loops.named(ThreadLoop::new);
+    Loops loops = Loops.named(ThreadLoop::new);
     Watchdog.watch(loops.main(), new ThreadLoop("watchdog"));
     var folder = new DataFolder(config, loops.upkeep());
     var peers = new TcpPeers(config, tls);

@@ -114,8 +114,9 @@ public final class Node implements Cluster {
     return asMember(
         new BackupDesk(
             new Endpoint(world.peers(), world.loops().scan()), briefing, control, dispatch, desk));
-}
+  }
 
+  @Override
   public CompletableFuture<List<AuditEntry>> audit(long after, int limit) {
     return control
         .call(new ReadAudit(after, limit), STATUS_PATIENCE_MILLIS)

@@ -1,8 +1,8 @@
 package io.ringstream.service;
 
 import io.ringstream.api.Answer;
-import io.ringstream.api.Backup;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;

@@ -1,6 +1,7 @@
 package io.ringstream.store;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Where in a file to look for a position. Consecutive frames are read together as a <em>block</em>,
@@ -29,6 +30,20 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
         blocks + 1,
         newTo,
         frameBytes + bytes);
+  }
+
+  /**
+   * Whether it starts there and only goes on, as one that was read from a file must be shown to.
+   */
+  boolean ascendsFrom(long from) {
+    return from >= 0
+        && positions[0] == from
+        && offsets[0] == 0
+        && offsets[blocks - 1] < frameBytes
+        && IntStream.range(1, blocks)
+            .allMatch(
+                block ->
+                    positions[block - 1] < positions[block] && offsets[block - 1] < offsets[block]);
   }
 
   int blockOf(long position) {

@@ -5,6 +5,7 @@ import io.ringstream.disk.DamagedFile;
 import io.ringstream.disk.FileBytes;
 import io.ringstream.disk.NewerFormat;
 import io.ringstream.link.Chunk;
+import io.ringstream.link.PackedChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -85,7 +86,7 @@ public final class SegmentFile implements AutoCloseable {
     try (SegmentFile file = open(path)) {
       for (long offset = 0; offset < file.size(); ) {
         int length = file.frameLength(file.read(offset, Integer.BYTES), MAX_FRAME_BYTES);
-        Chunk chunk = chunkIn(file.takeFrame(file.read(offset, length))).chunk().unpack();
+        Chunk chunk = file.unpack(chunkIn(file.takeFrame(file.read(offset, length))));
         for (int row = 0; row < chunk.size(); row++) {
           action.accept(chunk.link(row));
         }
@@ -121,6 +122,15 @@ public final class SegmentFile implements AutoCloseable {
   ByteBuffer takeFrame(ByteBuffer block) throws DamagedFile {
     int length = frameLength(block, block.remaining());
     ByteBuffer frame = verified(block.slice(block.position(), length), "a chunk");
+    long from = frame.getLong(Integer.BYTES);
+    if (from < 0 || frame.getLong(Integer.BYTES + Long.BYTES) <= from) {
+      throw damaged("the span of a chunk is impossible");
+    }
+    int survivorsBytes = frame.getInt(FRAME_OVERHEAD_BYTES - CHECKSUM_BYTES - Integer.BYTES);
+    int packedBytes = length - FRAME_OVERHEAD_BYTES - survivorsBytes;
+    if (survivorsBytes < 0 || (packedBytes != 0 && packedBytes < PackedChunk.HEADER_BYTES)) {
+      throw damaged("the parts of a chunk do not add up");
+    }
     block.position(block.position() + length);
     return frame;
   }
@@ -172,6 +182,11 @@ public final class SegmentFile implements AutoCloseable {
             in.getInt(),
             in.get() == 1);
     var footer = new Footer(contents, in.getInt(), in.getLong());
+    if (footer.blocks() < 1
+        || footer.blocks() > footer.frameBytes() / FRAME_OVERHEAD_BYTES
+        || footer.frameBytes() > size) {
+      throw damaged("its footer is impossible");
+    }
     if (footer.fileBytes() != size) {
       throw damaged("it has " + size + " bytes, not " + footer.fileBytes());
     }
@@ -187,7 +202,12 @@ public final class SegmentFile implements AutoCloseable {
     long[] offsets = new long[blocks];
     ByteBuffer in = verified(read(footer.frameBytes(), indexBytes(blocks)), "the index");
     in.asLongBuffer().get(positions).get(offsets);
-    return new BlockIndex(positions, offsets, blocks, footer.contents().to(), footer.frameBytes());
+    var index =
+        new BlockIndex(positions, offsets, blocks, footer.contents().to(), footer.frameBytes());
+    if (!index.ascendsFrom(footer.contents().from())) {
+      throw damaged("its index is out of order");
+    }
+    return index;
   }
 
   ByteBuffer read(long offset, int length) throws DamagedFile {
@@ -217,6 +237,14 @@ public final class SegmentFile implements AutoCloseable {
       channel.close();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot close " + path, e);
+    }
+  }
+
+  private Chunk unpack(StoredChunk stored) throws DamagedFile {
+    try {
+      return stored.chunk().unpack();
+    } catch (IllegalArgumentException malformed) {
+      throw damaged("a chunk cannot be unpacked");
     }
   }
 

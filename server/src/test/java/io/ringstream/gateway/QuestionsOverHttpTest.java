@@ -164,7 +164,8 @@ class QuestionsOverHttpTest extends GatewayFixture {
   void aTakenPortGetsOnePlainSentence() {
     Limits limits = Limits.of(MemoryBudget.of(1L << 30, Long.MAX_VALUE), false);
 
-    assertThatThrownBy(() -> Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters()))
+    assertThatThrownBy(
+            () -> Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters()))
         .isInstanceOf(StartFailure.class)
         .hasMessageContaining("port " + port)
         .hasMessageContaining("free that port");

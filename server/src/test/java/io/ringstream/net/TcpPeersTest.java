@@ -142,7 +142,8 @@ class TcpPeersTest {
                     List.copyOf(members),
                     Path.of("unused"),
                     Duration.ofMinutes(2),
-                    Duration.ofHours(6)), null));
+                    Duration.ofHours(6)),
+                null));
         return started.getLast();
       } catch (StartFailure portTaken) {
         members.removeLast();

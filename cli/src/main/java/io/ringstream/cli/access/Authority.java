@@ -1,24 +1,26 @@
 package io.ringstream.cli.access;
 
-import java.security.PublicKey;
-import java.security.PrivateKey;
-import java.math.BigInteger;
-import java.security.GeneralSecurityException;
+import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
+import io.ringstream.config.Setting;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
-import java.util.Date;
-import java.security.KeyPairGenerator;
-import io.ringstream.config.ConfigFile;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
-import java.nio.file.Files;
-import java.util.UUID;
-import java.nio.file.Path;
-import io.ringstream.config.Setting;
 import java.time.Instant;
-
+import java.util.Base64;
+import java.util.Date;
+import java.util.UUID;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -36,9 +38,6 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
-import java.security.KeyFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 
 /** A cluster's own certificate authority, which signs its nodes. No node needs its key. */
 public final class Authority {
@@ -73,7 +72,9 @@ public final class Authority {
         create(dir);
       }
       byte[] key = read(dir.resolve(KEY), PrivateKeyInfo.class).getEncoded();
-      return new Authority(read(certificateIn(dir), X509CertificateHolder.class), KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
+      return new Authority(
+          read(certificateIn(dir), X509CertificateHolder.class),
+          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
     } catch (GeneralSecurityException | OperatorCreationException unusable) {
       throw new IOException("Cannot use the authority in " + dir, unusable);
     }
@@ -84,27 +85,45 @@ public final class Authority {
     try {
       KeyPair keys = newKeys();
       OwnerOnly.write(folder.resolve(NODE_KEY), pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
-      Files.writeString(folder.resolve(NODE_CERTIFICATE), signed(forNode(settings.config().self(), keys.getPublic()), key));
+      Files.writeString(
+          folder.resolve(NODE_CERTIFICATE),
+          signed(forNode(settings.config().self(), keys.getPublic()), key));
       Files.writeString(certificateIn(folder), pem("CERTIFICATE", certificate.getEncoded()));
     } catch (GeneralSecurityException | OperatorCreationException unusable) {
       throw new IOException("Cannot make a certificate in " + folder, unusable);
     }
-    return settings.with(Setting.TLS_CERTIFICATE, NODE_CERTIFICATE).with(Setting.TLS_KEY, NODE_KEY).with(Setting.TLS_CA, CERTIFICATE);
+    return settings
+        .with(Setting.TLS_CERTIFICATE, NODE_CERTIFICATE)
+        .with(Setting.TLS_KEY, NODE_KEY)
+        .with(Setting.TLS_CA, CERTIFICATE);
   }
 
-  private X509v3CertificateBuilder forNode(Member node, PublicKey nodeKey) throws IOException, GeneralSecurityException {
+  private X509v3CertificateBuilder forNode(Member node, PublicKey nodeKey)
+      throws IOException, GeneralSecurityException {
     String host = node.host().replaceAll("[\\[\\]]", "");
-    var name = new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
-    var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-    return draft(certificate.getSubject(), new X500Name("CN=Ringstream node " + node.id()), nodeKey, NODE_LIFE)
+    var name =
+        new GeneralName(
+            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    var purposes =
+        new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    return draft(
+            certificate.getSubject(),
+            new X500Name("CN=Ringstream node " + node.id()),
+            nodeKey,
+            NODE_LIFE)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
         .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name))
-        .addExtension(Extension.authorityKeyIdentifier, false, new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils()
+                .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
   }
 
-  private static void create(Path dir) throws IOException, GeneralSecurityException, OperatorCreationException {
+  private static void create(Path dir)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = newKeys();
     var name = new X500Name("CN=Ringstream authority " + UUID.randomUUID());
     X509v3CertificateBuilder own =
@@ -116,15 +135,24 @@ public final class Authority {
   }
 
   @SuppressWarnings("JavaUtilDate") // Bouncy Castle takes nothing else.
-  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey subjectKey, Duration life) throws IOException, GeneralSecurityException {
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, PublicKey subjectKey, Duration life)
+      throws IOException, GeneralSecurityException {
     Instant from = Instant.now().minus(CLOCK_SKEW);
     var serial = new BigInteger(127, new SecureRandom());
-    return new JcaX509v3CertificateBuilder(issuer, serial, Date.from(from), Date.from(from.plus(life)), subject, subjectKey)
-        .addExtension(Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(subjectKey));
+    return new JcaX509v3CertificateBuilder(
+            issuer, serial, Date.from(from), Date.from(from.plus(life)), subject, subjectKey)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(subjectKey));
   }
 
-  private static String signed(X509v3CertificateBuilder draft, PrivateKey signer) throws IOException, OperatorCreationException {
-    return pem("CERTIFICATE", draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)).getEncoded());
+  private static String signed(X509v3CertificateBuilder draft, PrivateKey signer)
+      throws IOException, OperatorCreationException {
+    return pem(
+        "CERTIFICATE",
+        draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)).getEncoded());
   }
 
   private static KeyPair newKeys() throws GeneralSecurityException {

@@ -1,32 +1,32 @@
 package io.ringstream.cli.access;
 
-import java.util.TreeMap;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
-import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.api.Secrets;
-import picocli.CommandLine.Option;
-import java.util.Map;
-import java.util.regex.Pattern;
-import io.ringstream.config.Member;
-import java.io.IOException;
 import io.ringstream.cli.terminal.Exit;
-import java.util.SortedMap;
-import java.util.List;
-import picocli.CommandLine.Model.CommandSpec;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.config.ConfigFile;
-import java.nio.file.Files;
-import java.util.UUID;
-import java.util.LinkedHashMap;
-import picocli.CommandLine.Spec;
-import java.nio.file.Path;
+import io.ringstream.config.Member;
 import io.ringstream.config.Setting;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
-import java.util.ArrayList;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code ringstream init}. It touches no cluster: it only writes files, to be copied to hosts. */
 @Command(
@@ -39,12 +39,17 @@ import java.util.ArrayList;
 public final class InitCommand implements Callable<Integer> {
   private static final String SETTINGS = "node.conf";
   private static final String ADMIN_TOKEN = "admin-token";
-  private static final Pattern HOST = Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:]+])(?::(\\d{1,5}))?");
+  private static final Pattern HOST =
+      Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:]+])(?::(\\d{1,5}))?");
   private static final int USUAL_PORT = 7400;
 
   @Spec private CommandSpec command;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where the files go. It holds the key to the whole cluster: keep it safe.")
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the files go. It holds the key to the whole cluster: keep it safe.")
   private Path dir;
 
   @Option(names = "--add", description = "Write the files for more nodes of the cluster in DIR.")
@@ -53,10 +58,16 @@ public final class InitCommand implements Callable<Integer> {
   @Option(names = "--renew", description = "Give every node in DIR a new key and certificate.")
   private boolean renew;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any setting of node.conf, such as memory=4g or data=/var/lib/ringstream.")
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Any setting of node.conf, such as memory=4g or data=/var/lib/ringstream.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
-  @Parameters(paramLabel = "HOST[:PORT]", description = "As clients and other nodes will name it. Clients use PORT (7400), and nodes the next.")
+  @Parameters(
+      paramLabel = "HOST[:PORT]",
+      description =
+          "As clients and other nodes will name it. Clients use PORT (7400), and nodes the next.")
   private List<String> hosts = new ArrayList<>();
 
   @Override
@@ -80,29 +91,45 @@ public final class InitCommand implements Callable<Integer> {
       throw new Failure("Name the hosts, or give --renew alone.");
     }
     if (used != (add || renew)) {
-      throw new Failure(used ? dir + " holds a cluster already: give --add or --renew, or another --dir." : "There is no cluster in " + dir + ": name the --dir that \"init\" was first given.");
+      throw new Failure(
+          used
+              ? dir + " holds a cluster already: give --add or --renew, or another --dir."
+              : "There is no cluster in "
+                  + dir
+                  + ": name the --dir that \"init\" was first given.");
     }
   }
 
   private void found(Terminal terminal) throws IOException {
     String secret = Secrets.generate();
     List<Member> members = members(List.of());
-    ConfigFile common = ConfigFile.blank(dir.resolve(SETTINGS)).with(Setting.CLUSTER, "ringstream-" + UUID.randomUUID()).with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
+    ConfigFile common =
+        ConfigFile.blank(dir.resolve(SETTINGS))
+            .with(Setting.CLUSTER, "ringstream-" + UUID.randomUUID())
+            .with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
     issue(members.stream().map(member -> settingsOf(member, common, members)).toList(), terminal);
     OwnerOnly.write(dir.resolve(ADMIN_TOKEN), secret + "\n");
     terminal.print("On each, run: ringstream node --config FOLDER/" + SETTINGS);
     terminal.print("Then, to use the cluster from here:");
-    terminal.print("  export RINGSTREAM_URL=" + members.stream().limit(3).map(member -> "https://" + member.host() + ":" + member.httpPort()).collect(Collectors.joining(",")));
+    terminal.print(
+        "  export RINGSTREAM_URL="
+            + members.stream()
+                .limit(3)
+                .map(member -> "https://" + member.host() + ":" + member.httpPort())
+                .collect(Collectors.joining(",")));
     terminal.print("  export RINGSTREAM_CA=" + Authority.certificateIn(dir).toAbsolutePath());
-    terminal.print("  export RINGSTREAM_TOKEN=$(cat " + dir.resolve(ADMIN_TOKEN).toAbsolutePath() + ")");
+    terminal.print(
+        "  export RINGSTREAM_TOKEN=$(cat " + dir.resolve(ADMIN_TOKEN).toAbsolutePath() + ")");
   }
 
   private void enlarge(SortedMap<Integer, ConfigFile> known, Terminal terminal) throws IOException {
-    List<Member> members = members(known.values().stream().map(file -> file.config().self()).toList());
+    List<Member> members =
+        members(known.values().stream().map(file -> file.config().self()).toList());
     List<Member> added = members.subList(known.size(), members.size());
     ConfigFile model = known.lastEntry().getValue().with(Setting.TRUST_DISK, "");
     issue(added.stream().map(member -> settingsOf(member, model, members)).toList(), terminal);
-    added.forEach(member -> terminal.print("Start it, and then run: ringstream nodes add " + member.id()));
+    added.forEach(
+        member -> terminal.print("Start it, and then run: ringstream nodes add " + member.id()));
   }
 
   /** Nothing is written until all the settings have been found sound. */
@@ -133,10 +160,17 @@ public final class InitCommand implements Callable<Integer> {
         throw new Failure(host + " is no host: write a name or an address, and perhaps :PORT.");
       }
       int port = parts.group(2) == null ? USUAL_PORT : Integer.parseInt(parts.group(2));
-      if (members.stream().skip(earlier.size()).anyMatch(other -> other.host().equals(parts.group(1)) && Math.abs(other.httpPort() - port) < 2)) {
-        throw new Failure("Two nodes on " + parts.group(1) + " would share a port: each needs two.");
+      if (members.stream()
+          .skip(earlier.size())
+          .anyMatch(
+              other ->
+                  other.host().equals(parts.group(1)) && Math.abs(other.httpPort() - port) < 2)) {
+        throw new Failure(
+            "Two nodes on " + parts.group(1) + " would share a port: each needs two.");
       }
-      members.add(new Member(members.isEmpty() ? 0 : members.getLast().id() + 1, parts.group(1), port, port + 1));
+      members.add(
+          new Member(
+              members.isEmpty() ? 0 : members.getLast().id() + 1, parts.group(1), port, port + 1));
     }
     return members;
   }
@@ -145,7 +179,11 @@ public final class InitCommand implements Callable<Integer> {
     var known = new TreeMap<Integer, ConfigFile>();
     if (Files.isDirectory(dir)) {
       try (Stream<Path> folders = Files.list(dir)) {
-        folders.map(folder -> folder.resolve(SETTINGS)).filter(Files::exists).map(ConfigFile::load).forEach(file -> known.put(file.config().id(), file));
+        folders
+            .map(folder -> folder.resolve(SETTINGS))
+            .filter(Files::exists)
+            .map(ConfigFile::load)
+            .forEach(file -> known.put(file.config().id(), file));
       }
     }
     return known;

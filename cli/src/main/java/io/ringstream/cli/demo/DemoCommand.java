@@ -58,7 +58,8 @@ public final class DemoCommand implements Callable<Integer> {
     try (var _ = CtrlC.calls(Thread.currentThread()::interrupt);
         var _ = DemoFolder.claim(dir)) {
       terminal.print("Starting " + NODES + " nodes, each a process of its own...");
-      var plan = new LocalCluster.Plan(NODES, basePort, null, Map.of(Setting.FOREST_MEMORY, "32m"), false);
+      var plan =
+          new LocalCluster.Plan(NODES, basePort, null, Map.of(Setting.FOREST_MEMORY, "32m"), false);
       Manifest manifest = LocalCluster.in(dir).start(plan);
       String console = Location.of(manifest).console();
       terminal.print("The cluster is at " + manifest.urls().getFirst());

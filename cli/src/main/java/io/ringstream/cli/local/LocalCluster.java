@@ -1,13 +1,12 @@
 package io.ringstream.cli.local;
 
-import io.ringstream.cli.access.Authority;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
+import io.ringstream.cli.access.Authority;
 import io.ringstream.client.Ringstream;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
@@ -108,7 +107,8 @@ public final class LocalCluster {
       node.awaitJvm(process);
     }
     try (Ringstream client =
-        manifest.client(manifest.urls())
+        manifest
+            .client(manifest.urls())
             .patience(START_LIMIT)
             .onRetry(_ -> node.requireAlive(process))
             .connect()) {
@@ -162,8 +162,10 @@ public final class LocalCluster {
       for (var setting : plan.settings().entrySet()) {
         file = file.with(setting.getKey(), setting.getValue());
       }
-      if (plan.tls() && file.config().security().tls() == null) { file = certify(file); }
-NodeConfig config = file.config();
+      if (plan.tls() && file.config().security().tls() == null) {
+        file = certify(file);
+      }
+      NodeConfig config = file.config();
       long pid = before == null ? 0 : before.nodes().get(nodes.size()).pid();
       URI url = URI.create(config.security().url(config.self()));
       nodes.add(new Manifest.Node(nodes.size(), url, pid, config.data().toString()));
@@ -174,8 +176,11 @@ NodeConfig config = file.config();
       node(id).makeFolder();
       files.get(id).write();
     }
-    String ca = files.getFirst().config().security().tls() == null ? null : Authority.certificateIn(dir).toString();
-return before == null
+    String ca =
+        files.getFirst().config().security().tls() == null
+            ? null
+            : Authority.certificateIn(dir).toString();
+    return before == null
         ? new Manifest(token, ca, plan.pin(), nodes)
         : new Manifest(token, ca, plan.pin() == null ? before.pin() : plan.pin(), nodes);
   }
@@ -215,12 +220,12 @@ return before == null
   }
 
   private ConfigFile certify(ConfigFile file) throws IOException {
- LocalNode node = node(file.config().id());
- node.makeFolder();
- return Authority.in(dir).certify(file, node.folder());
-}
+    LocalNode node = node(file.config().id());
+    node.makeFolder();
+    return Authority.in(dir).certify(file, node.folder());
+  }
 
-private List<ConfigFile> founders(Plan plan) {
+  private List<ConfigFile> founders(Plan plan) {
     String name = "local-" + UUID.randomUUID();
     int base = plan.basePort();
     List<Member> members =
@@ -244,7 +249,9 @@ private List<ConfigFile> founders(Plan plan) {
         .toList();
   }
 
-  private void awaitWhole(Manifest manifest, Map<LocalNode, Process> launched) throws IOException, InterruptedException { Deadline deadline = Deadline.after(START_LIMIT);
+  private void awaitWhole(Manifest manifest, Map<LocalNode, Process> launched)
+      throws IOException, InterruptedException {
+    Deadline deadline = Deadline.after(START_LIMIT);
     for (Manifest.Node node : manifest.nodes()) {
       var once = manifest.client(List.of(node.url())).patience(Duration.ZERO);
       try (Ringstream client = once.connect()) {

@@ -64,7 +64,10 @@ public final class LocalCommand {
     @Option(names = "--pin", paramLabel = "C", description = "Run node i on core C + i alone.")
     private @Nullable Integer pin;
 
-@Option(names = "--tls", description = "Use TLS for all traffic. Clients must trust DIR/ca.pem.") private boolean tls;
+    @Option(
+        names = "--tls",
+        description = "Use TLS for all traffic. Clients must trust DIR/ca.pem.")
+    private boolean tls;
 
     @Option(
         names = "--set",

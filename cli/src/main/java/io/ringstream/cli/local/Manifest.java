@@ -1,16 +1,14 @@
 package io.ringstream.cli.local;
 
-import io.ringstream.cli.access.OwnerOnly;
-import io.ringstream.client.Ringstream;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Json;
+import io.ringstream.cli.access.OwnerOnly;
+import io.ringstream.client.Ringstream;
 import io.ringstream.config.StartFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param pin the core of node 0, if each node is kept to a core
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Manifest(@Nullable String token, @Nullable String ca, @Nullable Integer pin, List<Node> nodes) {
+public record Manifest(
+    @Nullable String token, @Nullable String ca, @Nullable Integer pin, List<Node> nodes) {
   private static final String NAME = "cluster.json";
 
   /** {@code pid} is of the node's latest process, which may have ended; 0 if it never had one. */
@@ -49,13 +48,19 @@ public record Manifest(@Nullable String token, @Nullable String ca, @Nullable In
   }
 
   /** A client of those nodes, with the admin token. */
-public Ringstream.Builder client(List<URI> urls) throws IOException { return Ringstream.at(urls).token(token).authority(ca == null ? null : Path.of(ca)); }
+  public Ringstream.Builder client(List<URI> urls) throws IOException {
+    return Ringstream.at(urls).token(token).authority(ca == null ? null : Path.of(ca));
+  }
 
-Manifest withPid(int id, long pid) {
+  Manifest withPid(int id, long pid) {
     var changed = new ArrayList<>(nodes);
     changed.set(id, new Node(id, nodes.get(id).url(), pid, nodes.get(id).data()));
     return new Manifest(token, ca, pin, List.copyOf(changed));
   }
 
   void write(Path dir) throws IOException {
-OwnerOnly.write(dir.resolve(NAME), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n"); } }
+    OwnerOnly.write(
+        dir.resolve(NAME),
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+  }
+}

@@ -43,8 +43,12 @@ public final class Remote {
       description = "The folder of a cluster on this machine, in place of --url.")
   private @Nullable Path dir;
 
-@Option(names = "--ca", paramLabel = "FILE", scope = INHERIT, description = "The cluster's ca.pem, for https URLs. Default: $RINGSTREAM_CA.")
-private @Nullable Path authority;
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      scope = INHERIT,
+      description = "The cluster's ca.pem, for https URLs. Default: $RINGSTREAM_CA.")
+  private @Nullable Path authority;
 
   @Option(
       names = "--patience",
@@ -68,7 +72,8 @@ private @Nullable Path authority;
   public Ringstream.Builder locate(Duration usualPatience) throws IOException {
     Location location = location();
     return Ringstream.at(location.urls())
-        .token(location.token()).authority(location.authority())
+        .token(location.token())
+        .authority(location.authority())
         .patience(Objects.requireNonNullElse(patience, usualPatience));
   }
 
@@ -110,11 +115,11 @@ private @Nullable Path authority;
   }
 
   private @Nullable Path authority() {
- String inEnvironment = environment("RINGSTREAM_CA");
- return authority == null && inEnvironment != null ? Path.of(inEnvironment) : authority;
-}
+    String inEnvironment = environment("RINGSTREAM_CA");
+    return authority == null && inEnvironment != null ? Path.of(inEnvironment) : authority;
+  }
 
-private static URI url(String text) {
+  private static URI url(String text) {
     if (!text.strip().matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
       throw new Failure(text + " is no node's URL: write one such as http://127.0.0.1:7400.");
     }

@@ -1,20 +1,19 @@
 package io.ringstream.harness.bench;
 
 import io.ringstream.api.Trust;
-import java.io.IOException;
-import javax.net.ssl.SSLContext;
-import java.io.UncheckedIOException;
-
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -53,12 +52,19 @@ final class ClusterOptions {
   @Option(names = "--token", description = "Goes with --urls.")
   @Nullable String token;
 
-@Option(names = "--tls", description = "Starts the nodes with TLS.") boolean tls;
+  @Option(names = "--tls", description = "Starts the nodes with TLS.")
+  boolean tls;
 
-@Option(names = "--ca", description = "Goes with https --urls.") @Nullable Path ca;
+  @Option(names = "--ca", description = "Goes with https --urls.")
+  @Nullable Path ca;
 
   Client runningCluster() {
-    try { SSLContext trust = ca == null ? null : Trust.in(ca); return new Client(urls.stream().map(url -> new Endpoint(url, token, trust)).toList()); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      SSLContext trust = ca == null ? null : Trust.in(ca);
+      return new Client(urls.stream().map(url -> new Endpoint(url, token, trust)).toList());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   ClusterSpec spec() {
@@ -66,7 +72,7 @@ final class ClusterOptions {
     spec = launcher == null ? spec : spec.launchedBy(launcher.toAbsolutePath());
     spec = forestMemory == null ? spec : spec.withForestMemory(forestMemory);
     spec = tls ? spec.withTls() : spec;
-spec = pin == null ? spec : spec.pinnedFrom(pin);
+    spec = pin == null ? spec : spec.pinnedFrom(pin);
     for (String setting : settings) {
       spec = spec.withSetting(setting);
     }

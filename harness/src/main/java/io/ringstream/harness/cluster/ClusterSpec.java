@@ -12,11 +12,14 @@ import java.util.stream.Stream;
  */
 public record ClusterSpec(Path launcher, int nodes, String memory, List<String> options) {
 
-  /** Nodes of 1 GB, from the checkout that the property {@code ringstream.home} names. They use TLS if the property {@code ringstream.tls} is true. */
+  /**
+   * Nodes of 1 GB, from the checkout that the property {@code ringstream.home} names. They use TLS
+   * if the property {@code ringstream.tls} is true.
+   */
   public static ClusterSpec ofNodes(int nodes) {
     Path home = Path.of(System.getProperty("ringstream.home", "."));
     var spec = new ClusterSpec(home.resolve("bin/ringstream"), nodes, "1g", List.of());
-return Boolean.getBoolean("ringstream.tls") ? spec.withTls() : spec;
+    return Boolean.getBoolean("ringstream.tls") ? spec.withTls() : spec;
   }
 
   public ClusterSpec launchedBy(Path script) {
@@ -31,9 +34,11 @@ return Boolean.getBoolean("ringstream.tls") ? spec.withTls() : spec;
     return withOption("--forest-memory", size);
   }
 
-  public ClusterSpec withTls() { return options.contains("--tls") ? this : withOption("--tls"); }
+  public ClusterSpec withTls() {
+    return options.contains("--tls") ? this : withOption("--tls");
+  }
 
-public ClusterSpec pinnedFrom(int core) {
+  public ClusterSpec pinnedFrom(int core) {
     return withOption("--pin", Integer.toString(core));
   }
 

@@ -1,12 +1,9 @@
 package io.ringstream.harness.cluster;
 
-import java.util.Optional;
-import io.ringstream.api.Trust;
-import javax.net.ssl.SSLContext;
-
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Json;
+import io.ringstream.api.Trust;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
@@ -19,9 +16,11 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +65,8 @@ public final class LocalCluster implements AutoCloseable {
       this.client =
           new Client(
               listing.nodes().stream()
-                  .map(node -> new Endpoint(URI.create(node.url()), listing.token(), trust(listing)))
+                  .map(
+                      node -> new Endpoint(URI.create(node.url()), listing.token(), trust(listing)))
                   .toList());
       client.awaitWhole();
     } catch (RuntimeException e) {
@@ -104,9 +104,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The file that clients must trust, if the nodes use TLS. */
-public Optional<String> authority() { return Optional.ofNullable(listing().ca()); }
+  public Optional<String> authority() {
+    return Optional.ofNullable(listing().ca());
+  }
 
-public Client client() {
+  public Client client() {
     return client;
   }
 
@@ -159,7 +161,8 @@ public Client client() {
     launch("add", List.of());
     Listing listing = listing();
     var nodes = new ArrayList<>(client.nodes());
-    nodes.add(new Endpoint(URI.create(listing.nodes().getLast().url()), listing.token(), trust(listing)));
+    nodes.add(
+        new Endpoint(URI.create(listing.nodes().getLast().url()), listing.token(), trust(listing)));
     client = new Client(nodes);
     return nodes.size() - 1;
   }
@@ -237,10 +240,14 @@ public Client client() {
   }
 
   private static @Nullable SSLContext trust(Listing listing) {
- try { return listing.ca() == null ? null : Trust.in(Path.of(listing.ca())); } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+    try {
+      return listing.ca() == null ? null : Trust.in(Path.of(listing.ca()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-private List<Long> pids() {
+  private List<Long> pids() {
     return listing().nodes().stream().map(Node::pid).toList();
   }
 

@@ -1,7 +1,5 @@
 package io.ringstream.harness.http;
 
-import javax.net.ssl.SSLContext;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -21,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +35,16 @@ public final class Connection implements AutoCloseable {
   private final URI url;
   private final @Nullable String token;
   private final @Nullable SSLContext trust;
-private final Socket socket = new Socket();
+  private final Socket socket = new Socket();
 
-/** The socket, or TLS over it. Only the socket is ever closed, since that cannot block. */
-private Socket stream = socket;
+  /** The socket, or TLS over it. Only the socket is ever closed, since that cannot block. */
+  private Socket stream = socket;
 
   private @Nullable InputStream input;
   private long lastUsedNanos = System.nanoTime();
 
-  Connection(URI url, @Nullable String token, @Nullable SSLContext trust) { this.trust = trust;
+  Connection(URI url, @Nullable String token, @Nullable SSLContext trust) {
+    this.trust = trust;
     this.url = url;
     this.token = token;
   }
@@ -77,8 +77,10 @@ private Socket stream = socket;
       socket.connect(
           new InetSocketAddress(url.getHost(), url.getPort()), (int) PATIENCE.toMillis());
       socket.setSoTimeout((int) PATIENCE.toMillis());
-      if (trust != null) { stream = trust.getSocketFactory().createSocket(socket, url.getHost(), url.getPort(), true); }
-input = new BufferedInputStream(stream.getInputStream(), 2048);
+      if (trust != null) {
+        stream = trust.getSocketFactory().createSocket(socket, url.getHost(), url.getPort(), true);
+      }
+      input = new BufferedInputStream(stream.getInputStream(), 2048);
     }
     var head = new StringBuilder(256);
     head.append(request.method()).append(' ').append(request.target()).append(" HTTP/1.1\r\n");

@@ -1,11 +1,10 @@
 package io.ringstream.harness.http;
 
-import javax.net.ssl.SSLContext;
-
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** One node's address, and the idle connections to it. */
@@ -16,21 +15,27 @@ public final class Endpoint {
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(3);
 
   private final URI url;
-  private final @Nullable String token; private final @Nullable SSLContext trust;
+  private final @Nullable String token;
+  private final @Nullable SSLContext trust;
   private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS);
 
-  public Endpoint(URI url, @Nullable String token) { this(url, token, null); }
+  public Endpoint(URI url, @Nullable String token) {
+    this(url, token, null);
+  }
 
-/** With {@code trust}, it speaks TLS. */
-public Endpoint(URI url, @Nullable String token, @Nullable SSLContext trust) { this.trust = trust;
+  /** With {@code trust}, it speaks TLS. */
+  public Endpoint(URI url, @Nullable String token, @Nullable SSLContext trust) {
+    this.trust = trust;
     this.url = url;
     this.token = token;
   }
 
   /** The same node, as the bearer of another token sees it. */
-public Endpoint bearing(@Nullable String other) { return new Endpoint(url, other, trust); }
+  public Endpoint bearing(@Nullable String other) {
+    return new Endpoint(url, other, trust);
+  }
 
-public URI url() {
+  public URI url() {
     return url;
   }
 
