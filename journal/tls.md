@@ -1,0 +1,21 @@
+# TLS
+
+**The problem.** Links, tokens and Raft's messages cross a network that an intruder may be on, and a
+node has one core and 64 MB of direct memory.
+
+**Chosen.** The JDK's own TLS, through Netty's handler, on both ports. All traffic between nodes
+shares one transport, so one handler covers Raft and the ring. The gateway adds the handler itself
+and does not leave it to Vert.x, so that its limits on connections hold from before the handshake.
+Half-arrived records are kept on the heap, where slow senders cannot use up direct memory.
+
+**The cost.** `bin/bench --nodes 3 --rate 50k --warm-up 30 --duration 25 --analysts 10`, without and
+with `--tls`. One run each, at the same time, on a busy shared machine, with JVMs that were still
+warming up. So only the difference means something, and it is rough.
+
+| | CPU a link, all nodes | Send to answer, p99 | Peak memory of a node |
+|---|---|---|---|
+| Plain | 35.5 µs | 188 ms | 454 MiB |
+| TLS | 38.1 µs | 215 ms | 479 MiB |
+
+That is 7% more CPU. BoringSSL was not tried: it would add a native library, and memory that the
+budget cannot count. The 48 KB allowed for each TLS connection is an estimate, and was not measured.
