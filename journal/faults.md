@@ -25,13 +25,16 @@ hold, with no switch in the product, and so that a green run means something.
 | Replacement | A leader that was moved out of its own shard deadlocked inside Ratis, and took its node's main loop along. That node led control, and went on sending heartbeats. |
 | Scrub | It read segments and journals, but not logs, snapshots or the plan. |
 | Damage | A leader sent its damaged snapshot to a wiped follower for ever. |
+| By hand, then tested | Two wiped copies stopped a shard for good, though the third had everything. |
+| All nodes restarted | On a starved machine, batches got 408, which the contract does not tell a client to retry. |
 
-None was a wrong answer. All were failures to recover.
+None was a wrong answer.
 
 ## Wrong guesses
 
 - With probation taken out, an empty disk still elected nobody: Ratis 3.3 ignores the vote of an
   empty log. An older disk did. The test of the empty disk failed only once both guards were out.
+  (Shards have since given up that second guard, to come back from one copy.)
 - The oracle knew a mute's lifting by its predicate, which is a lambda and equals no other. It
   reported 1,861 wrong answers that were right.
 - The oracle let a cut go back from `done`, and the recorder never looked at one twice.

@@ -10,6 +10,7 @@ import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.oracle.Oracle;
+import io.ringstream.harness.recorder.Pace;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -73,11 +74,7 @@ class RepairIT {
   @Test
   void aShardWithoutItsMajoritySaysSoAndTakesNothing() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      List<Integer> gone =
-          drill.awaitStatus("a whole cluster", Status::whole).nodes().stream()
-              .filter(node -> !node.control())
-              .map(Status.Node::id)
-              .toList();
+      List<Integer> gone = outsideControl(drill);
       gone.forEach(drill.nodes::kill);
       drill.awaitStatus(
           "a warning",
@@ -96,6 +93,20 @@ class RepairIT {
     }
   }
 
+  @Test
+  void aShardComesBackFromOneCopyThatHasEverything() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      drill.recorder.stopSending();
+      drill.closeSegments();
+      List<Integer> wiped = outsideControl(drill);
+      wiped.forEach(drill.nodes::wipe);
+      wiped.forEach(drill.nodes::restart);
+      drill.recorder.sendUpTo(1, Pace.of(15_000).withoutProbes());
+      drill.awaitProgress(List.of());
+      drill.finish();
+    }
+  }
+
   /** More is lost than any promise covers, and an answer from what is left would be wrong. */
   @Test
   void linksThatAreGoneForGoodAreNeverAnsweredWithout() {
@@ -111,7 +122,11 @@ class RepairIT {
       drill.watch(
           Drill.VIGIL,
           () -> assertThat(drill.recorder.askAt(0, Drill.FRESH_SUMMARY).status()).isEqualTo(503));
-      assertThat(drill.awaitStatus("a status", _ -> true).whole()).isFalse();
+      Status warned =
+          drill.awaitStatus(
+              "a warning",
+              status -> status.warnings().toString().contains("lost acknowledged links"));
+      assertThat(warned.whole()).isFalse();
       assertThat(Oracle.judge(drill.recorder.workload(), drill.recorder.stop()).examples())
           .isEmpty();
     }
@@ -143,6 +158,14 @@ class RepairIT {
       drill.bringBack(2);
       drill.finish();
     }
+  }
+
+  /** These two are neighbours, and so a majority of two shards. */
+  private static List<Integer> outsideControl(Drill drill) {
+    return drill.awaitStatus("a whole cluster", Status::whole).nodes().stream()
+        .filter(node -> !node.control())
+        .map(Status.Node::id)
+        .toList();
   }
 
   private static boolean hasAllCopiesWithout(List<Integer> gone, Status status) {
