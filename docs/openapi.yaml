@@ -10,7 +10,7 @@ info:
     that only grows, and every answer describes exactly the graph at one watermark.
 
     Every node serves every request, never redirects, and answers or refuses within 5 seconds.
-    Refusals are RFC 9457 problems with a stable `code`. Send a request again after 408, 429 or 503.
+    Refusals are RFC 9457 problems with a stable `code`. Send a request again after 429 or 503.
 
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
     only `&` separates parameters. An unknown parameter or body field gets 422, an unknown path 404,
@@ -98,7 +98,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -345,7 +344,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Lookup"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -388,7 +386,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Order"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -447,7 +444,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/DryRun"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -490,7 +486,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Order"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -569,7 +564,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Order"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -647,7 +641,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Policies"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -713,7 +706,6 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Roll"}
         "404": {$ref: "#/components/responses/NotFound"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -782,7 +774,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Tokens"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -868,7 +859,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -899,7 +889,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Order"}
-        "408": {$ref: "#/components/responses/Timeout"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -1022,13 +1011,6 @@ components:
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
-    Timeout:
-      description: The body arrived too slowly. Nothing was saved.
-      headers:
-        Retry-After: {$ref: "#/components/headers/RetryAfter"}
-      content:
-        application/problem+json:
-          schema: {$ref: "#/components/schemas/Problem"}
     Conflict:
       description: It conflicts with something earlier; `code` says what.
       content:
@@ -1045,7 +1027,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Backpressure:
-      description: Backpressure. Nothing was saved. Send it again.
+      description: Backpressure, or a body that arrived too slowly. Nothing was saved. Send it again.
       headers:
         Retry-After: {$ref: "#/components/headers/RetryAfter"}
       content:

@@ -29,7 +29,9 @@ room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
 
 A fixed minimum rate lets a client send 15 MB at once and then hold it with a trickle. So in every
 five seconds a body must grow by a sixteenth of what it holds (`Pace`). Patience is counted in ticks
-of the event loop, so that a node that was paused does not answer its clients with 408.
+of the event loop, so that a node that was paused does not refuse its clients as slow. The
+first version still did: its timer ran at a fixed rate, and the ticks missed in a cold start came in a
+burst. It also refused with 408, which the contract does not tell clients to send again; now it is 429.
 
 Heads are not in the budget, yet an unfinished one pins a read buffer in direct memory. At most 128
 connections may have a head that is unfinished, or long and waiting for its body.

@@ -32,7 +32,7 @@ class Refusal(Exception):
     @property
     def is_temporary(self):
         """Whether the same request may succeed later."""
-        return self.status in (408, 429) or self.status >= 500
+        return self.status == 429 or self.status >= 500
 
 
 class Client:

@@ -6,7 +6,7 @@ public enum Code {
   FORBIDDEN(403),
   NOT_FOUND(404),
   METHOD_NOT_ALLOWED(405),
-  REQUEST_TIMEOUT(408),
+
   /** That sequence is known, with another body. */
   SEQUENCE_REUSED(409),
   SEQUENCE_TOO_OLD(409),
@@ -18,6 +18,8 @@ public enum Code {
   INVALID_PREDICATE(422),
   INVALID_REQUEST(422),
   BACKPRESSURE(429),
+  /** The body did not arrive in time, by the sender's fault or the node's. Nothing was saved. */
+  REQUEST_TIMEOUT(429),
   DISK_FULL(429),
   TOO_MANY_PRODUCERS(429),
   /** No sure answer now: an election, a partition or a node that is starting. */
@@ -38,6 +40,6 @@ public enum Code {
 
   /** Whether the same request may succeed later. */
   public boolean isTemporary() {
-    return status == 429 || status == 503 || status == 408;
+    return status == 429 || status == 503;
   }
 }

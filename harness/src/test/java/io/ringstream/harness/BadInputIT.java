@@ -115,7 +115,7 @@ class BadInputIT {
 
     for (Connection connection : stalled) {
       try (connection) {
-        assertProblem(connection.receive(), 408, "request_timeout");
+        assertProblem(connection.receive(), 429, "request_timeout");
       }
     }
   }

@@ -109,7 +109,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void listen(String host, int port) {
-    vertx.setPeriodic(limits.tickMillis(), _ -> connections.tick());
+    tickLater();
     vertx
         .createHttpServer(serverOptions())
         .connectionHandler(connections::accept)
@@ -120,6 +120,16 @@ public final class Gateway implements AutoCloseable {
         .toCompletionStage()
         .toCompletableFuture()
         .join();
+  }
+
+  /** Not a periodic timer, whose missed ticks would come in a burst before any socket is read. */
+  private void tickLater() {
+    vertx.setTimer(
+        limits.tickMillis(),
+        _ -> {
+          tickLater();
+          connections.tick();
+        });
   }
 
   private void begin(HttpServerRequest request) {

@@ -58,7 +58,7 @@ class OverloadOverHttpTest extends GatewayFixture {
   }
 
   @Test
-  void aStalledBodyGets408AndLosesItsRoom() throws Exception {
+  void aStalledBodyIsRefusedAndLosesItsRoom() throws Exception {
     start(new Limits(ROOM, 100, 10, 2, 50, NEVER_MILLIS));
     Wire wire = connect().head(POST, "Content-Length: 500000").write(new byte[400_000]);
 
