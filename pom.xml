@@ -23,6 +23,7 @@
     <module>console</module>
     <module>server</module>
     <module>cli</module>
+    <module>dist</module>
     <module>harness</module>
   </modules>
 

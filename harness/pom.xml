@@ -84,6 +84,16 @@
   <profiles>
     <profile>
       <id>long</id>
+      <dependencies>
+        <!-- So that the archive is built before the test that installs it. -->
+        <dependency>
+          <groupId>io.ringstream</groupId>
+          <artifactId>ringstream-dist</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
       <properties>
         <excludedGroups/>
       </properties>

@@ -26,6 +26,7 @@ import io.ringstream.cli.order.PolicyCommand;
 import io.ringstream.cli.order.TagCommand;
 import io.ringstream.cli.remote.ConsoleCommand;
 import io.ringstream.cli.send.SendCommand;
+import io.ringstream.cli.terminal.CompletionCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
@@ -91,7 +92,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       LocalCommand.class,
       NodeCommand.class,
-      CheckCommand.class
+      CheckCommand.class,
+      CompletionCommand.class
     })
 public final class Main {
   @Option(

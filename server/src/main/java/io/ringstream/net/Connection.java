@@ -1,5 +1,6 @@
 package io.ringstream.net;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int SLICE_BYTES = 128 * 1024;
+
+  /** A peer that is refused calls again many times a second. */
+  private static final RateLimiter COMPLAINTS = RateLimiter.create(0.1);
 
   private final Frame.Reader reader = new Frame.Reader();
   private final Deque<ByteBuf> unsent = new ArrayDeque<>();
@@ -93,11 +97,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException) && COMPLAINTS.tryAcquire()) {
       LOG.warn(
           "Closing the connection with {}: {}",
           context.channel().remoteAddress(),
-          cause.toString());
+          cause instanceof IllegalArgumentException ? cause.getMessage() : cause.toString());
     }
     context.close();
   }

@@ -8,10 +8,23 @@ record Hello(int protocol, String cluster, int to) {
     return new Frame(Frame.Kind.HELLO, 0, "", Wire.encode(this));
   }
 
+  /** What it throws goes into the log as it is, so it quotes no text of the other side's. */
   void require(Frame frame) {
-    if (frame.kind() != Frame.Kind.HELLO || !equals(Wire.decode(frame.body(), Hello.class))) {
+    if (frame.kind() != Frame.Kind.HELLO) {
+      throw new IllegalArgumentException("it did not say hello");
+    }
+    Hello other = Wire.decode(frame.body(), Hello.class);
+    if (other.protocol() != protocol) {
       throw new IllegalArgumentException(
-          "it belongs to another cluster, speaks another version, or wants another node");
+          "it speaks protocol %d, and this node %d: run the same release on both"
+              .formatted(other.protocol(), protocol));
+    }
+    if (!cluster.equals(other.cluster())) {
+      throw new IllegalArgumentException("it belongs to another cluster");
+    }
+    if (other.to() != to) {
+      throw new IllegalArgumentException(
+          "it takes node %d's address for that of node %d".formatted(to, other.to()));
     }
   }
 }

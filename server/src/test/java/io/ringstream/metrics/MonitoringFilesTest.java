@@ -2,6 +2,7 @@ package io.ringstream.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,15 @@ class MonitoringFilesTest {
   void everyAlertHasATest() throws IOException {
     assertThat(find(ALERT, "dist/monitoring/alerts.test.yml"))
         .hasSameElementsAs(find(ALERT, ALERTS));
+  }
+
+  @Test
+  void theGuidesExplainEveryAlertMetricAndSetting() throws IOException {
+    assertThat(find(ALERT, "docs/watching.md")).hasSameElementsAs(find(ALERT, ALERTS));
+    assertThat(find("ringstream_\\w+", "docs/watching.md"))
+        .hasSameElementsAs(Stream.of(Metric.values()).map(Metric::fullName).toList());
+    assertThat(find("(?m)(?<=^\\| `)[a-z0-9-]+(?=` )", "docs/operations.md"))
+        .containsAll(Stream.of(Setting.values()).map(Setting::key).toList());
   }
 
   private static List<String> find(String pattern, String file) throws IOException {

@@ -1,0 +1,77 @@
+# NOT RUN: no Kubernetes cluster was at hand when this was written.
+#
+#   ringstream init --dir keys --set data=/var/lib/ringstream --set listen=0.0.0.0 \
+#     ringstream-{0,1,2}.ringstream.default.svc
+#   tar -czf nodes.tar.gz -C keys node-0 node-1 node-2
+#   kubectl create secret generic ringstream-nodes --from-file=nodes.tar.gz
+#   kubectl apply -f kubernetes.yaml
+#
+# Pod N is node N, and every pod can read every node's key. To grow: "init --add", the secret again,
+# more replicas, and "ringstream nodes add". Drain and remove a node before lowering the replicas.
+apiVersion: v1
+kind: Service
+metadata: {name: ringstream}
+spec:
+  clusterIP: None
+  # The nodes must find each other before any of them can be ready.
+  publishNotReadyAddresses: true
+  selector: {app: ringstream}
+  ports:
+    - {name: https, port: 7400}
+    - {name: peers, port: 7401}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: ringstream}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: ringstream}}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: ringstream}
+spec:
+  serviceName: ringstream
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector: {matchLabels: {app: ringstream}}
+  template:
+    metadata: {labels: {app: ringstream}}
+    spec:
+      securityContext: {runAsUser: 7400, runAsNonRoot: true, fsGroup: 7400}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: {matchLabels: {app: ringstream}}
+      containers:
+        - name: node
+          image: ringstream
+          command:
+            - bash
+            - -ec
+            - |
+              tar -xzf /secret/nodes.tar.gz -C /tmp "node-${HOSTNAME##*-}"
+              exec ringstream node --config "/tmp/node-${HOSTNAME##*-}/node.conf"
+          # Keep the memory equal to the memory setting.
+          resources:
+            requests: {cpu: "1", memory: 2Gi}
+            limits: {memory: 2Gi}
+          livenessProbe:
+            httpGet: {path: /healthz, port: 7400, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: 7400, scheme: HTTPS}
+            timeoutSeconds: 5
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/ringstream}
+            - {name: nodes, mountPath: /secret, readOnly: true}
+      volumes:
+        - {name: nodes, secret: {secretName: ringstream-nodes}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 100Gi}}
