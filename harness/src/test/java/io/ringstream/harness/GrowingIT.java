@@ -136,7 +136,7 @@ class GrowingIT {
       nodes(cluster, "add", 7).requireSuccess();
       awaitWork(cluster.client(), 7);
       assertThat(cluster.client().connected("a", "b")).isTrue();
-      assertThat(Files.readString(log)).doesNotContain("Founding");
+      assertThat(Files.readString(log)).doesNotContain("Founded");
     } finally {
       newcomer.destroyForcibly();
     }

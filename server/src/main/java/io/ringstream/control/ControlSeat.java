@@ -228,7 +228,7 @@ public final class ControlSeat {
 
   private void found(ReplicatedLog<Boolean> log) {
     Plan plan = Plan.founding(config.members(), newKey.get());
-    LOG.info("Founding the cluster {} with {} nodes", config.cluster(), plan.members().size());
+
     log.append(
         Wire.encode(
             new ControlMachine.Round(

@@ -36,7 +36,7 @@ public final class Main {
     } catch (StartFailure failure) {
       System.err.println(failure.getMessage());
       System.exit(2);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | LinkageError failure) {
       throw Halt.because("the node could not start", failure);
     }
   }
