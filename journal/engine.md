@@ -17,7 +17,7 @@ Measured before the build, on three nodes of one core, with synced entries of 16
 | BookKeeper 4.18, plus ZooKeeper | 163–230 | 18–40 ms | not measured |
 
 Ratis is the only one that embeds. Its cost is by the entry, so a leader appends one entry at a time,
-every 15 to 36 ms, with all that has arrived meanwhile.
+with all that has arrived meanwhile (see [cost-of-a-link.md](cost-of-a-link.md)).
 
 ## Ratis without gRPC
 

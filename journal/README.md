@@ -1,0 +1,31 @@
+# Journal
+
+One file for each decision that shaped Ringstream: the problem, the options and their numbers, what
+failed, and the wrong guesses. Where an option was only reasoned about, the entry says so.
+
+**The shape of the system**
+
+- [Why a cluster, and why links live on disk](cluster-and-disk.md)
+- [Which engine replicates the logs](engine.md)
+- [How entities and groups are named](names.md)
+- [Segments](segments.md)
+- [Predicates](predicates.md)
+
+**Failures**
+
+- [A member that comes back with an old disk](old-disks.md)
+- [Repairing the ring, and filling it](ring-repair.md)
+- [The oracle](oracle.md), [the fault suite](faults.md) and [the seeded simulation](simulation.md)
+
+**Speed**
+
+- [Where a node's one core goes](cost-of-a-link.md)
+- [The sieve](sieve.md)
+- [Admitting requests at the gateway](admission.md)
+
+**Sensors, analysts and operators**
+
+- [Reading what sensors send](formats.md), [sending files](sending-files.md), [Kafka and the shippers](shippers.md)
+- [The shape of the graph](shape.md) and [the console](console.md)
+- [Tokens and the audit log](tokens.md), [TLS](tls.md) and [metrics](metrics.md)
+- [Starting and stopping nodes](launcher.md)
