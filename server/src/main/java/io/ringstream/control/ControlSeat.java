@@ -230,12 +230,21 @@ public final class ControlSeat {
     Plan plan = Plan.founding(config.members(), newKey.get());
 
     log.append(
-        Wire.encode(
-            new ControlMachine.Round(
-                1,
-                Revision.of(plan, 0),
-                ControlState.Ledger.empty(plan.shards().size()),
-                List.of())));
+            Wire.encode(
+                new ControlMachine.Round(
+                    1,
+                    Revision.of(plan, 0),
+                    ControlState.Ledger.empty(plan.shards().size()),
+                    List.of())))
+        .thenAccept(
+            counted -> {
+              if (counted) {
+                LOG.info(
+                    "Founded the cluster {} with {} nodes",
+                    config.cluster(),
+                    plan.members().size());
+              }
+            });
   }
 
   /** Begins or ends the reign, as the log's leadership comes and goes. */
