@@ -15,11 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands, typed into a shell. The tests share a cluster, and each has its own entities. */
+@Tag("long")
 class CommandsIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
   private static LocalCluster cluster;

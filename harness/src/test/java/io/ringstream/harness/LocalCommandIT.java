@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code ringstream local} promises about processes. */
+@Tag("long")
 class LocalCommandIT {
   @TempDir Path dir;
   @AutoClose final PortBlock ports = PortBlock.claim();
