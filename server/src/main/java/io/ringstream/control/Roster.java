@@ -4,7 +4,6 @@ import io.ringstream.config.Member;
 import io.ringstream.forest.Extent;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.stream.IntStream;
 final class Roster {
   static final long SILENCE_MILLIS = 2_000;
   private static final long SUSPICION_MILLIS = 5_000;
+  private static final long SHORT_FOR_MILLIS = 12_000;
   private static final int MAX_ANNOUNCEMENTS = 4096;
 
   private final LongSupplier clock;
@@ -26,7 +26,7 @@ final class Roster {
 
   private final Map<Integer, Announcement> announcements = new TreeMap<>();
 
-  private final BitSet shortShards = new BitSet();
+  private final Map<Integer, Long> shortAt = new TreeMap<>();
 
   private record Heard(Vitals vitals, long atMillis) {}
 
@@ -64,11 +64,17 @@ final class Roster {
    * Notes whether a shard's leader has less than was acknowledged, which only lost disks explain.
    */
   void noteShort(int shard, boolean isShort) {
-    shortShards.set(shard, isShort);
+    if (isShort) {
+      shortAt.put(shard, clock.getAsLong());
+    } else {
+      shortAt.remove(shard);
+    }
   }
 
+  /** A deposed leader may say so once, by mistake; a shard that has lost links keeps saying it. */
   IntStream shortShards() {
-    return shortShards.stream();
+    shortAt.values().removeIf(at -> clock.getAsLong() - at > SHORT_FOR_MILLIS);
+    return shortAt.keySet().stream().mapToInt(Integer::intValue);
   }
 
   /** Another node cannot reach it, though control may. */

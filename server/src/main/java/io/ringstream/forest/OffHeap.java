@@ -23,6 +23,9 @@ final class OffHeap implements AutoCloseable {
   private static final int PRIVATE_ANONYMOUS = 0x22;
   private static final int HUGE_PAGES = 14;
 
+  /** So little is not worth a mapping. A simulation makes thousands, and kills their owners. */
+  private static final int MAX_HEAP_BYTES = 64 * 1024;
+
   private final MemorySegment segment;
   private final Runnable release;
 
@@ -45,6 +48,11 @@ final class OffHeap implements AutoCloseable {
 
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed when this is.
   OffHeap(long bytes) {
+    if (bytes <= MAX_HEAP_BYTES) {
+      segment = MemorySegment.ofArray(new byte[(int) bytes]);
+      release = () -> {};
+      return;
+    }
     if (!LINUX) {
       Arena arena = Arena.ofShared();
       segment = arena.allocate(bytes, Long.BYTES);

@@ -21,7 +21,8 @@ public final class Configs {
         members,
         "127.0.0.1",
         data,
-        MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE),
+        // A forest this small has sieves that forget all the time.
+        new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 373 * MemoryBudget.MIB, 64 * 1024),
         replaceAfter,
         scrubEvery,
         Long.MAX_VALUE,
