@@ -59,3 +59,11 @@ Seeds 1 to 120 all passed, with 20,174 batches, 13,090 answers, 1,910 seals, 530
 269 orders failed, 2,057 elections, 915 snapshot jumps, 373 changes of members, 254 partitions and 228 power losses. Seals, rebuilds and overflows are counted
 by the requests for them, so a repeated request counts again. A seed took 1.4 s of CPU on an overloaded machine, with the quick compiler alone.
 A run of more than 500 seeds fails if any kind of event never happened.
+
+## Three thousand seeds
+
+The first sweep that long, on free cores, found a fresh bug in 11 of its first 750 seeds. The status had
+just learned to say that a shard has lost links, and a deposed leader's one late report made it say so for
+good. The sweep also took 106 GB, since a crashed node's sieves were never unmapped. With both mended, at
+badc3bc, seeds 1 to 3,000 passed in 138 s on about 20 cores: 515,011 batches, 377,046 answers, 44,395 seals,
+12,557 new layouts and 9,181 cuts. Of the runs that ended with a full ring, 464 of 1,047 were stranded.
