@@ -59,3 +59,9 @@ The process never held more than 451 MB.
   a third of the core above.
 - A sender is its producer's name, so a client that invents names gets a share for each.
 - The places for questions are capped, but not shared out by client.
+
+## Taking turns was not enough
+
+With the ring slowed to 22,000 links a second and eight producers flooding, a quiet one got as many 429s
+a batch as they did (2.75 against 3.33, and 3.69 against 3.32). A round of turns took two seconds, a batch
+waits one, and each retry joined at the back. Newcomers now go first (`Rota`), as new flows do in FQ-CoDel.

@@ -4,15 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Predicate;
 
 /** A queue in which tokens take turns, and within each token's turns its clients do. */
 public final class Turns<T extends Turns.Item> {
-  private final SequencedMap<String, Party<T>> tokens = new LinkedHashMap<>();
+  private final Rota<Party<T>> tokens = new Rota<>();
 
   /** Something that waits. */
   public interface Item {
@@ -23,7 +21,7 @@ public final class Turns<T extends Turns.Item> {
   }
 
   private static final class Party<T> {
-    final SequencedMap<String, Line<T>> clients = new LinkedHashMap<>();
+    final Rota<Line<T>> clients = new Rota<>();
     long weight;
   }
 
@@ -37,8 +35,8 @@ public final class Turns<T extends Turns.Item> {
   }
 
   public void add(T item) {
-    Party<T> party = tokens.computeIfAbsent(item.sender().token(), _ -> new Party<>());
-    Line<T> line = party.clients.computeIfAbsent(item.sender().client(), _ -> new Line<>());
+    Party<T> party = tokens.findOrAdd(item.sender().token(), Party::new);
+    Line<T> line = party.clients.findOrAdd(item.sender().client(), Line::new);
     line.items.add(item);
     line.weight += item.weight();
     party.weight += item.weight();
@@ -46,12 +44,9 @@ public final class Turns<T extends Turns.Item> {
 
   /** The oldest item of the sender whose turn it is. There must be one. */
   public T takeNext() {
-    var token = tokens.firstEntry();
-    Party<T> party = token.getValue();
-    var client = party.clients.firstEntry();
-    tokens.putLast(token.getKey(), party);
-    party.clients.putLast(client.getKey(), client.getValue());
-    return taken(party, client.getValue(), client.getValue().items.removeFirst());
+    Party<T> party = tokens.next();
+    Line<T> line = party.clients.next();
+    return taken(party, line, line.items.removeFirst());
   }
 
   /**
@@ -59,9 +54,10 @@ public final class Turns<T extends Turns.Item> {
    * have: of another token if one is greedier, or else of another client of its own.
    */
   public Optional<T> takeFromGreedier(Sender sender, long moreWeight) {
-    Party<T> own = tokens.getOrDefault(sender.token(), new Party<>());
-    long ownLine = own.clients.getOrDefault(sender.client(), new Line<>()).weight;
-    return tokens.values().stream()
+    Party<T> own = tokens.find(sender.token()).orElseGet(Party::new);
+    long ownLine = own.clients.find(sender.client()).orElseGet(Line::new).weight;
+    return tokens
+        .all()
         .filter(party -> party.weight > own.weight + moreWeight)
         .max(Comparator.comparingLong(party -> party.weight))
         .flatMap(party -> takeFromHeaviest(party, 0))
@@ -71,8 +67,8 @@ public final class Turns<T extends Turns.Item> {
   /** Takes from the front of every line for as long as {@code isDue} holds. */
   public List<T> takeWhile(Predicate<T> isDue) {
     var due = new ArrayList<T>();
-    for (Party<T> party : List.copyOf(tokens.values())) {
-      for (Line<T> line : List.copyOf(party.clients.values())) {
+    for (Party<T> party : tokens.all().toList()) {
+      for (Line<T> line : party.clients.all().toList()) {
         while (!line.items.isEmpty() && isDue.test(line.items.getFirst())) {
           due.add(taken(party, line, line.items.removeFirst()));
         }
@@ -82,7 +78,9 @@ public final class Turns<T extends Turns.Item> {
   }
 
   private Optional<T> takeFromHeaviest(Party<T> party, long aboveWeight) {
-    return party.clients.values().stream()
+    return party
+        .clients
+        .all()
         .filter(line -> line.weight > aboveWeight)
         .max(Comparator.comparingLong(line -> line.weight))
         .map(line -> taken(party, line, line.items.removeLast()));

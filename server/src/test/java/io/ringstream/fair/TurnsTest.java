@@ -21,6 +21,17 @@ class TurnsTest {
   }
 
   @Test
+  void aNewcomerDoesNotWaitBehindTheFloodsThatHaveHadTurns() {
+    for (String flood : List.of("one", "two", "one", "two")) {
+      add(flood, 0);
+    }
+    queue.takeNext();
+    queue.takeNext();
+    Waiting quiet = add("quiet", 1);
+    assertThat(queue.takeNext()).isEqualTo(quiet);
+  }
+
+  @Test
   void theSenderWithTheMostGivesUpItsNewestButOnlyToOneThatWouldHaveLess() {
     add("quiet", 0);
     add("flood", 1);
