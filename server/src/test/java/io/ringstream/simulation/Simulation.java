@@ -190,16 +190,29 @@ final class Simulation {
     }
     world.happened(Event.FULL_RING_STRANDED, "");
     demand(
-        "a status",
+        "a refusal of a stale question, for the same reason",
+        met ->
+            analysts
+                .summary()
+                .ask(
+                    new Freshness(true, 0),
+                    answer -> tell(met, answer, false),
+                    refusal -> tell(met, refusal, refusal.code() == Code.RING_FULL)));
+    demand(
+        "a status that warns of it",
         met ->
             fleet.ask(
                 Cluster::status,
-                status -> tell(met, status, status.whole()),
+                status -> tell(met, status, status.whole() && warnsOfNoAnswers(status)),
                 refusal -> tell(met, refusal, false)));
     boolean repaired = ((Status) lastWord).generations().getFirst().layout() > 2;
     assertThat(repaired || !oracle.hasAnsweredSinceLastOrder())
         .as("a full ring has reason to give no stale answers")
         .isTrue();
+  }
+
+  private static boolean warnsOfNoAnswers(Status status) {
+    return status.warnings().stream().anyMatch(text -> text.contains("all questions are refused"));
   }
 
   private void demandEveryKindOfAnswer(Freshness freshness) {
