@@ -4,15 +4,14 @@ package io.ringstream.control;
  * Keeps the ring's lag bounded, by telling the shards how many links they may take.
  *
  * <p>The ring may be about a second behind, at its recent speed. When it is further behind, as
- * after a repair, the shards get most but not all of what it takes in, so that it gains and yet
- * ingest goes on. A ring that stands still throttles nobody, since waiting for it would not help
- * it.
+ * after a repair, the shards get a quarter of what it takes in, so that it gains and yet ingest
+ * goes on. A ring that stands still throttles nobody, since waiting for it would not help it.
  */
 final class Throttle {
   static final long UNLIMITED = Long.MAX_VALUE;
   private static final long MIN_LAG_LINKS = 250_000;
   private static final long LAG_MILLIS = 1_000;
-  private static final double SHARE_WHILE_BEHIND = 0.75;
+  private static final double SHARE_WHILE_BEHIND = 0.25;
 
   private long lastFed = -1;
   private long lastSaved;

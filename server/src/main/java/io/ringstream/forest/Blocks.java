@@ -114,16 +114,35 @@ final class Blocks implements AutoCloseable {
 
   /** Adds a label that is not here yet, as a set of {@code size} entities. There must be room. */
   int add(long high, long low, long size) {
+    int block = append(high, low, size);
+    enter(block);
+    return block;
+  }
+
+  /** Like {@link #add}, but the block cannot be found until {@link #enterFrom} has been called. */
+  int append(long high, long low, long size) {
     int block = count++;
     blocks.set(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES, high);
     blocks.set(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES + 8, low);
     makeRoot(block, size, block);
-    long slot = home(low);
-    while (index.getAtIndex(JAVA_INT_UNALIGNED, slot) != 0) {
-      slot = after(slot);
-    }
-    index.setAtIndex(JAVA_INT_UNALIGNED, slot, tag(low) | (block + 1));
     return block;
+  }
+
+  /**
+   * Puts appended blocks into the index, a run at a time, for the reason {@link #findAll} gives.
+   */
+  void enterFrom(int first) {
+    for (int from = first; from < count; from += WARM_AHEAD) {
+      int to = Math.min(count, from + WARM_AHEAD);
+      long sum = 0;
+      for (int block = from; block < to; block++) {
+        sum += index.getAtIndex(JAVA_INT_UNALIGNED, home(low(block)));
+      }
+      warmed = sum;
+      for (int block = from; block < to; block++) {
+        enter(block);
+      }
+    }
   }
 
   int root(int block) {
@@ -199,6 +218,14 @@ final class Blocks implements AutoCloseable {
   @Override
   public void close() {
     memory.close();
+  }
+
+  private void enter(int block) {
+    long slot = home(low(block));
+    while (index.getAtIndex(JAVA_INT_UNALIGNED, slot) != 0) {
+      slot = after(slot);
+    }
+    index.setAtIndex(JAVA_INT_UNALIGNED, slot, tag(low(block)) | (block + 1));
   }
 
   /** The first block whose slot matches the label, which is nearly always the right one. */

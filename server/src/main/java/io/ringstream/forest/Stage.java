@@ -48,7 +48,7 @@ public final class Stage implements AutoCloseable {
           public void block(long high, long low, long origin) {
             fits &= blocks.count() < blocks.capacity();
             if (fits) {
-              addBlock(high, low, origin);
+              blocks.append(high, low, count(origin));
             }
           }
 
@@ -59,7 +59,9 @@ public final class Stage implements AutoCloseable {
             }
           }
         };
+    int first = blocks.count();
     history.replay(frames, replay);
+    blocks.enterFrom(first);
     return replay.fits;
   }
 
@@ -163,18 +165,20 @@ public final class Stage implements AutoCloseable {
   private void admit(Bundle bundle, int label, long address, int[] found) {
     if (found[label] == Blocks.NONE) {
       long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
-      found[label] = addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
+      found[label] =
+          blocks.add(bundle.labels[2 * label], bundle.labels[2 * label + 1], count(origin));
       history.addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
     }
   }
 
-  private int addBlock(long high, long low, long origin) {
+  /** Counts a new block, and returns its size. */
+  private long count(long origin) {
     if (origin >= 0) {
       entities++;
       groups[0]++;
       largest = Math.max(largest, 1);
     }
-    return blocks.add(high, low, origin >= 0 ? 1 : -origin);
+    return origin >= 0 ? 1 : -origin;
   }
 
   private void joinSets(int src, int srcRoot, int dst, int dstRoot) {

@@ -29,7 +29,7 @@ class ThrottleTest {
   void afterARepairTheRingGainsWhileIngestGoesOn() {
     saved = 10_000_000;
     run(10, 5_000_000, 1_000_000);
-    assertThat(saved - 10_000_000).isBetween(7_000_000L, 8_000_000L);
+    assertThat(saved - 10_000_000).isBetween(2_000_000L, 3_000_000L);
     run(40, 5_000_000, 1_000_000);
     assertThat(saved - fed).isLessThan(1_100_000);
   }
