@@ -38,8 +38,14 @@ final class Network implements AutoCloseable {
   private final AtomicLong hindered = new AtomicLong();
   private volatile Conditions conditions = Conditions.PERFECT;
 
-  private record Conditions(BiPredicate<Integer, Integer> isCut, Duration delay, double loss) {
-    static final Conditions PERFECT = new Conditions((_, _) -> false, Duration.ZERO, 0);
+  private record Conditions(
+      BiPredicate<Integer, Integer> isCut, Duration delay, double loss, Narrows narrows) {
+    static final Conditions PERFECT =
+        new Conditions((_, _) -> false, Duration.ZERO, 0, Narrows.NONE);
+  }
+
+  private record Narrows(BiPredicate<Integer, Integer> isNarrow, long bytesPerSecond) {
+    static final Narrows NONE = new Narrows((_, _) -> false, Long.MAX_VALUE);
   }
 
   /** One with no bytes is the end of its stream. */
@@ -60,12 +66,17 @@ final class Network implements AutoCloseable {
 
   /** Replaces the last conditions, and returns once some bytes have been held up. */
   void cut(BiPredicate<Integer, Integer> fromTo) {
-    impose(new Conditions(fromTo, Duration.ZERO, 0));
+    impose(new Conditions(fromTo, Duration.ZERO, 0, Narrows.NONE));
   }
 
   /** A lost packet holds up its stream until it is sent again, and some break the connection. */
   void degrade(Duration delay, double loss) {
-    impose(new Conditions((_, _) -> false, delay, loss));
+    impose(new Conditions((_, _) -> false, delay, loss, Narrows.NONE));
+  }
+
+  /** Each connection between those nodes carries no more than that. */
+  void narrow(BiPredicate<Integer, Integer> fromTo, long bytesPerSecond) {
+    impose(new Conditions((_, _) -> false, Duration.ZERO, 0, new Narrows(fromTo, bytesPerSecond)));
   }
 
   void heal() {
@@ -147,6 +158,11 @@ final class Network implements AutoCloseable {
     if (now.delay().isPositive()) {
       hindered.incrementAndGet();
       Thread.sleep(now.delay().minusNanos(System.nanoTime() - packet.sentNanos()));
+    }
+    if (now.narrows().isNarrow().test(from, to)) {
+      hindered.incrementAndGet();
+      Thread.sleep(
+          Duration.ofSeconds(packet.bytes().length).dividedBy(now.narrows().bytesPerSecond()));
     }
     double luck = ThreadLocalRandom.current().nextDouble();
     if (luck < now.loss()) {
