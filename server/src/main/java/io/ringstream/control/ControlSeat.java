@@ -131,8 +131,8 @@ public final class ControlSeat {
     endpoint.serve(Read.class, _ -> reign().read());
     endpoint.serve(AskStatus.class, request -> reign().status(request));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
-    endpoint.loop().every(config.scrubEvery().toMillis(), seat::scrub);
-    endpoint.loop().every(config.scrubEvery().toMillis(), briefing::scrub);
+    endpoint.loop().afterEvery(config.scrubEvery().toMillis(), seat::scrub);
+    endpoint.loop().afterEvery(config.scrubEvery().toMillis(), briefing::scrub);
   }
 
   public boolean reigns() {

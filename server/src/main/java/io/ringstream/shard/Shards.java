@@ -76,7 +76,7 @@ public final class Shards {
     main.serve(Save.class, this::save);
     briefing.watch(main.loop(), this::arrange);
     main.loop()
-        .every(
+        .afterEvery(
             config.scrubEvery().toMillis(),
             () -> copies.values().forEach(copy -> copy.seat.scrub()));
     main.loop().every(TICK_MILLIS, () -> copies.forEach(this::tick));
