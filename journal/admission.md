@@ -65,3 +65,7 @@ The process never held more than 451 MB.
 With the ring slowed to 22,000 links a second and eight producers flooding, a quiet one got as many 429s
 a batch as they did (2.75 against 3.33, and 3.69 against 3.32). A round of turns took two seconds, a batch
 waits one, and each retry joined at the back. Newcomers now go first (`Rota`), as new flows do in FQ-CoDel.
+
+That still left the case of few, large batches. On a starved machine, one flood batch of 100,000 links
+used up a shard's credit for seconds, and 13 of the 14 refusals that a producer of single links got were for
+that. Small batches may now overdraw the credit (`Overdraft`), by a sixteenth of what has gone in.

@@ -43,6 +43,7 @@ final class Intake {
   private final ControlClient control;
   private final Lobby lobby;
   private final Limits limits;
+  private final Overdraft overdraft = new Overdraft();
   private final Deque<Logging> logging = new ArrayDeque<>();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
   private List<Stamp> stamps = List.of();
@@ -160,7 +161,8 @@ final class Intake {
     for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!logging.isEmpty() || mayTakeMore()); ) {
       if (logging.isEmpty()) {
         Waiting batch = lobby.takeNext();
-        batch.pieces().forEach(piece -> logging.add(new Logging(batch, piece)));
+        overdraft.earn(batch.links());
+        log(batch);
       }
       taken.add(logging.remove());
       bytes += taken.getLast().piece().bytes();
@@ -181,6 +183,10 @@ final class Intake {
           abandon(taken);
           end();
         });
+  }
+
+  private void log(Waiting batch) {
+    batch.pieces().forEach(piece -> logging.add(new Logging(batch, piece)));
   }
 
   private void applied(List<Logging> taken, List<Receipt> receipts) {
@@ -269,6 +275,9 @@ final class Intake {
     linksSinceReport -= linksReported;
     diskFull = covered.diskFull();
     unacknowledged.removeIf(this::acknowledge);
+    if (!diskFull && !mayTakeMore()) {
+      lobby.takeWhile(batch -> overdraft.spend(batch.links())).forEach(this::log);
+    }
     proceed();
   }
 

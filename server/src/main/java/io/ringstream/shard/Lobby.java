@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,11 @@ final class Lobby {
   /** It keeps its room until it is {@link #release}d. */
   Waiting takeNext() {
     return queue.takeNext();
+  }
+
+  /** Senders' next batches, for as long as {@code fits} takes them. They too keep their room. */
+  List<Waiting> takeWhile(Predicate<Waiting> fits) {
+    return queue.takeWhile(fits);
   }
 
   void release(Waiting batch) {

@@ -17,4 +17,8 @@ record Waiting(
   public long weight() {
     return bytes;
   }
+
+  long links() {
+    return pieces.stream().mapToLong(Piece::links).sum();
+  }
 }
