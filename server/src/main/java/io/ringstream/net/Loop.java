@@ -27,6 +27,11 @@ public interface Loop extends Executor {
         });
   }
 
+  /** Like {@link #every}, but not now. */
+  default void afterEvery(long millis, Runnable task) {
+    after(millis, () -> every(millis, task));
+  }
+
   /** Carries on, on this loop, when {@code future} is complete. */
   default <T> void when(
       CompletableFuture<T> future, Consumer<T> succeeded, Consumer<Throwable> failed) {
