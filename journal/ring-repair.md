@@ -38,3 +38,9 @@ the same request with other numbers. It costs one more round trip for each water
 
 The first run with more than one stage stopped for good at the first seal. Parcels were numbered by the
 head, and a stage that opened late waited for parcel 0. They are now also numbered hop by hop.
+
+Repair was far slower than worked out. With stages of 20 million blocks and a scan that the ring was
+already behind, fresh answers took 37 and 43 s to come back. Two causes were found by reading. Replay waited
+for memory once for each block. And a ring that is behind let the shards have three quarters of its
+speed, so that it needed four times its outage to catch up; that is now a quarter. See
+[the measurements](../docs/performance.md).
