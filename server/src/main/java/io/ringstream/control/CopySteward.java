@@ -45,14 +45,28 @@ final class CopySteward {
     }
   }
 
+  /**
+   * The others delete their copies on this word, so it takes every member's, given under the
+   * present plan: a deposed leader may still name the members of long ago, and the target may be
+   * those again.
+   */
   private boolean hasArrived(Plan plan, int group) {
-    List<Integer> target = plan.placement(group).target();
-    return target.stream().allMatch(node -> roster.hasCompleteCopy(node, group))
-        && roster
-            .leaderOf(plan, group)
-            .flatMap(leader -> roster.copy(leader, group))
-            .filter(copy -> copy.members().equals(Set.copyOf(target)))
-            .isPresent();
+    Set<Integer> target = Set.copyOf(plan.placement(group).target());
+    return target.stream()
+        .allMatch(
+            node ->
+                roster
+                    .vitals(node)
+                    .filter(vitals -> vitals.planVersion() == plan.version())
+                    .flatMap(vitals -> vitals.copy(group))
+                    .filter(copy -> copy.complete() && copy.members().equals(target))
+                    .isPresent());
+  }
+
+  /** A move that can still finish is let finish, or it might do so after it was called off. */
+  private boolean mustGo(Plan plan, Placement placement, int node) {
+    return roster.silentMillis(node) >= replaceAfterMillis
+        || (!plan.workers().contains(node) && (placement.isAtRest() || roster.isDown(node)));
   }
 
   /** A better target, if a member must go or there are too few. It differs by one node. */
@@ -60,10 +74,7 @@ final class CopySteward {
     var target = new ArrayList<>(placement.target());
     int leaver =
         IntStream.range(0, target.size())
-            .filter(
-                i ->
-                    !plan.workers().contains(target.get(i))
-                        || roster.silentMillis(target.get(i)) >= replaceAfterMillis)
+            .filter(i -> mustGo(plan, placement, target.get(i)))
             .findFirst()
             .orElse(-1);
     if (leaver < 0 && (target.size() >= Plan.COPIES || !placement.isAtRest())) {
