@@ -67,3 +67,10 @@ just learned to say that a shard has lost links, and a deposed leader's one late
 good. The sweep also took 106 GB, since a crashed node's sieves were never unmapped. With both mended, at
 badc3bc, seeds 1 to 3,000 passed in 138 s on about 20 cores: 515,011 batches, 377,046 answers, 44,395 seals,
 12,557 new layouts and 9,181 cuts. Of the runs that ended with a full ring, 464 of 1,047 were stranded.
+
+A later sweep, after unrelated changes had shuffled the runs, stuck in seeds 1190 and 1804. Both had a move
+of a shard's copy that was called off, so that the target was the old members again. Control took the move
+for undone while the group had in fact made it: once on the word of a deposed leader, and once before a
+change that was still under way went through. The node that had joined then deleted its copy, and the shard
+was left with no leader. Now every member must agree, under the present plan, and a move to a living node is
+let finish. Two in 3,000 is rare enough that more such bugs should be expected.
