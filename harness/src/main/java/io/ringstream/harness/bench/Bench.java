@@ -113,7 +113,7 @@ public final class Bench implements Callable<Integer> {
     Result result =
         cluster.urls.isEmpty()
             ? trialOnNewCluster(traffic, rate)
-            : new Trial(load, traffic, rate, null).run(cluster.runningCluster());
+            : new Trial(load, traffic, rate, cluster.runningCluster(), null).run();
     if (timeline != null) {
       Files.writeString(timeline, result.timeline());
     }
@@ -127,7 +127,7 @@ public final class Bench implements Callable<Integer> {
     LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir);
     boolean keep = true;
     try (local) {
-      Result result = new Trial(load, traffic, rate, local).run(local.client());
+      Result result = new Trial(load, traffic, rate, local.client(), local).run();
       keep = cluster.keep || !result.violations().isEmpty();
       return result;
     } finally {

@@ -90,6 +90,13 @@ public final class Experience {
         slice(questions, Exchange::receivedNanos, from, to));
   }
 
+  /** From that moment on, with the batches that were then still waiting for their answer. */
+  public Experience after(long from) {
+    Experience rest = during(from, toNanos);
+    List<Probe> waiting = probes.stream().filter(p -> p.answeredNanos() - from >= 0).toList();
+    return new Experience(from, toNanos, waiting, rest.acknowledged, rest.posts, rest.questions);
+  }
+
   public Experience second(int second) {
     long from = fromNanos + second * NANOS_PER_SECOND;
     return during(from, from + NANOS_PER_SECOND);
@@ -108,6 +115,13 @@ public final class Experience {
 
   public long sendToAckMillis(double quantile) {
     return millis(acknowledged.stream().mapToLong(s -> ackNanos(s) - s.dueNanos()), quantile);
+  }
+
+  /** The longest that any one batch took from its first try to its acknowledgement. */
+  public long longestBatchWaitMillis() {
+    return millis(
+        acknowledged.stream().mapToLong(s -> ackNanos(s) - s.exchanges().getFirst().sentNanos()),
+        1);
   }
 
   public long questionMillis(double quantile) {

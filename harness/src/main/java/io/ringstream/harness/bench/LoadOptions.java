@@ -1,8 +1,10 @@
 package io.ringstream.harness.bench;
 
 import io.ringstream.harness.history.Question;
+import io.ringstream.harness.recorder.Habits;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.workload.Traffic;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +14,6 @@ import picocli.CommandLine.Option;
 /** The load to offer, and what is to happen in the middle of it. */
 final class LoadOptions {
   private static final int SWARM_CONNECTIONS = 10_000;
-
-  enum Cut {
-    WEEKLY,
-    NAMES
-  }
 
   @Option(
       names = "--workload",
@@ -28,7 +25,8 @@ final class LoadOptions {
   @Option(
       names = "--rate",
       converter = Count.class,
-      description = "Links a second, such as 900k; a search starts there. Default: 100k.")
+      description =
+          "Links a second, such as 900k; a search starts there. With 0, --cut is timed on an idle cluster. Default: 100k.")
   long rate = 100_000;
 
   @Option(names = "--duration", description = "Seconds measured. Default: ${DEFAULT-VALUE}.")
@@ -65,8 +63,11 @@ final class LoadOptions {
 
   @Option(
       names = "--cut",
-      description = "weekly drops the first 7 days of 37; names can skip no segment.")
-  @Nullable Cut cut;
+      split = ",",
+      description =
+          "weekly drops the oldest 7 days of 37; names can skip no segment. Of several, each"
+              + " follows the purge of the one before.")
+  List<Cuts.Kind> cuts = List.of();
 
   @Option(names = "--cut-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
   double cutAt = 0.5;
@@ -85,14 +86,30 @@ final class LoadOptions {
       description = "How long a request is tried again. Default: ${DEFAULT-VALUE}.")
   long patienceSeconds = Recorder.PATIENCE.toSeconds();
 
-  @Option(names = "--kill", paramLabel = "NODE", description = "Kills that node.")
-  @Nullable Integer kill;
+  @Option(
+      names = "--insist",
+      description = "Goes on trying a node that has fallen silent. --orders implies it.")
+  boolean insist;
+
+  @Option(
+      names = "--kill",
+      paramLabel = "NODE",
+      converter = Victim.Converter.class,
+      description =
+          "Kills that node: a number, or whichever is then head, builder, sealed (and not the"
+              + " head), keeper, control-leader, shard-leader or gateway.")
+  @Nullable Victim kill;
 
   @Option(names = "--kill-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
   double killAt = 0.6;
 
   @Option(names = "--restart-after", description = "Seconds. By default the node stays away.")
   @Nullable Integer restartAfterSeconds;
+
+  Habits habits() {
+    boolean wary = !insist && orderPauseSeconds == null;
+    return new Habits(kinds, Duration.ofSeconds(patienceSeconds), wary);
+  }
 
   int connections(Traffic traffic) {
     if (connections != null) {
@@ -101,11 +118,12 @@ final class LoadOptions {
     return traffic == Traffic.SWARM ? SWARM_CONNECTIONS : 0;
   }
 
-  /** Reads 900k and 1.5M. */
+  /** Reads 900k, 1.5M and 5B. */
   static final class Count implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      String scientific = text.toLowerCase(Locale.ROOT).replace("k", "e3").replace("m", "e6");
+      String scientific =
+          text.toLowerCase(Locale.ROOT).replace("k", "e3").replace("m", "e6").replace("b", "e9");
       return Math.round(Double.parseDouble(scientific));
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
+import io.ringstream.api.Status;
 import io.ringstream.harness.bench.Trial.Moment;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.History;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +31,33 @@ final class Result {
       long rate,
       Workload workload,
       History history,
-      long startNanos) {}
+      long startNanos,
+      Pulse pulse,
+      Optional<Loss> loss) {}
 
   private final Run run;
   private final Map<Moment, Meter> meters;
+  private final Map<String, Object> findings;
   private final long warmNanos;
+  private final long endNanos;
   private final Experience whole;
   private final Experience measured;
   private final Verdict verdict;
   private final List<String> mishaps = new ArrayList<>();
 
-  Result(Run run, Map<Moment, Meter> meters, @Nullable LocalCluster local) {
+  /** {@code findings} are figures that the trial took by itself. */
+  Result(
+      Run run,
+      Map<Moment, Meter> meters,
+      Map<String, Object> findings,
+      @Nullable LocalCluster local) {
     this.run = run;
     this.meters = meters;
+    this.findings = findings;
     this.warmNanos = run.startNanos() + SECONDS.toNanos(run.load().warmUpSeconds);
     this.whole = Experience.of(run.history(), run.startNanos(), System.nanoTime());
-    this.measured =
-        whole.during(warmNanos, warmNanos + SECONDS.toNanos(run.load().durationSeconds));
+    this.endNanos = warmNanos + SECONDS.toNanos(run.load().durationSeconds);
+    this.measured = whole.during(warmNanos, endNanos);
     this.verdict = Oracle.judge(run.workload(), run.history());
     run.history().orderings().stream()
         .filter(
@@ -78,7 +90,7 @@ final class Result {
   }
 
   long achievedRate() {
-    return links(measured) / run.load().durationSeconds;
+    return links(measured) / Math.max(1, run.load().durationSeconds);
   }
 
   Map<String, Object> figures() {
@@ -95,7 +107,10 @@ final class Result {
     List<Long> orderMillis = Experience.orderMillis(run.history());
     orderMillis.stream().max(Long::compare).ifPresent(millis -> figures.put("cut_ms", millis));
     figures.put("orders_done", orderMillis.size());
-    if (!meters.isEmpty()) {
+    figures.put("lag_links_max", run.pulse().greatestLagLinks(warmNanos, endNanos));
+    figures.putAll(findings);
+    run.loss().ifPresent(loss -> figures.put("after_loss", loss.figures(whole)));
+    if (!meters.isEmpty() && run.rate() > 0) {
       addCosts(figures);
     }
     figures.put("answers_checked", verdict.answersChecked());
@@ -106,7 +121,7 @@ final class Result {
   /** CSV, one row a second, the warm-up included. */
   String timeline() {
     String header =
-        "second,links,send_to_answer_p50_ms,send_to_answer_max_ms,question_max_ms,"
+        "second,links,send_to_answer_p50_ms,send_to_answer_max_ms,question_max_ms,lag_links,"
             + String.join(",", measured.setbacks().keySet());
     return IntStream.range(0, run.load().warmUpSeconds + run.load().durationSeconds)
         .mapToObj(this::row)
@@ -118,6 +133,11 @@ final class Result {
     var cells = new ArrayList<>(List.of((long) index, links(second)));
     cells.addAll(List.of(second.sendToAnswerMillis(0.5), second.sendToAnswerMillis(1)));
     cells.add(second.questionMillis(1));
+    cells.add(
+        run.pulse()
+            .lastBefore(run.startNanos() + SECONDS.toNanos(index + 1))
+            .map(Status::lagLinks)
+            .orElse(-1L));
     cells.addAll(second.setbacks().values());
     return cells.stream().map(Object::toString).collect(joining(","));
   }
@@ -129,6 +149,7 @@ final class Result {
     Experience cold = whole.during(run.startNanos(), warmNanos);
     figures.put("cold_send_to_answer_max_ms", cold.sendToAnswerMillis(1));
     figures.put("ack_p99_ms", measured.sendToAckMillis(0.99));
+    figures.put("longest_batch_wait_ms", whole.after(warmNanos).longestBatchWaitMillis());
     figures.put("question_p99_ms", measured.questionMillis(0.99));
     figures.put("longest_without_ack_ms", measured.longestWithoutAckMillis());
     figures.put("longest_without_fresh_answer_ms", measured.longestWithoutFreshAnswerMillis());
@@ -146,7 +167,7 @@ final class Result {
 
     // Between a cut and its purge, the disks hold links that no longer count.
     Meter disks = meters.getOrDefault(Moment.BEFORE_CUT, meter(Moment.AFTER_AUDIT));
-    long stored = links(whole.during(run.startNanos(), disks.nanos()));
+    long stored = run.load().historyLinks + links(whole.during(run.startNanos(), disks.nanos()));
     figures.put("disk_bytes_per_link", ratio(disks.diskBytes(), stored));
     figures.put("segment_bytes_per_link", ratio(disks.segmentBytes(), stored));
 
@@ -169,6 +190,9 @@ final class Result {
 
   /** The links that were due after the warm-up, and too late to be worth sending. */
   private long linksShed() {
+    if (run.rate() == 0) {
+      return 0;
+    }
     Workload workload = run.workload();
     long warmBatches =
         (run.load().historyLinks + run.rate() * run.load().warmUpSeconds)
@@ -188,7 +212,7 @@ final class Result {
     return requireNonNull(meters.get(moment));
   }
 
-  private static double ratio(long amount, long per) {
+  static double ratio(long amount, long per) {
     return Math.round(100.0 * amount / Math.max(1, per)) / 100.0;
   }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import javax.net.ssl.SSLContext;
@@ -33,6 +34,7 @@ public final class Connection implements AutoCloseable {
   private static final ScheduledThreadPoolExecutor ALARMS = alarms();
 
   private final URI url;
+  private final Set<Connection> busy;
   private final @Nullable String token;
   private final @Nullable SSLContext trust;
   private final Socket socket = new Socket();
@@ -43,7 +45,9 @@ public final class Connection implements AutoCloseable {
   private @Nullable InputStream input;
   private long lastUsedNanos = System.nanoTime();
 
-  Connection(URI url, @Nullable String token, @Nullable SSLContext trust) {
+  /** It is in {@code busy} during each exchange. */
+  Connection(URI url, @Nullable String token, @Nullable SSLContext trust, Set<Connection> busy) {
+    this.busy = busy;
     this.trust = trust;
     this.url = url;
     this.token = token;
@@ -51,8 +55,14 @@ public final class Connection implements AutoCloseable {
 
   /** Sends once, and never throws: a failure is a {@link Reply#SILENCE} and ends the connection. */
   public Reply exchange(Request request) {
+    return exchange(request, PATIENCE);
+  }
+
+  /** The same, with less patience. */
+  public Reply exchange(Request request, Duration patience) {
     // A write to a paused node blocks for ever, and only closing the socket ends it.
-    Future<?> alarm = ALARMS.schedule(this::close, PATIENCE.toNanos(), NANOSECONDS);
+    Future<?> alarm = ALARMS.schedule(this::close, patience.toNanos(), NANOSECONDS);
+    busy.add(this);
     try {
       try {
         sendHead(request);
@@ -65,6 +75,7 @@ public final class Connection implements AutoCloseable {
       }
       return receive();
     } finally {
+      busy.remove(this);
       alarm.cancel(false);
       lastUsedNanos = System.nanoTime();
     }

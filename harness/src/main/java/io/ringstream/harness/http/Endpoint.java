@@ -2,7 +2,9 @@ package io.ringstream.harness.http;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ public final class Endpoint {
   private final @Nullable String token;
   private final @Nullable SSLContext trust;
   private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS);
+  private final Set<Connection> busy = ConcurrentHashMap.newKeySet();
 
   public Endpoint(URI url, @Nullable String token) {
     this(url, token, null);
@@ -62,7 +65,13 @@ public final class Endpoint {
 
   /** A connection of the caller's own. */
   public Connection connect() {
-    return new Connection(url, token, trust);
+    return new Connection(url, token, trust, busy);
+  }
+
+  /** Ends every exchange under way in {@link Reply#SILENCE}, as its time limit would have. */
+  public void abandon() {
+    busy.forEach(Connection::close);
+    hangUp();
   }
 
   /** Closes the idle connections. The endpoint can still be used. */

@@ -2,6 +2,7 @@ package io.ringstream.harness.recorder;
 
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
+import io.ringstream.api.Status;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Asking;
 import io.ringstream.harness.history.History.Sending;
@@ -10,9 +11,11 @@ import io.ringstream.harness.history.Question;
 import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -45,22 +48,24 @@ public final class Recorder implements AutoCloseable {
   private final Operators operators;
 
   public Recorder(Client cluster, Workload workload) {
-    this(cluster, workload, List.of(Kind.values()), PATIENCE);
+    this(cluster, workload, List.of(Kind.values()));
   }
 
   /** Asks only those kinds of question. */
   public Recorder(Client cluster, Workload workload, List<Kind> kinds) {
-    this(cluster, workload, kinds, PATIENCE);
+    this(cluster, workload, Habits.asking(kinds));
   }
 
-  /** Tries each request for as long as {@code patience}. */
-  public Recorder(Client cluster, Workload workload, List<Kind> kinds, Duration patience) {
+  public Recorder(Client cluster, Workload workload, Habits habits) {
     this.workload = workload;
-    this.kinds = List.copyOf(kinds);
-    this.wire = new Wire(cluster.nodes(), patience);
+    this.kinds = habits.kinds();
+    this.wire = new Wire(cluster.nodes(), habits.patience(), new Lookout(cluster.nodes()));
     this.analysts = new Analysts(workload, wire);
     this.sensors = new Sensors(workload, wire, analysts::probe);
     this.operators = new Operators(wire);
+    if (habits.wary()) {
+      wire.lookout().start();
+    }
   }
 
   public Workload workload() {
@@ -127,6 +132,19 @@ public final class Recorder implements AutoCloseable {
     return analysts.askAt(node, question).reply();
   }
 
+  /** From any node, asked once. Empty if that one says nothing, or is out of touch. */
+  public Optional<Status> status() {
+    return Optional.of(wire.once(Request.get("/v1/status")).reply())
+        .filter(Reply::isSuccess)
+        .map(reply -> reply.as(Status.class))
+        .filter(status -> status.controlLeader() != null);
+  }
+
+  /** Each time that wary clients have set a node aside. */
+  public List<Absence> absences() {
+    return wire.lookout().absences();
+  }
+
   /** Puts every kind of question to that node, fresh and stale, and does not wait for replies. */
   public void interrogate(int node) {
     analysts.interrogate(node, kinds, sensors.started(), Freshness.FRESH);
@@ -178,6 +196,7 @@ public final class Recorder implements AutoCloseable {
     sensors.close();
     operators.close();
     analysts.close();
+    wire.lookout().close();
     wire.nodes().forEach(node -> node.hangUp());
   }
 

@@ -25,8 +25,8 @@ final class Switchboard implements AutoCloseable {
 
   Exchange once(Request request) {
     Crew.acquire(free);
-    Line line = idle.remove();
-    Exchange exchange = Wire.timed(line.node(), () -> line.connection().exchange(request));
+    Line line = usable(idle.remove());
+    Exchange exchange = wire.timed(line.node(), () -> line.connection().exchange(request));
     idle.add(line.connection().isOpen() ? line : dial());
     free.release();
     return exchange;
@@ -37,8 +37,16 @@ final class Switchboard implements AutoCloseable {
     idle.forEach(line -> line.connection().close());
   }
 
+  private Line usable(Line line) {
+    if (!wire.lookout().shuns(line.node())) {
+      return line;
+    }
+    line.connection().close();
+    return dial();
+  }
+
   private Line dial() {
-    int node = wire.anyNode();
+    int node = wire.lookout().anyNode();
     return new Line(node, wire.nodes().get(node).connect());
   }
 }

@@ -13,16 +13,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Sends requests to the nodes, and notes the times. */
-record Wire(List<Endpoint> nodes, Duration patience) {
+record Wire(List<Endpoint> nodes, Duration patience, Lookout lookout) {
   private static final long FIRST_PAUSE_MILLIS = 10;
   private static final long LONGEST_PAUSE_MILLIS = 400;
 
-  int anyNode() {
-    return ThreadLocalRandom.current().nextInt(nodes.size());
-  }
-
   Exchange once(Request request) {
-    return once(anyNode(), request);
+    return once(lookout.anyNode(), request);
   }
 
   Exchange once(int node, Request request) {
@@ -47,10 +43,11 @@ record Wire(List<Endpoint> nodes, Duration patience) {
     return List.copyOf(tries);
   }
 
-  static Exchange timed(int node, Supplier<Reply> send) {
+  Exchange timed(int node, Supplier<Reply> send) {
     long sentNanos = System.nanoTime();
     Reply reply = send.get();
     long receivedNanos = System.nanoTime();
+    lookout.note(node, reply);
     // Millions of successes are kept, and nothing is promised about their headers.
     Reply kept = reply.isSuccess() ? new Reply(reply.status(), Map.of(), reply.body()) : reply;
     return new Exchange(node, sentNanos, receivedNanos, kept);

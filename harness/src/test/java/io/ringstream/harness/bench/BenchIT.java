@@ -25,7 +25,7 @@ class BenchIT {
     words.addAll(List.of("-cp", "target/classes:target/lib/*", Bench.class.getName()));
     words.addAll(List.of("--dir", "target/clusters", "--timeline", timeline.toString()));
     words.addAll(List.of("--memory=1g", "--rate=20k", "--warm-up=3", "--duration=12"));
-    words.addAll(List.of("--analysts=6", "--cut=weekly", "--kill=1", "--restart-after=2"));
+    words.addAll(List.of("--analysts=6", "--cut=weekly", "--kill=head", "--restart-after=2"));
 
     Command bench = Command.run(words);
 
@@ -33,6 +33,8 @@ class BenchIT {
     JsonNode figures = Json.MAPPER.readTree(bench.output().lines().toList().getLast());
     assertThat(List.of("send_to_answer_p99_ms", "cpu_ns_per_link", "cut_ms", "answers_checked"))
         .allSatisfy(figure -> assertThat(figures.path(figure).asLong()).as(figure).isPositive());
+    assertThat(figures.at("/cuts/0/stored_links").asLong()).isPositive();
+    assertThat(figures.at("/after_loss/its_blocks").asLong()).isPositive();
     assertThat(Files.readAllLines(timeline)).hasSize(1 + 3 + 12);
   }
 }

@@ -27,6 +27,16 @@ class ExperienceTest {
   }
 
   @Test
+  void oneSlowBatchShowsAlthoughOthersWereAcknowledgedMeanwhile() {
+    Experience run = tenSeconds(due -> due == 2_000 ? 8_000 : due + 50);
+
+    assertThat(run.longestWithoutAckMillis()).isEqualTo(200);
+    assertThat(run.after(nanos(3_000)).longestBatchWaitMillis()).isEqualTo(6_000);
+    assertThat(run.after(nanos(3_000)).sendToAnswerMillis(1)).isEqualTo(6_000);
+    assertThat(run.after(nanos(8_500)).longestBatchWaitMillis()).isEqualTo(50);
+  }
+
+  @Test
   void aClusterThatIsATenthTooSlowHasAGrowingBacklog() {
     assertThat(tenSeconds(due -> due + due / 10).backlogGrew()).isTrue();
   }
@@ -44,7 +54,7 @@ class ExperienceTest {
 
   private static Sending sending(Probe probe) {
     var reply = new Reply(200, Map.of(), "{}");
-    var exchange = new Exchange(0, probe.answeredNanos() - 1, probe.answeredNanos(), reply);
+    var exchange = new Exchange(0, probe.dueNanos(), probe.answeredNanos(), reply);
     return new Sending(0, 0, probe.dueNanos(), false, List.of(exchange));
   }
 

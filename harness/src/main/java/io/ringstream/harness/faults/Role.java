@@ -1,14 +1,13 @@
 package io.ringstream.harness.faults;
 
 import io.ringstream.api.Status;
-import io.ringstream.harness.Ring;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A part that a node plays, as the status shows it. Most nodes play several. */
-enum Role {
+public enum Role {
   /** Every node is one; this is the one that does least besides. */
   GATEWAY,
   SHARD_LEADER,
@@ -20,8 +19,14 @@ enum Role {
   /** It keeps a copy of the builder's journal. */
   KEEPER;
 
-  Optional<Integer> in(Status status) {
-    return in(status, Ring.serving(status));
+  /** In the generation that answers. */
+  public Optional<Integer> in(Status status) {
+    Status.Generation serving =
+        status.generations().stream()
+            .filter(Status.Generation::serving)
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("No generation serves: " + status));
+    return in(status, serving);
   }
 
   /** Empty if no node plays it just now. */

@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
-/** Has a cluster's nodes start with {@code src/test/c/saboteur.c} preloaded. */
+/** Has a cluster's nodes start with {@code src/main/c/saboteur.c} preloaded. */
 final class Saboteur {
   private static final Path SOURCE =
-      Path.of(System.getProperty("ringstream.home"), "harness/src/test/c/saboteur.c");
+      Path.of(System.getProperty("ringstream.home"), "harness/src/main/c/saboteur.c");
 
   private Saboteur() {}
 

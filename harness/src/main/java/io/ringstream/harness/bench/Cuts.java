@@ -1,0 +1,101 @@
+package io.ringstream.harness.bench;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Order;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.history.Question;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.recorder.Recorder;
+import io.ringstream.harness.workload.Naming;
+import io.ringstream.harness.workload.Rule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Orders cuts one after another, and measures each. */
+record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
+  private static final String ENTERED = "ringstream_ring_entered_links_total";
+  private static final Duration LONGEST_PURGE = Duration.ofHours(1);
+
+  enum Kind {
+    WEEKLY,
+    NAMES
+  }
+
+  /** A purge would slow the next cut, so each is waited for; the last only if {@code toTheEnd}. */
+  List<Map<String, Object>> carryOut(List<Kind> kinds, boolean toTheEnd) {
+    var all = new ArrayList<Map<String, Object>>();
+    for (int i = 0; i < kinds.size(); i++) {
+      Instruction cut = Instruction.cut("bench-" + i, lastRule(kinds.subList(0, i + 1)));
+      var figures = new LinkedHashMap<String, Object>(Map.of("cut", kinds.get(i)));
+      if (measure(cut, figures) && (toTheEnd || i + 1 < kinds.size())) {
+        long startNanos = System.nanoTime();
+        Await.until("the purge", LONGEST_PURGE, () -> cluster.cut(cut.id()), Order::purged);
+        figures.put("purge_seconds", Result.ratio(System.nanoTime() - startNanos, 1_000_000_000));
+      }
+      System.out.println(figures);
+      all.add(figures);
+    }
+    return all;
+  }
+
+  /** False if the cut failed. */
+  private boolean measure(Instruction cut, Map<String, Object> figures) {
+    Tally enteredBefore = Tally.read(cluster, ENTERED);
+    long cpuNanosBefore = cpuNanos();
+    long startNanos = System.nanoTime();
+    recorder.order(cut);
+    Order order = recorder.awaitEnd(cut);
+    long millis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    long cpuNanos = cpuNanos() - cpuNanosBefore;
+    long stored = requireNonNullElse(order.dropped(), 0L) + requireNonNullElse(order.kept(), 0L);
+    figures.put("seconds", Result.ratio(millis, 1_000));
+    figures.put("stored_links", stored);
+    figures.put("dropped_links", requireNonNullElse(order.dropped(), 0L));
+    figures.put("stored_links_per_s_per_node", stored * 1_000 / millis / cluster.nodes().size());
+    if (local != null) {
+      figures.put("core_seconds", Result.ratio(cpuNanos, 1_000_000_000));
+    }
+    addRingLoad(Tally.read(cluster, ENTERED).since(enteredBefore), stored, figures);
+    return order.state() == Order.State.DONE;
+  }
+
+  /** Under load, what entered includes the new links that went to the old generation meanwhile. */
+  private void addRingLoad(Tally entered, long stored, Map<String, Object> figures) {
+    Reply reply = recorder.ask(Question.summary(Freshness.FRESH));
+    if (!reply.isSuccess()) {
+      return;
+    }
+    Answer.Summary summary = reply.as(Answer.Summary.class);
+    long treeLinks = summary.entities() - summary.groups();
+    figures.put("tree_links", treeLinks);
+    if (!entered.counts().isEmpty()) {
+      figures.put("entered_links", entered.sum());
+      figures.put("entered_percent_of_stored", Result.ratio(100 * entered.sum(), stored));
+      figures.put("entered_per_tree_link", Result.ratio(entered.sum(), treeLinks));
+    }
+  }
+
+  /** Each weekly cut takes another week. */
+  private Rule lastRule(List<Kind> kinds) {
+    return switch (kinds.getLast()) {
+      case WEEKLY -> Rule.oldAndInnocent(7 * Collections.frequency(kinds, Kind.WEEKLY));
+      case NAMES -> Rule.endsAt(recorder.workload(), Naming.ACCOUNT);
+    };
+  }
+
+  private long cpuNanos() {
+    return local == null ? 0 : local.usage().cpuNanos();
+  }
+}

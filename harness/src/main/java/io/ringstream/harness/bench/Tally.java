@@ -1,0 +1,66 @@
+package io.ringstream.harness.bench;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Connection;
+import io.ringstream.harness.http.Endpoint;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** One counter of {@code /metrics} at one moment, in all its series on all nodes that answered. */
+record Tally(Map<Series, Long> counts) {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** {@code labels} are as Prometheus writes them. */
+  record Series(int node, String labels) {}
+
+  static Tally read(Client cluster, String metric) {
+    List<Endpoint> nodes = cluster.nodes();
+    var counts = new HashMap<Series, Long>();
+    IntStream.range(0, nodes.size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                nodes.size(), node -> parse(node, scrape(nodes.get(node)).body(), metric)))
+        .forEach(counts::putAll);
+    return new Tally(counts);
+  }
+
+  /** What each series has gained. A node that has restarted counts from 0 again. */
+  Tally since(Tally earlier) {
+    var gains = new HashMap<>(counts);
+    gains.replaceAll(
+        (series, now) -> {
+          long before = earlier.counts.getOrDefault(series, 0L);
+          return now >= before ? now - before : now;
+        });
+    return new Tally(gains);
+  }
+
+  long sum() {
+    return counts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static Reply scrape(Endpoint node) {
+    try (Connection connection = node.connect()) {
+      return connection.exchange(Request.get("/metrics"), PATIENCE);
+    }
+  }
+
+  private static Map<Series, Long> parse(int node, String exposition, String metric) {
+    return exposition
+        .lines()
+        .filter(line -> line.startsWith(metric + " ") || line.startsWith(metric + "{"))
+        .collect(
+            toMap(
+                line -> new Series(node, line.substring(metric.length(), line.lastIndexOf(' '))),
+                line -> Long.valueOf(line.substring(line.lastIndexOf(' ') + 1))));
+  }
+}

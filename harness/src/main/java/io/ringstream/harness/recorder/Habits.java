@@ -1,0 +1,21 @@
+package io.ringstream.harness.recorder;
+
+import io.ringstream.harness.history.Question.Kind;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a recorder's clients behave.
+ *
+ * @param kinds the questions that they ask
+ * @param patience how long they try a request again
+ * @param wary whether they set a silent node aside, as a sensor in service would. A test of faults
+ *     wants the opposite: it is the node in trouble that may give a wrong answer.
+ */
+public record Habits(List<Kind> kinds, Duration patience, boolean wary) {
+
+  /** Those of the fault suite. */
+  static Habits asking(List<Kind> kinds) {
+    return new Habits(List.copyOf(kinds), Recorder.PATIENCE, false);
+  }
+}

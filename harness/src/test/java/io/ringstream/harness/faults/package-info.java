@@ -1,8 +1,0 @@
-/**
- * The fault suite. Each test is a {@link io.ringstream.harness.faults.Drill}: real nodes under
- * load, harmed in a role or at a step, while all that clients send and get back is recorded for the
- * oracle. {@code docs/promises.md} says which test shows which promise.
- *
- * <p>It needs Linux, a C compiler and libfaketime, but not root.
- */
-package io.ringstream.harness.faults;
