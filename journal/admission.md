@@ -28,7 +28,7 @@ room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
 ## Slow clients
 
 A fixed minimum rate lets a client send 15 MB at once and then hold it with a trickle. So in every
-five seconds a body must grow by a sixteenth of what it holds (`Pace`). Patience is counted in ticks
+five seconds a body must grow by a sixteenth of what it holds (`ArrivalRate`). Patience is counted in ticks
 of the event loop, so that a node that was paused does not refuse its clients as slow. The
 first version still did: its timer ran at a fixed rate, and the ticks missed in a cold start came in a
 burst. It also refused with 408, which the contract does not tell clients to send again; now it is 429.

@@ -1,5 +1,6 @@
 package io.ringstream.format;
 
+import io.ringstream.api.Receipt.Problem;
 import io.ringstream.link.PackedChunk;
 import java.util.List;
 import java.util.Map;

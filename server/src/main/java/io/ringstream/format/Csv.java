@@ -17,10 +17,10 @@ final class Csv implements Lines.Reader {
 
   private final Packer packer;
   private final long nowMillis;
-  private final Text src = Text.name("src");
-  private final Text dst = Text.name("dst");
-  private final Text sensor = Text.sensor();
-  private final Text tag = Text.tag();
+  private final LinkField src = LinkField.name("src");
+  private final LinkField dst = LinkField.name("dst");
+  private final LinkField sensor = LinkField.sensor();
+  private final LinkField tag = LinkField.tag();
   private @Nullable List<String> header;
   private boolean isFirstRow = true;
 

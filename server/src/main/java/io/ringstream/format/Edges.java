@@ -11,8 +11,8 @@ final class Edges implements Lines.Reader {
 
   private final Packer packer;
   private final long nowMillis;
-  private final Text src = Text.name("the first name");
-  private final Text dst = Text.name("the second name");
+  private final LinkField src = LinkField.name("the first name");
+  private final LinkField dst = LinkField.name("the second name");
 
   Edges(Packer packer, long nowMillis) {
     this.packer = packer;

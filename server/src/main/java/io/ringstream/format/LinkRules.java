@@ -13,8 +13,8 @@ final class LinkRules {
 
   private final Packer packer;
   private final Set<Extra> extras = EnumSet.noneOf(Extra.class);
-  private final Text src = Text.name("a name");
-  private final Text dst = Text.name("a name");
+  private final LinkField src = LinkField.name("a name");
+  private final LinkField dst = LinkField.name("a name");
   private final List<Pair> pairs = new ArrayList<>();
 
   LinkRules(Packer packer, Set<String> extras) {

@@ -23,10 +23,10 @@ final class LinksFormat implements JsonObjects.Reader {
 
   private final Packer packer;
   private final long nowMillis;
-  private final Text src = Text.name("src");
-  private final Text dst = Text.name("dst");
-  private final Text sensor = Text.sensor();
-  private final Text tag = Text.tag();
+  private final LinkField src = LinkField.name("src");
+  private final LinkField dst = LinkField.name("dst");
+  private final LinkField sensor = LinkField.sensor();
+  private final LinkField tag = LinkField.tag();
 
   LinksFormat(Packer packer, long nowMillis) {
     this.packer = packer;
@@ -37,7 +37,7 @@ final class LinksFormat implements JsonObjects.Reader {
   public void read(JsonParser json) throws IOException, Unreadable {
     var keys = new Keys();
     long timeMillis = nowMillis;
-    Text ownSensor = null;
+    LinkField ownSensor = null;
     List<String> tags = List.of();
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
       Field field = keys.add(key);
@@ -57,7 +57,7 @@ final class LinksFormat implements JsonObjects.Reader {
     packer.link(src, dst, timeMillis, ownSensor, tags);
   }
 
-  private static Text text(JsonParser json, Text into) throws IOException, Unreadable {
+  private static LinkField text(JsonParser json, LinkField into) throws IOException, Unreadable {
     if (!json.hasToken(JsonToken.VALUE_STRING)) {
       throw new Unreadable(into.field() + " must be a string");
     }

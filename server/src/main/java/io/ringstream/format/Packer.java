@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
+import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import io.ringstream.link.ChunkBuilder;
 import io.ringstream.link.PackedChunk;
@@ -49,7 +50,12 @@ final class Packer {
         Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
   }
 
-  void link(Text src, Text dst, long timeMillis, @Nullable Text sensor, List<String> ownTags)
+  void link(
+      LinkField src,
+      LinkField dst,
+      long timeMillis,
+      @Nullable LinkField sensor,
+      List<String> ownTags)
       throws Unreadable {
     List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
     add(

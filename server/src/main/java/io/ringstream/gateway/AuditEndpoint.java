@@ -14,7 +14,7 @@ record AuditEndpoint(Cluster cluster) implements Route.Endpoint {
   @Override
   public CompletableFuture<Page> serve(Call call) {
     String digits = call.query().optional("after");
-    long after = digits == null ? 0 : Text.whole("after", digits, 0, Text.MAX_WHOLE);
+    long after = digits == null ? 0 : Strict.whole("after", digits, 0, Strict.MAX_WHOLE);
     return cluster.audit(after, PAGE_ENTRIES).thenApply(Page::new);
   }
 }

@@ -21,7 +21,7 @@ record BackupEndpoints(Cluster cluster) {
     return cluster
         .backups()
         .page(
-            (int) Text.whole("id", call.id(), 0, Integer.MAX_VALUE),
+            (int) Strict.whole("id", call.id(), 0, Integer.MAX_VALUE),
             from,
             whole(call, "to", from + 1),
             whole(call, "watermark", 0),
@@ -47,6 +47,6 @@ record BackupEndpoints(Cluster cluster) {
 
   private static long whole(Call call, String name, long min) {
     String digits = Objects.requireNonNullElse(call.query().optional(name), "");
-    return Text.whole(name, digits, min, Text.MAX_WHOLE);
+    return Strict.whole(name, digits, min, Strict.MAX_WHOLE);
   }
 }

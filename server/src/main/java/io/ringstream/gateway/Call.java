@@ -29,7 +29,7 @@ final class Call {
     this.query = new Query(request.query(), route.parameters());
     String named = header(PRODUCER);
     // A producer is the default sensor of its links, so it has a sensor's limits.
-    this.producer = named == null ? null : Text.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
+    this.producer = named == null ? null : Strict.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
     this.claim = admission.admit(sender(), route.cost(), declaredBytes());
   }
 
@@ -70,9 +70,9 @@ final class Call {
   /** The last segment of the path, as the id of an order or a policy. */
   String id() {
     String path = request.path();
-    String id = Text.unescape("id", path.substring(path.lastIndexOf('/') + 1));
+    String id = Strict.unescape("id", path.substring(path.lastIndexOf('/') + 1));
     if (!ID.matcher(id).matches()) {
-      throw Text.invalid("id", "must match " + ID);
+      throw Strict.invalid("id", "must match " + ID);
     }
     return id;
   }
@@ -80,9 +80,9 @@ final class Call {
   @Nullable String header(String name) {
     List<String> values = request.headers().getAll(name);
     if (values.size() > 1) {
-      throw Text.invalid(name, "may be given only once");
+      throw Strict.invalid(name, "may be given only once");
     }
-    return values.isEmpty() ? null : Text.header(name, values.getFirst());
+    return values.isEmpty() ? null : Strict.header(name, values.getFirst());
   }
 
   /** Zero for a chunked body. The HTTP decoder has already checked the number. */

@@ -27,7 +27,7 @@ final class Exchange {
   private final Connection connection;
   private final Limits limits;
   private final Watching watching;
-  private final Pace pace = new Pace();
+  private final ArrivalRate arrivalRate = new ArrivalRate();
 
   /** Set from admission until the request has all arrived or has been refused. */
   private @Nullable Call arriving;
@@ -83,7 +83,7 @@ final class Exchange {
 
   /** Called once a tick until the request has all arrived. */
   void tick() {
-    if (pace.keepsUp(receivedBytes)) {
+    if (arrivalRate.keepsUp(receivedBytes)) {
       return;
     }
     if (written == null) {

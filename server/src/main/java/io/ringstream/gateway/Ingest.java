@@ -71,9 +71,10 @@ final class Ingest implements AutoCloseable {
   private static long sequence(Call call) {
     String digits = call.header(Call.SEQUENCE);
     if ((digits == null) != (call.producer() == null)) {
-      throw Text.invalid(Call.SEQUENCE, "and '" + Call.PRODUCER + "' go together: both or neither");
+      throw Strict.invalid(
+          Call.SEQUENCE, "and '" + Call.PRODUCER + "' go together: both or neither");
     }
-    return digits == null ? 0 : Text.whole(Call.SEQUENCE, digits, 0, Text.MAX_WHOLE);
+    return digits == null ? 0 : Strict.whole(Call.SEQUENCE, digits, 0, Strict.MAX_WHOLE);
   }
 
   /** All that the parser's thread needs of a request, taken from it on the event loop. */
@@ -123,14 +124,12 @@ final class Ingest implements AutoCloseable {
           producer == null
               ? null
               : Batch.Origin.of(sender.token(), producer, sequence, body.hash());
-      List<Receipt.Problem> problems =
-          body.firstProblems().stream()
-              .map(problem -> new Receipt.Problem(problem.line(), problem.detail()))
-              .toList();
       return cluster
           .links()
           .save(new Batch(origin, sender, body.chunks()))
-          .thenApply(watermark -> new Receipt(watermark, body.links(), body.skipped(), problems));
+          .thenApply(
+              watermark ->
+                  new Receipt(watermark, body.links(), body.skipped(), body.firstProblems()));
     }
   }
 }

@@ -41,14 +41,14 @@ final class JsonBody {
   }
 
   static JsonBody read(InputStream body) {
-    try (JsonParser parser = PARSERS.createParser(Text.reader(body))) {
+    try (JsonParser parser = PARSERS.createParser(Strict.reader(body))) {
       JsonNode tree = Json.MAPPER.readTree(parser);
       if (tree == null || !tree.isObject() || parser.nextToken() != null) {
-        throw Text.invalid("body", "must be one JSON object");
+        throw Strict.invalid("body", "must be one JSON object");
       }
       return new JsonBody(tree);
     } catch (StreamConstraintsException e) {
-      throw Text.invalid("body", "has too many values, or one that is too long or too deep");
+      throw Strict.invalid("body", "has too many values, or one that is too long or too deep");
     } catch (JsonProcessingException e) {
       JsonLocation at = e.getLocation();
       throw new Refusal(
@@ -56,7 +56,7 @@ final class JsonBody {
           "The body is not valid JSON: " + e.getOriginalMessage(),
           at == null ? Map.of() : Map.of("line", at.getLineNr(), "column", at.getColumnNr()));
     } catch (IOException e) {
-      throw Text.invalid("body", "is not valid UTF-8");
+      throw Strict.invalid("body", "is not valid UTF-8");
     }
   }
 
@@ -65,7 +65,7 @@ final class JsonBody {
     List<String> known = List.of(fields);
     for (Map.Entry<String, JsonNode> field : object.properties()) {
       if (!known.contains(field.getKey())) {
-        throw Text.invalid(field.getKey(), "is not one of this body's fields " + known);
+        throw Strict.invalid(field.getKey(), "is not one of this body's fields " + known);
       }
     }
     return this;
@@ -77,7 +77,7 @@ final class JsonBody {
 
   String text(String field) {
     if (!object.path(field).isTextual()) {
-      throw Text.invalid(field, "must be a string");
+      throw Strict.invalid(field, "must be a string");
     }
     return object.path(field).textValue();
   }
@@ -87,19 +87,19 @@ final class JsonBody {
     if (!list.isArray()
         || list.size() > maxCount
         || !list.valueStream().allMatch(JsonNode::isTextual)) {
-      throw Text.invalid(field, "must be a list of at most " + maxCount + " strings");
+      throw Strict.invalid(field, "must be a list of at most " + maxCount + " strings");
     }
     return list.valueStream().map(JsonNode::textValue).toList();
   }
 
   long whole(String field, long min, long max) {
-    return Text.whole(field, object.path(field).toString(), min, max);
+    return Strict.whole(field, object.path(field).toString(), min, max);
   }
 
   double share(String field) {
     JsonNode number = object.path(field);
     if (!number.isNumber() || number.doubleValue() <= 0 || number.doubleValue() >= 1) {
-      throw Text.invalid(field, "must be a number above 0 and below 1");
+      throw Strict.invalid(field, "must be a number above 0 and below 1");
     }
     return number.doubleValue();
   }

@@ -12,7 +12,7 @@ record NodeEndpoints(Cluster cluster) {
     return switch (call.json().only("state").text("state")) {
       case "working" -> cluster.nodes().admit(id(call), call.caller());
       case "draining" -> cluster.nodes().drain(id(call), call.caller());
-      default -> throw Text.invalid("state", "must be working or draining");
+      default -> throw Strict.invalid("state", "must be working or draining");
     };
   }
 
@@ -21,6 +21,6 @@ record NodeEndpoints(Cluster cluster) {
   }
 
   private static int id(Call call) {
-    return (int) Text.whole("id", call.id(), 0, MAX_ID);
+    return (int) Strict.whole("id", call.id(), 0, MAX_ID);
   }
 }

@@ -37,7 +37,7 @@ final class OrderEndpoints {
 
   CompletableFuture<Order> tag(Call call) {
     JsonBody body = call.json().only("tag", "where");
-    String tag = Text.label("tag", body.text("tag"), 1, Link.MAX_TAG_BYTES);
+    String tag = Strict.label("tag", body.text("tag"), 1, Link.MAX_TAG_BYTES);
     return cluster.orders().place(Kind.TAGGING, call.id(), body.text("where"), tag, call.caller());
   }
 
@@ -67,7 +67,7 @@ final class OrderEndpoints {
         switch (body.text("kind")) {
           case "schedule" -> schedule(body.only("kind", "drop", "every_seconds"));
           case "aging" -> aging(body.only("kind", "threshold", "keep", "except_tags"));
-          default -> throw Text.invalid("kind", "must be schedule or aging");
+          default -> throw Strict.invalid("kind", "must be schedule or aging");
         };
     return cluster.orders().setPolicy(call.id(), policy, call.caller()).thenApply(Policies::new);
   }
@@ -84,7 +84,7 @@ final class OrderEndpoints {
   private static Policy aging(JsonBody body) {
     List<String> tags =
         body.has("except_tags") ? body.texts("except_tags", MAX_EXCEPT_TAGS) : List.of();
-    tags.forEach(tag -> Text.label("except_tags", tag, 0, Link.MAX_TAG_BYTES));
+    tags.forEach(tag -> Strict.label("except_tags", tag, 0, Link.MAX_TAG_BYTES));
     return new Policy.Aging(body.share("threshold"), body.share("keep"), tags);
   }
 }

@@ -22,11 +22,11 @@ final class Query {
         continue;
       }
       int equals = pair.indexOf('=');
-      String name = Text.unescape("query", equals < 0 ? pair : pair.substring(0, equals));
+      String name = Strict.unescape("query", equals < 0 ? pair : pair.substring(0, equals));
       if (!known.contains(name)) {
-        throw Text.invalid(name, "is not one of this route's parameters " + known);
+        throw Strict.invalid(name, "is not one of this route's parameters " + known);
       }
-      String value = equals < 0 ? "" : Text.unescape(name, pair.substring(equals + 1));
+      String value = equals < 0 ? "" : Strict.unescape(name, pair.substring(equals + 1));
       values.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
     }
   }
@@ -38,7 +38,7 @@ final class Query {
   @Nullable String optional(String name) {
     List<String> all = all(name);
     if (all.size() > 1) {
-      throw Text.invalid(name, "may be given only once");
+      throw Strict.invalid(name, "may be given only once");
     }
     return all.isEmpty() ? null : all.getFirst();
   }
@@ -46,14 +46,14 @@ final class Query {
   String entity(String name) {
     String value = optional(name);
     if (value == null) {
-      throw Text.invalid(name, "is required");
+      throw Strict.invalid(name, "is required");
     }
-    return Text.name(name, value, 1, Link.MAX_NAME_BYTES);
+    return Strict.name(name, value, 1, Link.MAX_NAME_BYTES);
   }
 
   int limit(int byDefault, int max) {
     String value = optional("limit");
-    return value == null ? byDefault : (int) Text.whole("limit", value, 1, max);
+    return value == null ? byDefault : (int) Strict.whole("limit", value, 1, max);
   }
 
   /** An empty cursor asks for the first page, as none does. */
@@ -66,7 +66,7 @@ final class Query {
   boolean isOn(String name, String on, String off) {
     String value = optional(name);
     if (value != null && !value.equals(on) && !value.equals(off)) {
-      throw Text.invalid(name, "must be " + on + " or " + off);
+      throw Strict.invalid(name, "must be " + on + " or " + off);
     }
     return on.equals(value);
   }
@@ -75,6 +75,6 @@ final class Query {
     String min = optional("min_watermark");
     return new Freshness(
         isOn("allow_stale", "true", "false"),
-        min == null ? 0 : Text.whole("min_watermark", min, 0, Text.MAX_WHOLE));
+        min == null ? 0 : Strict.whole("min_watermark", min, 0, Strict.MAX_WHOLE));
   }
 }

@@ -58,11 +58,11 @@ final class QuestionEndpoints {
     int limit = query.limit(DEFAULT_GROUPS, MAX_GROUPS);
     String given = query.optional("max_size");
     if (given != null) {
-      long maxSize = Text.whole("max_size", given, 1, Text.MAX_WHOLE);
+      long maxSize = Strict.whole("max_size", given, 1, Strict.MAX_WHOLE);
       return cluster.questions().smallGroups(maxSize, limit, query.cursor(), query.freshness());
     }
     if (query.cursor() != null) {
-      throw Text.invalid("cursor", "needs the max_size of the page before");
+      throw Strict.invalid("cursor", "needs the max_size of the page before");
     }
     return cluster.questions().largestGroups(limit, query.freshness());
   }
@@ -85,7 +85,7 @@ final class QuestionEndpoints {
   CompletableFuture<Answer.Lookup> lookup(Call call) {
     List<String> entities = call.json().only("entities").texts("entities", MAX_LOOKUP);
     for (int i = 0; i < entities.size(); i++) {
-      Text.name("entities[" + i + "]", entities.get(i), 1, Link.MAX_NAME_BYTES);
+      Strict.name("entities[" + i + "]", entities.get(i), 1, Link.MAX_NAME_BYTES);
     }
     return cluster.questions().lookup(entities, call.query().freshness());
   }

@@ -26,7 +26,7 @@ final class TokenEndpoints {
   }
 
   CompletableFuture<Listing> set(Call call) {
-    String name = Text.label("id", call.id(), 1, MAX_NAME_CHARS);
+    String name = Strict.label("id", call.id(), 1, MAX_NAME_CHARS);
     JsonBody body = call.json().only("role", "sha256", "previous_sha256");
     String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
     return cluster
@@ -43,12 +43,12 @@ final class TokenEndpoints {
     return Stream.of(Token.Role.values())
         .filter(role -> role.name().toLowerCase(Locale.ROOT).equals(word))
         .findFirst()
-        .orElseThrow(() -> Text.invalid("role", "must be sensor, viewer, analyst or admin"));
+        .orElseThrow(() -> Strict.invalid("role", "must be sensor, viewer, analyst or admin"));
   }
 
   private static String sha256(JsonBody body, String field) {
     if (!Secrets.isSha256(body.text(field))) {
-      throw Text.invalid(field, "must be 64 lower-case hexadecimal digits");
+      throw Strict.invalid(field, "must be 64 lower-case hexadecimal digits");
     }
     return body.text(field);
   }

@@ -45,7 +45,7 @@ final class Budget {
   }
 
   private static long stepsPerLink(Term term) {
-    long within = Terms.within(term).stream().mapToLong(Budget::stepsPerLink).sum();
+    long within = Subterms.of(term).stream().mapToLong(Budget::stepsPerLink).sum();
     return switch (term) {
       case Quantity.TagCount _ -> Math.min(Link.MAX_TAGS * within, Integer.MAX_VALUE);
       case Formula.Matches matches -> within * Regexes.instructions(matches.regex());
@@ -83,7 +83,7 @@ final class Budget {
       case Text.Literal literal -> List.of(literal.value());
       case Formula.OneOf oneOf -> List.of(oneOf.text(), oneOf.words());
       case Formula.Matches matches -> List.of(matches.text(), matches.regex());
-      case Term term -> Terms.within(term);
+      case Term term -> Subterms.of(term);
       case Map<?, ?> map -> List.of(map.keySet(), map.values());
       case Collection<?> collection -> collection;
       default -> List.of();

@@ -19,7 +19,7 @@ enum Column {
           case Text.Field field -> EnumSet.of(of(field.name()));
           default -> EnumSet.noneOf(Column.class);
         };
-    for (Term part : Terms.within(term)) {
+    for (Term part : Subterms.of(term)) {
       columns.addAll(readBy(part));
     }
     return columns;

@@ -23,7 +23,7 @@ final class Functions {
   }
 
   /** A method's receiver is its first argument. No argument is a branch. */
-  Value apply(String function, String overload, List<Value> arguments, Scope scope) {
+  Value apply(String function, String overload, List<Value> arguments, Bindings bindings) {
     Value left = arguments.getFirst();
     Value right = arguments.getLast();
     return switch (function) {
@@ -34,7 +34,7 @@ final class Functions {
       case "_>_" -> Value.of(Comparisons.less(right, left));
       case "_<=_" -> Value.of(Logic.not(Comparisons.less(right, left)));
       case "_>=_" -> Value.of(Logic.not(Comparisons.less(left, right)));
-      case "@in" -> Value.of(in(left, right, scope));
+      case "@in" -> Value.of(in(left, right, bindings));
       case "startsWith" -> related(left, Relation.STARTS_WITH, right);
       case "endsWith" -> related(left, Relation.ENDS_WITH, right);
       case "contains" -> related(left, Relation.CONTAINS, right);
@@ -107,10 +107,10 @@ final class Functions {
     return Logic.and(conditions);
   }
 
-  private Formula in(Value sought, Value list, Scope scope) {
+  private Formula in(Value sought, Value list, Bindings bindings) {
     if (list instanceof Tags) {
-      int variable = scope.nextTagVariable();
-      return Loop.anyTag(variable, equal(Value.of(new Text.Tag(variable)), sought));
+      int variable = bindings.nextTagVariable();
+      return Comprehension.anyTag(variable, equal(Value.of(new Text.Tag(variable)), sought));
     }
     var words = new ArrayList<String>();
     var alternatives = new ArrayList<Formula>();

@@ -6,12 +6,12 @@ import java.util.BitSet;
 /** A {@link Formula} made ready to run. Immutable and thread-safe; make one and keep it. */
 public final class LinkPredicate {
   private final Formula formula;
-  private final Sieve sieve;
+  private final Selector selector;
   private final boolean readsTags;
 
   private LinkPredicate(Formula formula) {
     this.formula = formula;
-    this.sieve = Sieve.of(formula);
+    this.selector = Selector.of(formula);
     this.readsTags = Column.readBy(formula).contains(Column.TAGS);
   }
 
@@ -23,7 +23,7 @@ public final class LinkPredicate {
   public BitSet matches(Chunk chunk) {
     var rows = new BitSet(chunk.size());
     rows.set(0, chunk.size());
-    return sieve.select(chunk, rows);
+    return selector.select(chunk, rows);
   }
 
   /** What is sure of any links whose times lie in this range, both ends included. */

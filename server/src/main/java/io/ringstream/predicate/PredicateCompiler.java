@@ -64,11 +64,6 @@ public final class PredicateCompiler {
     }
   }
 
-  /** Loads dev.cel now, so that the first order does not wait for it. */
-  public static void warmUp() {
-    compile("time < now - duration('720h') && !('kept' in tags)", Instant.EPOCH);
-  }
-
   /**
    * The checker has no limits of its own, and a map from a type to itself doubles that type: a few
    * dozen of {@code .map(x, {x: x})} fill the heap.

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** What each term means for one link. {@link Sieve} sees to it that few links need be asked. */
+/** What each term means for one link. {@link Selector} sees to it that few links need be asked. */
 final class RowTests {
   private RowTests() {}
 

@@ -24,7 +24,7 @@ final class Translation {
 
   Formula formula(Instant now) {
     try {
-      Formula formula = value(tree.getExpr(), Scope.ofLink(now)).formula();
+      Formula formula = value(tree.getExpr(), Bindings.ofLink(now)).formula();
       Budget.requireCheapToRun(formula);
       return formula;
     } catch (Objection objection) {
@@ -32,9 +32,9 @@ final class Translation {
     }
   }
 
-  private Value value(CelExpr expression, Scope scope) {
+  private Value value(CelExpr expression, Bindings bindings) {
     try {
-      return budget.admit(translate(expression, scope));
+      return budget.admit(translate(expression, bindings));
     } catch (Objection objection) {
       throw refusal(expression, objection);
     }
@@ -44,26 +44,26 @@ final class Translation {
     return PredicateCompiler.refusal(objection.reason(), tree, expression);
   }
 
-  private Value translate(CelExpr expression, Scope scope) {
+  private Value translate(CelExpr expression, Bindings bindings) {
     return switch (expression.getKind()) {
       case CONSTANT -> new Known(Constants.literal(expression.constant()));
-      case IDENT -> variable(expression, scope);
-      case LIST -> Value.list(values(expression.list().elements(), scope));
-      case MAP -> map(expression.map(), scope);
-      case SELECT -> constant(expression, List.of(value(expression.select().operand(), scope)));
-      case CALL -> call(expression, scope);
-      case COMPREHENSION -> loop(expression.comprehension(), scope);
+      case IDENT -> variable(expression, bindings);
+      case LIST -> Value.list(values(expression.list().elements(), bindings));
+      case MAP -> map(expression.map(), bindings);
+      case SELECT -> constant(expression, List.of(value(expression.select().operand(), bindings)));
+      case CALL -> call(expression, bindings);
+      case COMPREHENSION -> loop(expression.comprehension(), bindings);
       case STRUCT, NOT_SET ->
           throw new Objection("Messages are not supported. Use timestamp(...) or duration(...).");
     };
   }
 
-  private List<Value> values(List<CelExpr> expressions, Scope scope) {
-    return expressions.stream().map(each -> value(each, scope)).toList();
+  private List<Value> values(List<CelExpr> expressions, Bindings bindings) {
+    return expressions.stream().map(each -> value(each, bindings)).toList();
   }
 
-  private Value variable(CelExpr expression, Scope scope) {
-    Value value = scope.variables().get(expression.ident().name());
+  private Value variable(CelExpr expression, Bindings bindings) {
+    Value value = bindings.variables().get(expression.ident().name());
     return value != null ? value : constant(expression, List.of());
   }
 
@@ -71,63 +71,64 @@ final class Translation {
     return new Known(constants.evaluate(expression, operands));
   }
 
-  private Value map(CelExpr.CelMap map, Scope scope) {
+  private Value map(CelExpr.CelMap map, Bindings bindings) {
     var entries = new LinkedHashMap<Object, Object>();
     for (CelExpr.CelMap.Entry entry : map.entries()) {
-      Object key = value(entry.key(), scope).constant();
-      if (entries.put(key, value(entry.value(), scope).constant()) != null) {
+      Object key = value(entry.key(), bindings).constant();
+      if (entries.put(key, value(entry.value(), bindings).constant()) != null) {
         throw new Objection("This map has the key " + key + " twice.");
       }
     }
     return new Known(entries);
   }
 
-  private Value loop(CelExpr.CelComprehension comprehension, Scope scope) {
-    var loop = new Loop(comprehension, this::value);
-    return value(comprehension.iterRange(), scope).eachArm(range -> loop.over(range, scope));
+  private Value loop(CelExpr.CelComprehension comprehension, Bindings bindings) {
+    var loop = new Comprehension(comprehension, this::value);
+    return value(comprehension.iterRange(), bindings).eachArm(range -> loop.over(range, bindings));
   }
 
-  private Value call(CelExpr expression, Scope scope) {
+  private Value call(CelExpr expression, Bindings bindings) {
     CelExpr.CelCall call = expression.call();
     List<CelExpr> operands = Stream.concat(call.target().stream(), call.args().stream()).toList();
     return switch (call.function()) {
-      case "_&&_" -> Value.of(Logic.and(formulasUntil(Logic.FALSE, operands, scope)));
-      case "_||_" -> Value.of(Logic.or(formulasUntil(Logic.TRUE, operands, scope)));
-      case "_?_:_" -> ternary(operands, scope);
-      default -> applyToArms(expression, values(operands, scope), scope);
+      case "_&&_" -> Value.of(Logic.and(formulasUntil(Logic.FALSE, operands, bindings)));
+      case "_||_" -> Value.of(Logic.or(formulasUntil(Logic.TRUE, operands, bindings)));
+      case "_?_:_" -> ternary(operands, bindings);
+      default -> applyToArms(expression, values(operands, bindings), bindings);
     };
   }
 
   /** Stops at the constant that decides the outcome, since CEL would not fail on what follows. */
-  private List<Formula> formulasUntil(Formula decisive, List<CelExpr> operands, Scope scope) {
+  private List<Formula> formulasUntil(Formula decisive, List<CelExpr> operands, Bindings bindings) {
     var formulas = new ArrayList<Formula>();
     for (int i = 0; i < operands.size() && !formulas.contains(decisive); i++) {
-      formulas.add(value(operands.get(i), scope).formula());
+      formulas.add(value(operands.get(i), bindings).formula());
     }
     return formulas;
   }
 
-  private Value ternary(List<CelExpr> operands, Scope scope) {
-    Formula condition = value(operands.get(0), scope).formula();
+  private Value ternary(List<CelExpr> operands, Bindings bindings) {
+    Formula condition = value(operands.get(0), bindings).formula();
     if (condition instanceof Formula.Constant constant) {
-      return value(operands.get(constant.value() ? 1 : 2), scope);
+      return value(operands.get(constant.value() ? 1 : 2), bindings);
     }
-    return Value.choice(condition, value(operands.get(1), scope), value(operands.get(2), scope));
+    return Value.choice(
+        condition, value(operands.get(1), bindings), value(operands.get(2), bindings));
   }
 
-  private Value applyToArms(CelExpr call, List<Value> arguments, Scope scope) {
+  private Value applyToArms(CelExpr call, List<Value> arguments, Bindings bindings) {
     Value last = arguments.getLast();
     return arguments
         .getFirst()
         .eachArm(
             left ->
                 arguments.size() == 1
-                    ? budget.admit(apply(call, List.of(left), scope))
+                    ? budget.admit(apply(call, List.of(left), bindings))
                     : last.eachArm(
-                        right -> budget.admit(apply(call, List.of(left, right), scope))));
+                        right -> budget.admit(apply(call, List.of(left, right), bindings))));
   }
 
-  private Value apply(CelExpr call, List<Value> arguments, Scope scope) {
+  private Value apply(CelExpr call, List<Value> arguments, Bindings bindings) {
     String function = call.call().function();
     if (function.equals("matches")) {
       long instructions = Regexes.instructions(Regexes.checked(arguments.getLast()));
@@ -139,6 +140,6 @@ final class Translation {
     }
     List<String> overloads = tree.getReferenceOrThrow(call.id()).overloadIds();
     return functions.apply(
-        function, overloads.size() == 1 ? overloads.getFirst() : "", arguments, scope);
+        function, overloads.size() == 1 ? overloads.getFirst() : "", arguments, bindings);
   }
 }

@@ -13,6 +13,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.primitives.Bytes;
 import io.ringstream.api.Code;
+import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

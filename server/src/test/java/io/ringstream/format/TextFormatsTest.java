@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
+import io.ringstream.api.Receipt.Problem;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -57,7 +57,7 @@ class FormulaTest {
 
   private static Set<Class<?>> kindsIn(Term term) {
     var kinds = new HashSet<Class<?>>(Set.of(term.getClass()));
-    Terms.within(term).forEach(part -> kinds.addAll(kindsIn(part)));
+    Subterms.of(term).forEach(part -> kinds.addAll(kindsIn(part)));
     return kinds;
   }
 

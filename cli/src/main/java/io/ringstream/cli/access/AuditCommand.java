@@ -3,7 +3,7 @@ package io.ringstream.cli.access;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class AuditCommand implements Callable<Integer> {
                     entry ->
                         List.of(
                             Long.toString(entry.number()),
-                            Text.time(entry.at()),
+                            Spelling.time(entry.at()),
                             entry.by(),
                             entry.action(),
                             entry.subject(),

@@ -3,7 +3,7 @@ package io.ringstream.cli.access;
 import io.ringstream.api.Token;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.List;
@@ -93,8 +93,8 @@ public final class TokenCommand implements Callable<Integer> {
                     token ->
                         List.of(
                             token.name(),
-                            Text.word(token.role()),
-                            Text.time(token.createdAt()),
+                            Spelling.word(token.role()),
+                            Spelling.time(token.createdAt()),
                             token.createdBy(),
                             token.previousSha256() == null ? "" : "its old secret still works")))
         .toList();

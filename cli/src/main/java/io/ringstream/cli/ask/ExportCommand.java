@@ -2,8 +2,8 @@ package io.ringstream.cli.ask;
 
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.ExportFormat;
 import io.ringstream.client.Ringstream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,8 @@ public final class ExportCommand extends Question {
         tree
             ? cluster.exportTree(entity, chosen, terminal::print)
             : cluster.exportMembers(entity, chosen, terminal::print);
-    String extent = group.group() == null ? UNKNOWN + entity : Text.count(group.size(), "member");
+    String extent =
+        group.group() == null ? UNKNOWN + entity : Spelling.count(group.size(), "member");
     terminal.note(extent + ". " + standing(group));
     return Exit.yesIf(group.group() != null);
   }

@@ -2,7 +2,7 @@ package io.ringstream.cli.ask;
 
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -36,6 +36,6 @@ public final class GroupCommand extends Question {
     return found.group() == null
         ? UNKNOWN + found.entity() + "."
         : "%s is in group %s, of %s."
-            .formatted(found.entity(), found.group(), Text.count(found.size(), "entity"));
+            .formatted(found.entity(), found.group(), Spelling.count(found.size(), "entity"));
   }
 }

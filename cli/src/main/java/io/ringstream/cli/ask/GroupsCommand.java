@@ -3,8 +3,8 @@ package io.ringstream.cli.ask;
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Ringstream;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +67,7 @@ public final class GroupsCommand extends Question {
       shown += list(page);
     }
     String more = page.next() == null ? ". " : "; --all lists any others. ";
-    conclude(page, Text.count(shown, "group") + more);
+    conclude(page, Spelling.count(shown, "group") + more);
   }
 
   private int list(Answer.Groups page) {
@@ -82,14 +82,14 @@ public final class GroupsCommand extends Question {
   }
 
   private static String line(Answer.Listed group) {
-    return "%13s  %s  %s".formatted(Text.number(group.size()), group.group(), group.member());
+    return "%13s  %s  %s".formatted(Spelling.number(group.size()), group.group(), group.member());
   }
 
   private static void draw(Answer.Histogram sizes, Terminal terminal) {
     var rows = new ArrayList<>(List.of(List.of("Members", "Groups")));
     for (Answer.Bucket bucket : sizes.buckets()) {
-      String upTo = bucket.maxSize() == 1 ? "" : " to " + Text.number(bucket.maxSize());
-      rows.add(List.of(Text.number(bucket.minSize()) + upTo, Text.number(bucket.groups())));
+      String upTo = bucket.maxSize() == 1 ? "" : " to " + Spelling.number(bucket.maxSize());
+      rows.add(List.of(Spelling.number(bucket.minSize()) + upTo, Spelling.number(bucket.groups())));
     }
     terminal.table(rows);
   }

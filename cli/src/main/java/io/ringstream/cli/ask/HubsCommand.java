@@ -2,8 +2,8 @@ package io.ringstream.cli.ask;
 
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Ringstream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,11 +29,11 @@ public final class HubsCommand extends Question {
   private static void list(Answer.Hubs hubs, Terminal terminal) {
     String about = hubs.approximate() ? "~" : "";
     for (Answer.Hub hub : hubs.hubs()) {
-      terminal.print("%15s  %s".formatted(about + Text.number(hub.links()), hub.entity()));
+      terminal.print("%15s  %s".formatted(about + Spelling.number(hub.links()), hub.entity()));
     }
     terminal.note(
         (hubs.approximate() ? "Estimated from " : "Counted in ")
-            + Text.count(hubs.sampledLinks(), "link")
+            + Spelling.count(hubs.sampledLinks(), "link")
             + ".");
   }
 }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -31,7 +31,8 @@ public final class LookupCommand extends Question {
             .limit(MAX_NAMES + 1)
             .toList();
     if (names.size() > MAX_NAMES) {
-      throw new Failure("One lookup takes " + Text.number(MAX_NAMES) + " names: split the list.");
+      throw new Failure(
+          "One lookup takes " + Spelling.number(MAX_NAMES) + " names: split the list.");
     }
     Answer.Lookup found = cluster.lookup(names);
     show(found, terminal -> found.entities().forEach(entity -> terminal.print(line(entity))));
@@ -40,6 +41,6 @@ public final class LookupCommand extends Question {
 
   private static String line(Answer.Entity found) {
     String group = found.group() == null ? "unknown" : found.group();
-    return "%13s  %-32s  %s".formatted(Text.number(found.size()), group, found.entity());
+    return "%13s  %-32s  %s".formatted(Spelling.number(found.size()), group, found.entity());
   }
 }

@@ -2,7 +2,7 @@ package io.ringstream.cli.ask;
 
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,9 +51,9 @@ public final class MembersCommand extends Question {
     if (last.group() == null) {
       return UNKNOWN + entity + ".";
     }
-    String size = Text.count(last.size(), "member");
+    String size = Spelling.count(last.size(), "member");
     return last.next() == null
         ? size + "."
-        : Text.number(shown) + " of " + size + "; --all lists the rest.";
+        : Spelling.number(shown) + " of " + size + "; --all lists the rest.";
   }
 }

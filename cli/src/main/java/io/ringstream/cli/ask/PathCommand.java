@@ -3,8 +3,8 @@ package io.ringstream.cli.ask;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Ringstream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -53,7 +53,7 @@ public final class PathCommand extends Question {
   }
 
   private static String evidence(Link link) {
-    return Text.time(link.time())
+    return Spelling.time(link.time())
         + (link.sensor().isEmpty() ? "" : "  seen by " + link.sensor())
         + (link.tags().isEmpty() ? "" : "  tagged " + String.join(", ", link.tags()));
   }

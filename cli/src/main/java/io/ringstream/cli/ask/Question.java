@@ -2,8 +2,8 @@ package io.ringstream.cli.ask;
 
 import io.ringstream.api.Answer;
 import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -43,7 +43,7 @@ abstract class Question implements Callable<Integer> {
 
   static String standing(Answer answer) {
     return "At watermark "
-        + Text.number(answer.watermark())
+        + Spelling.number(answer.watermark())
         + (answer.stale() ? ", which is STALE: newer links are left out" : "")
         + (answer.mutes().isEmpty() ? "" : "; muted: " + String.join(", ", answer.mutes()))
         + ".";

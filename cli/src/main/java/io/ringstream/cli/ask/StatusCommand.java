@@ -3,8 +3,8 @@ package io.ringstream.cli.ask;
 import io.ringstream.api.Status;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -58,13 +58,13 @@ public final class StatusCommand implements Callable<Integer> {
                 status.whole() ? "Whole" : "NOT WHOLE",
                 status.node(),
                 status.nodes().stream().filter(Status.Node::up).count(),
-                Text.count(status.nodes().size(), "node")));
+                Spelling.count(status.nodes().size(), "node")));
     terminal.print(
         "Watermark %s; %s ever saved, %s waiting for the ring%s."
             .formatted(
-                Text.number(status.watermark()),
-                Text.count(status.linksSaved(), "link"),
-                Text.number(status.lagLinks()),
+                Spelling.number(status.watermark()),
+                Spelling.count(status.linksSaved(), "link"),
+                Spelling.number(status.lagLinks()),
                 status.throttled() ? "; senders are being slowed" : ""));
   }
 
@@ -79,7 +79,7 @@ public final class StatusCommand implements Callable<Integer> {
               Integer.toString(node.id()),
               node.url(),
               node.up() ? state : "DOWN",
-              Text.percent(node.diskFill()),
+              Spelling.percent(node.diskFill()),
               shards(status.shards(), node.id()),
               node.control() ? role : ""));
     }
@@ -97,9 +97,9 @@ public final class StatusCommand implements Callable<Integer> {
         .formatted(
             generation.id(),
             generation.serving() ? "answering" : "being built",
-            Text.word(generation.state()),
-            Text.percent(generation.fill()),
-            Text.number(generation.watermark()));
+            Spelling.word(generation.state()),
+            Spelling.percent(generation.fill()),
+            Spelling.number(generation.watermark()));
   }
 
   private static List<List<String>> stages(Status.Generation generation) {
@@ -112,7 +112,7 @@ public final class StatusCommand implements Callable<Integer> {
               stage.sealed() ? "sealed" : "builder",
               Integer.toString(stage.host()),
               stage.keepers().stream().map(String::valueOf).collect(Collectors.joining(", ")),
-              Text.bar((double) stage.blocks() / Math.max(1, stage.capacity()))));
+              Spelling.bar((double) stage.blocks() / Math.max(1, stage.capacity()))));
     }
     return rows;
   }

@@ -2,7 +2,7 @@ package io.ringstream.cli.ask;
 
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -15,10 +15,10 @@ public final class SummaryCommand extends Question {
     Answer.Summary answer = cluster.summary();
     List<List<String>> rows =
         List.of(
-            List.of("links", Text.number(answer.links())),
-            List.of("entities", Text.number(answer.entities())),
-            List.of("groups", Text.number(answer.groups())),
-            List.of("largest", Text.number(answer.largest())));
+            List.of("links", Spelling.number(answer.links())),
+            List.of("entities", Spelling.number(answer.entities())),
+            List.of("groups", Spelling.number(answer.groups())),
+            List.of("largest", Spelling.number(answer.largest())));
     show(answer, terminal -> terminal.table(rows));
     return Exit.OK;
   }

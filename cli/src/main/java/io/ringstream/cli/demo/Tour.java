@@ -9,8 +9,8 @@ import static io.ringstream.cli.demo.Traffic.LAB_SERVER;
 import io.ringstream.api.Answer;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Producer;
 import io.ringstream.client.Ringstream;
 import java.time.Duration;
@@ -111,10 +111,10 @@ final class Tour {
   private void printRow(Answer.Summary summary) {
     terminal.print(
         ROW.formatted(
-            Text.number(summary.links()),
-            Text.number(summary.entities()),
-            Text.number(summary.groups()),
-            Text.number(summary.largest())));
+            Spelling.number(summary.links()),
+            Spelling.number(summary.entities()),
+            Spelling.number(summary.groups()),
+            Spelling.number(summary.largest())));
   }
 
   private void tell(String sentence) throws InterruptedException {

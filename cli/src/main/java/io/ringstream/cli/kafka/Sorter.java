@@ -2,10 +2,10 @@ package io.ringstream.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import io.ringstream.format.BodyReader;
 import io.ringstream.format.Format;
-import io.ringstream.format.Problem;
 import io.ringstream.format.Reading;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

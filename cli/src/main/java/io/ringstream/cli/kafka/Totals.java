@@ -2,8 +2,8 @@ package io.ringstream.cli.kafka;
 
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +24,9 @@ final class Totals {
     String sentence() {
       return "Read %s: %s saved, %s."
           .formatted(
-              Text.count(messages, "message"),
-              Text.count(links, "link"),
-              Text.count(deadLetters, "dead letter"));
+              Spelling.count(messages, "message"),
+              Spelling.count(links, "link"),
+              Spelling.count(deadLetters, "dead letter"));
     }
   }
 

@@ -3,8 +3,8 @@ package io.ringstream.cli.order;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Order;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Orders;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
@@ -64,7 +64,7 @@ public final class CutCommand extends OrderCommand {
     return "%s%s would go, and %s would stay."
         .formatted(
             dryRun.exact() ? "" : "Judging by a sample, ",
-            Text.count(dryRun.wouldDrop(), "link"),
-            dryRun.wouldKeep() == 0 ? "NONE" : Text.number(dryRun.wouldKeep()));
+            Spelling.count(dryRun.wouldDrop(), "link"),
+            dryRun.wouldKeep() == 0 ? "NONE" : Spelling.number(dryRun.wouldKeep()));
   }
 }

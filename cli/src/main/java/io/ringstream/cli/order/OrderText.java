@@ -3,7 +3,7 @@ package io.ringstream.cli.order;
 import static java.util.Objects.requireNonNullElse;
 
 import io.ringstream.api.Order;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +13,7 @@ final class OrderText {
 
   /** Such as "The cut week-52". */
   static String name(Order order) {
-    String kind = order.kind() == Order.Kind.UNMUTE ? "lifting of" : Text.word(order.kind());
+    String kind = order.kind() == Order.Kind.UNMUTE ? "lifting of" : Spelling.word(order.kind());
     return "The " + kind + " " + order.id();
   }
 
@@ -29,15 +29,17 @@ final class OrderText {
   }
 
   static String progress(Order order) {
-    return Text.bar(requireNonNullElse(order.progress(), 0.0))
-        + (order.secondsLeft() == null ? "" : ", " + Text.number(order.secondsLeft()) + " s left");
+    return Spelling.bar(requireNonNullElse(order.progress(), 0.0))
+        + (order.secondsLeft() == null
+            ? ""
+            : ", " + Spelling.number(order.secondsLeft()) + " s left");
   }
 
   static List<List<String>> details(Order order) {
     var rows = new ArrayList<List<String>>();
     rows.add(List.of("links", links(order)));
-    rows.add(List.of("ordered", Text.time(order.orderedAt()) + " by " + order.orderedBy()));
-    rows.add(List.of("scope", "watermark " + Text.number(order.scope())));
+    rows.add(List.of("ordered", Spelling.time(order.orderedAt()) + " by " + order.orderedBy()));
+    rows.add(List.of("scope", "watermark " + Spelling.number(order.scope())));
     if (order.kind() == Order.Kind.CUT && order.state() == Order.State.DONE) {
       rows.add(List.of("purged", order.purged() ? "yes, from every disk" : "not yet"));
     }
@@ -52,7 +54,7 @@ final class OrderText {
           List.of(
               order.id(),
               state(order),
-              Text.time(order.orderedAt()),
+              Spelling.time(order.orderedAt()),
               order.orderedBy(),
               links(order)));
     }
@@ -60,12 +62,13 @@ final class OrderText {
   }
 
   private static String state(Order order) {
-    String state = (order.kind() == Order.Kind.UNMUTE ? "lifting " : "") + Text.word(order.state());
+    String state =
+        (order.kind() == Order.Kind.UNMUTE ? "lifting " : "") + Spelling.word(order.state());
     if (order.state() == Order.State.RUNNING && order.progress() != null) {
-      return state + ", " + Text.percent(order.progress());
+      return state + ", " + Spelling.percent(order.progress());
     }
     return order.kind() == Order.Kind.CUT && order.dropped() != null
-        ? state + ", dropped " + Text.number(order.dropped())
+        ? state + ", dropped " + Spelling.number(order.dropped())
         : state;
   }
 
@@ -74,14 +77,14 @@ final class OrderText {
   }
 
   private static String effect(Order order) {
-    String watermark = Text.number(requireNonNullElse(order.watermark(), order.scope()));
+    String watermark = Spelling.number(requireNonNullElse(order.watermark(), order.scope()));
     if (order.kind() != Order.Kind.CUT || order.dropped() == null) {
       return watermark;
     }
     return watermark
         + ": "
-        + Text.count(order.dropped(), "link")
+        + Spelling.count(order.dropped(), "link")
         + " dropped"
-        + (order.kept() == null ? "" : ", " + Text.number(order.kept()) + " kept");
+        + (order.kept() == null ? "" : ", " + Spelling.number(order.kept()) + " kept");
   }
 }

@@ -1,7 +1,7 @@
 package io.ringstream.cli.order;
 
 import io.ringstream.api.Order;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -28,6 +28,6 @@ final class Placing {
     String time =
         ZonedDateTime.now(ZoneOffset.UTC).format(DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss"));
     return "%s-%s-%04x"
-        .formatted(Text.word(kind), time, ThreadLocalRandom.current().nextInt(1 << 16));
+        .formatted(Spelling.word(kind), time, ThreadLocalRandom.current().nextInt(1 << 16));
   }
 }

@@ -3,8 +3,8 @@ package io.ringstream.cli.order;
 import io.ringstream.api.Policy;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.time.Duration;
@@ -110,12 +110,12 @@ public final class PolicyCommand implements Callable<Integer> {
   private static String describe(Policy policy) {
     return switch (policy) {
       case Policy.Schedule(String drop, long seconds) ->
-          "every " + Text.period(Duration.ofSeconds(seconds)) + ", drop " + drop;
+          "every " + Spelling.period(Duration.ofSeconds(seconds)) + ", drop " + drop;
       case Policy.Aging(double threshold, double keep, List<String> tags) ->
           "when over %s full, keep the newest %s of the links%s"
               .formatted(
-                  Text.percent(threshold),
-                  Text.percent(keep),
+                  Spelling.percent(threshold),
+                  Spelling.percent(keep),
                   tags.isEmpty() ? "" : ", and all tagged " + String.join(" or ", tags));
     };
   }

@@ -3,8 +3,8 @@ package io.ringstream.cli.order;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,7 @@ final class Selection {
   private static String celDuration(Duration age) {
     return age.equals(Duration.ofHours(age.toHours()))
         ? age.toHours() + "h"
-        : age.toMillis() % 1000 == 0 ? Text.period(age) : age.toMillis() + "ms";
+        : age.toMillis() % 1000 == 0 ? Spelling.period(age) : age.toMillis() + "ms";
   }
 
   /** A name may have been chosen by an attacker, and must not be able to widen a cut. */

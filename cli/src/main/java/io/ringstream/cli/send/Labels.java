@@ -1,6 +1,6 @@
 package io.ringstream.cli.send;
 
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.format.Format;
 import java.util.ArrayList;
@@ -25,6 +25,6 @@ public final class Labels {
   private List<String> extras = new ArrayList<>();
 
   public BodyOptions options(Format format, boolean skipErrors) {
-    return new BodyOptions(Text.word(format), sensor, tags, extras, skipErrors);
+    return new BodyOptions(Spelling.word(format), sensor, tags, extras, skipErrors);
   }
 }

@@ -6,8 +6,8 @@ import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.CtrlC;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.format.Format;
@@ -70,28 +70,29 @@ public final class SendCommand implements Callable<Integer> {
     if (follow && (paths.size() != 1 || !Files.isRegularFile(paths.getFirst()))) {
       throw new Failure("--follow takes one file: name exactly one.");
     }
-    var tally = new Tally();
-    try (Ringstream cluster = remote.locate(PATIENCE).onRetry(tally::retrying).connect()) {
+    var totals = new SendTotals();
+    try (Ringstream cluster = remote.locate(PATIENCE).onRetry(totals::retrying).connect()) {
       requireReachable();
-      var sender =
-          new Sender(cluster.producer("send"), tally, remote.terminal(), format, this::options);
-      try (var _ = follow ? CtrlC.calls(sender::stop) : CtrlC.says(() -> regret(tally, sender))) {
+      var uploader =
+          new Uploader(cluster.producer("send"), totals, remote.terminal(), format, this::options);
+      try (var _ =
+          follow ? CtrlC.calls(uploader::stop) : CtrlC.says(() -> regret(totals, uploader))) {
         if (follow) {
-          follow(inputs.getFirst(), sender);
+          follow(inputs.getFirst(), uploader);
         } else {
-          sendAll(inputs, sender);
+          sendAll(inputs, uploader);
         }
-        return report(tally, sender);
+        return report(totals, uploader);
       }
     }
   }
 
-  private void regret(Tally tally, Sender sender) {
-    if (!sender.lastSent().isEmpty()) {
-      String saved = Text.count(tally.report().links(), "link");
+  private void regret(SendTotals totals, Uploader uploader) {
+    if (!uploader.lastSent().isEmpty()) {
+      String saved = Spelling.count(totals.report().links(), "link");
       remote
           .terminal()
-          .note("Stopped at %s, with at least %s saved.".formatted(sender.lastSent(), saved));
+          .note("Stopped at %s, with at least %s saved.".formatted(uploader.lastSent(), saved));
     }
   }
 
@@ -107,18 +108,18 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private static void sendAll(List<Input> inputs, Sender sender) {
-    try (sender) {
+  private static void sendAll(List<Input> inputs, Uploader uploader) {
+    try (uploader) {
       inputs.stream()
-          .takeWhile(_ -> !sender.isOver())
-          .forEach(input -> sender.send(input, input::open));
+          .takeWhile(_ -> !uploader.isOver())
+          .forEach(input -> uploader.send(input, input::open));
     }
   }
 
-  private static void follow(Input input, Sender sender) {
-    try (sender) {
-      while (!sender.isOver()) {
-        sender.send(input, () -> new GrowingFile(input.path(), sender::isOver));
+  private static void follow(Input input, Uploader uploader) {
+    try (uploader) {
+      while (!uploader.isOver()) {
+        uploader.send(input, () -> new GrowingFile(input.path(), uploader::isOver));
       }
     }
   }
@@ -127,22 +128,22 @@ public final class SendCommand implements Callable<Integer> {
     return labels.options(recognised, skipErrors);
   }
 
-  private int report(Tally tally, Sender sender) {
-    if (tally.hasFailed() && !sender.lastSent().isEmpty()) {
-      tally.fail("Nothing after " + sender.lastSent() + " was sent.", Exit.INVALID);
+  private int report(SendTotals totals, Uploader uploader) {
+    if (totals.hasFailed() && !uploader.lastSent().isEmpty()) {
+      totals.fail("Nothing after " + uploader.lastSent() + " was sent.", Exit.INVALID);
     }
-    Tally.Report report = tally.report();
+    SendTotals.Report report = totals.report();
     remote.show(report, terminal -> draw(report, terminal));
     report.errors().forEach(remote.terminal()::note);
-    return tally.exitCode();
+    return totals.exitCode();
   }
 
-  private static void draw(Tally.Report report, Terminal terminal) {
+  private static void draw(SendTotals.Report report, Terminal terminal) {
     terminal.print(
         String.format(
             Locale.ROOT,
             "Saved %s in %.1f s%s.",
-            Text.count(report.links(), "link"),
+            Spelling.count(report.links(), "link"),
             report.seconds(),
             report.links() == 0 ? "" : ", up to watermark " + report.watermark()));
     report
@@ -151,7 +152,7 @@ public final class SendCommand implements Callable<Integer> {
             (reason, count) ->
                 terminal.print(
                     "Skipped "
-                        + Text.count(count, "record")
+                        + Spelling.count(count, "record")
                         + ": "
                         + reason.replace('_', ' ')
                         + "."));

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits one input into pieces, between its records. Any thread may call it.
+ * Splits one input into excerpts, between its records. Any thread may call it.
  *
  * <pre>
  * buffer:  whole records | the record being read | free
@@ -20,8 +20,8 @@ final class Splitter {
   /** Well past what a node takes, so that the node is the one to skip or refuse a long record. */
   private static final int MAX_RECORD_BYTES = 8 << 20;
 
-  private final int pieceBytes;
-  private final Consumer<Piece> sink;
+  private final int excerptBytes;
+  private final Consumer<Excerpt> sink;
   private final Header header;
   private final @Nullable JsonNesting json;
   private final byte[] buffer;
@@ -35,12 +35,12 @@ final class Splitter {
   private boolean inRecord;
 
   /** {@code head} is how the input begins, which tells Zeek's JSON from its TSV. */
-  Splitter(Format format, byte[] head, int pieceBytes, Consumer<Piece> sink) {
-    this.pieceBytes = pieceBytes;
+  Splitter(Format format, byte[] head, int excerptBytes, Consumer<Excerpt> sink) {
+    this.excerptBytes = excerptBytes;
     this.sink = sink;
     this.header = new Header(format);
     this.json = isJson(format, head) ? new JsonNesting() : null;
-    this.buffer = new byte[pieceBytes + MAX_RECORD_BYTES];
+    this.buffer = new byte[excerptBytes + MAX_RECORD_BYTES];
   }
 
   synchronized void feed(byte[] bytes, int count) {
@@ -55,7 +55,7 @@ final class Splitter {
       byte[] prefix = header.bytes();
       byte[] body = Arrays.copyOf(prefix, prefix.length + whole);
       System.arraycopy(buffer, 0, body, prefix.length, whole);
-      sink.accept(new Piece(body, header.lineCount(), firstLine, lastLine, records));
+      sink.accept(new Excerpt(body, header.lineCount(), firstLine, lastLine, records));
     }
     System.arraycopy(buffer, whole, buffer, 0, length - whole);
     length -= whole;
@@ -85,14 +85,14 @@ final class Splitter {
       whole = length;
     }
     line += next == '\n' ? 1 : 0;
-    if (whole >= pieceBytes) {
+    if (whole >= excerptBytes) {
       flush();
     }
   }
 
   private void beginRecord() {
     if (records == 0) {
-      flush(); // Drops blank lines, so that a piece begins on the line of its first record.
+      flush(); // Drops blank lines, so that an excerpt begins on the line of its first record.
     }
     inRecord = true;
     recordLine = line;

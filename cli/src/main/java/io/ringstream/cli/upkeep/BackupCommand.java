@@ -6,8 +6,8 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.cli.upkeep.BackupFolder.Contents;
 import io.ringstream.cli.upkeep.BackupFolder.Slot;
 import io.ringstream.client.Ringstream;
@@ -50,9 +50,9 @@ public final class BackupCommand implements Callable<Integer> {
       String sentence =
           "Backed up %s and %s at watermark %s."
               .formatted(
-                  Text.count(contents.links(), "link"),
-                  Text.count(contents.point().mutes().size(), "mute"),
-                  Text.number(contents.point().watermark()));
+                  Spelling.count(contents.links(), "link"),
+                  Spelling.count(contents.point().mutes().size(), "mute"),
+                  Spelling.number(contents.point().watermark()));
       remote.show(contents, _ -> terminal.print(sentence));
       return Exit.OK;
     } catch (Refusal refusal) {
@@ -90,7 +90,7 @@ public final class BackupCommand implements Callable<Integer> {
         folder.write(new Slot(id, shard, pages++), page.data());
       }
       from = page.reached();
-      terminal.progress("Copied " + Text.count(links.addAndGet(page.links()), "link") + ".");
+      terminal.progress("Copied " + Spelling.count(links.addAndGet(page.links()), "link") + ".");
     }
     return pages;
   }

@@ -3,8 +3,8 @@ package io.ringstream.cli.upkeep;
 import io.ringstream.check.Inspection;
 import io.ringstream.check.Report;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -53,10 +53,10 @@ public final class CheckCommand implements Callable<Integer> {
     terminal.print(
         "Checked %s of %s: %s."
             .formatted(
-                Text.count(report.files(), "file"),
-                Text.count(report.bytes(), "byte"),
+                Spelling.count(report.files(), "file"),
+                Spelling.count(report.bytes(), "byte"),
                 report.damage().isEmpty()
                     ? "all are sound"
-                    : Text.count(report.damage().size(), "fault")));
+                    : Spelling.count(report.damage().size(), "fault")));
   }
 }

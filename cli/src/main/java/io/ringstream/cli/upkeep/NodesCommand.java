@@ -4,8 +4,8 @@ import io.ringstream.api.Roll;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.client.Nodes;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
@@ -88,7 +88,8 @@ public final class NodesCommand implements Callable<Integer> {
       if (node.state() != Roll.State.DRAINING) {
         throw new Failure("Someone has put node " + id + " back to work, so it is not draining.");
       }
-      terminal.progress("Node %d still holds %s.".formatted(id, Text.count(node.holds(), "copy")));
+      terminal.progress(
+          "Node %d still holds %s.".formatted(id, Spelling.count(node.holds(), "copy")));
       Thread.sleep(POLL);
     }
   }
@@ -101,8 +102,8 @@ public final class NodesCommand implements Callable<Integer> {
           List.of(
               Integer.toString(node.id()),
               node.address(),
-              Text.word(node.state()) + (node.up() ? "" : ", DOWN"),
-              Text.count(node.holds(), "copy")));
+              Spelling.word(node.state()) + (node.up() ? "" : ", DOWN"),
+              Spelling.count(node.holds(), "copy")));
     }
     terminal.table(rows);
   }

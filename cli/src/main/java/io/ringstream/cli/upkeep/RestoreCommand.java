@@ -8,8 +8,8 @@ import io.ringstream.api.Refusal;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.terminal.Text;
 import io.ringstream.cli.upkeep.BackupFolder.Contents;
 import io.ringstream.cli.upkeep.BackupFolder.Slot;
 import io.ringstream.client.Ringstream;
@@ -50,7 +50,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Contents contents = new BackupFolder(from).contents();
     forEachPage(contents, "Verified", terminal, (_, _) -> {});
     if (check) {
-      String sentence = "The backup is sound: " + Text.count(contents.links(), "link") + ".";
+      String sentence = "The backup is sound: " + Spelling.count(contents.links(), "link") + ".";
       remote.show(contents, _ -> terminal.print(sentence));
       return Exit.OK;
     }
@@ -78,7 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
           for (int index = 0; index < contents.pages().get(shard); index++) {
             var slot = new Slot(contents.id(), shard, index);
             action.accept(slot, folder.read(slot));
-            terminal.progress(verb + " " + Text.bar(done.incrementAndGet() / all));
+            terminal.progress(verb + " " + Spelling.bar(done.incrementAndGet() / all));
           }
           return shard;
         });
@@ -112,7 +112,8 @@ public final class RestoreCommand implements Callable<Integer> {
         same
             ? "The backup is restored."
             : "The backup has %s: see whether anything else has written to this cluster."
-                .formatted(then == null ? Text.count(contents.links(), "link") : describe(then)));
+                .formatted(
+                    then == null ? Spelling.count(contents.links(), "link") : describe(then)));
     return Exit.yesIf(same);
   }
 
@@ -123,9 +124,9 @@ public final class RestoreCommand implements Callable<Integer> {
   private static String describe(Answer.Summary summary) {
     return "%s, %s and %s, the largest of %s"
         .formatted(
-            Text.count(summary.links(), "link"),
-            Text.count(summary.entities(), "entity"),
-            Text.count(summary.groups(), "group"),
-            Text.number(summary.largest()));
+            Spelling.count(summary.links(), "link"),
+            Spelling.count(summary.entities(), "entity"),
+            Spelling.count(summary.groups(), "group"),
+            Spelling.number(summary.largest()));
   }
 }

@@ -34,14 +34,14 @@ class SplitterTest {
                   String>
               names,
       @ForAll Layout layout,
-      @ForAll @IntRange(min = 1, max = 200) int pieceBytes)
+      @ForAll @IntRange(min = 1, max = 200) int excerptBytes)
       throws IOException {
     List<Object> records =
         names.stream().<Object>map(name -> Map.of("a", List.of(Map.of("b", name)))).toList();
     var arrived = new ArrayList<>();
-    for (Piece piece : split(Format.LINKS, spell(records, layout), pieceBytes)) {
-      var objects = Json.MAPPER.readerFor(Object.class).readValues(piece.body()).readAll();
-      assertThat(objects).hasSize(piece.records());
+    for (Excerpt excerpt : split(Format.LINKS, spell(records, layout), excerptBytes)) {
+      var objects = Json.MAPPER.readerFor(Object.class).readValues(excerpt.body()).readAll();
+      assertThat(objects).hasSize(excerpt.records());
       arrived.addAll(objects);
     }
     assertThat(arrived).isEqualTo(records);
@@ -58,7 +58,7 @@ class SplitterTest {
   void everyPieceOfZeeksTableHasTheHeaderInForceAndKnowsItsLine() {
     String log = "#separator ,\n#path,a\n#fields,x\n1\n\n2\n#close,now\n#separator ,\n#fields,y\n3";
     assertThat(split(Format.ZEEK, log, 1))
-        .extracting(SplitterTest::text, piece -> piece.lineInInput(piece.headerLines() + 1))
+        .extracting(SplitterTest::text, excerpt -> excerpt.lineInInput(excerpt.headerLines() + 1))
         .containsExactly(
             tuple("#separator ,\n#path,a\n#fields,x\n1\n", 4L),
             tuple("#separator ,\n#path,a\n#fields,x\n2\n", 6L),
@@ -77,14 +77,14 @@ class SplitterTest {
 
   @Example
   void halfWrittenLineWaitsForItsEnd() {
-    var pieces = new ArrayList<Piece>();
-    var splitter = new Splitter(Format.EDGES, new byte[0], 1000, pieces::add);
+    var excerpts = new ArrayList<Excerpt>();
+    var splitter = new Splitter(Format.EDGES, new byte[0], 1000, excerpts::add);
     splitter.feed("a b\nc d".getBytes(UTF_8), 7);
     splitter.flush();
     splitter.feed("e\n".getBytes(UTF_8), 2);
     splitter.flush();
-    assertThat(pieces)
-        .extracting(SplitterTest::text, Piece::firstLine)
+    assertThat(excerpts)
+        .extracting(SplitterTest::text, Excerpt::firstLine)
         .containsExactly(tuple("a b\n", 1L), tuple("c de\n", 2L));
   }
 
@@ -102,16 +102,16 @@ class SplitterTest {
     };
   }
 
-  private static List<Piece> split(Format format, String input, int pieceBytes) {
+  private static List<Excerpt> split(Format format, String input, int excerptBytes) {
     byte[] bytes = input.getBytes(UTF_8);
-    var pieces = new ArrayList<Piece>();
-    var splitter = new Splitter(format, bytes, pieceBytes, pieces::add);
+    var excerpts = new ArrayList<Excerpt>();
+    var splitter = new Splitter(format, bytes, excerptBytes, excerpts::add);
     splitter.feed(bytes, bytes.length);
     splitter.finish();
-    return pieces;
+    return excerpts;
   }
 
-  private static String text(Piece piece) {
-    return new String(piece.body(), UTF_8);
+  private static String text(Excerpt excerpt) {
+    return new String(excerpt.body(), UTF_8);
   }
 }

@@ -7,7 +7,7 @@ package io.ringstream.gateway;
  * nearly all of a large body and then hold that room with a trickle. An even sender always passes,
  * as long as it is done within the time limit.
  */
-final class Pace {
+final class ArrivalRate {
   private static final int WINDOW_TICKS = 5;
   private static final int LIMIT_TICKS = 60;
   private static final int MIN_WINDOW_BYTES = 1024;

@@ -6,10 +6,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 
 /** How things are spelled for people. */
-public final class Text {
+public final class Spelling {
   private static final int BAR_WIDTH = 20;
 
-  private Text() {}
+  private Spelling() {}
 
   /**
    * Spells out every character that could command a terminal, reorder text or hide in it. The

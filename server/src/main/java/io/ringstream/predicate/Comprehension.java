@@ -18,7 +18,7 @@ import java.util.function.BiFunction;
  * map          result + [element]
  * </pre>
  */
-final class Loop {
+final class Comprehension {
   private enum Macro {
     EXISTS,
     ALL,
@@ -32,9 +32,9 @@ final class Loop {
   private final String variable;
   private final CelExpr.CelCall step;
   private final Macro macro;
-  private final BiFunction<CelExpr, Scope, Value> translate;
+  private final BiFunction<CelExpr, Bindings, Value> translate;
 
-  Loop(CelComprehension loop, BiFunction<CelExpr, Scope, Value> translate) {
+  Comprehension(CelComprehension loop, BiFunction<CelExpr, Bindings, Value> translate) {
     this.variable = loop.iterVar();
     this.step = loop.loopStep().call();
     this.translate = translate;
@@ -53,13 +53,13 @@ final class Loop {
     return new Formula.Less(ZERO, new Quantity.TagCount(variable, where));
   }
 
-  Value over(Value range, Scope scope) {
-    return range instanceof Value.Tags ? overTags(scope) : unrolled(range.elements(), scope);
+  Value over(Value range, Bindings bindings) {
+    return range instanceof Value.Tags ? overTags(bindings) : unrolled(range.elements(), bindings);
   }
 
-  private Value overTags(Scope scope) {
-    int tag = scope.nextTagVariable();
-    Scope inner = scope.withTag(variable);
+  private Value overTags(Bindings bindings) {
+    int tag = bindings.nextTagVariable();
+    Bindings inner = bindings.withTag(variable);
     Formula where = condition(inner);
     return switch (macro) {
       case EXISTS -> Value.of(anyTag(tag, where));
@@ -73,11 +73,11 @@ final class Loop {
     };
   }
 
-  private Value unrolled(List<Value> range, Scope scope) {
+  private Value unrolled(List<Value> range, Bindings bindings) {
     var conditions = new ArrayList<Formula>();
     var collected = new ArrayList<Value>();
     for (Value each : range) {
-      Scope inner = scope.with(variable, each);
+      Bindings inner = bindings.with(variable, each);
       Formula condition = condition(inner);
       conditions.add(condition);
       if (macro == Macro.COLLECT && !condition.equals(Logic.FALSE)) {
@@ -97,7 +97,7 @@ final class Loop {
     };
   }
 
-  private Formula condition(Scope inner) {
+  private Formula condition(Bindings inner) {
     return switch (step.function()) {
       case "_+_" -> Logic.TRUE;
       case "_?_:_" -> translate.apply(step.args().getFirst(), inner).formula();
@@ -105,7 +105,7 @@ final class Loop {
     };
   }
 
-  private Value element(Scope inner) {
+  private Value element(Bindings inner) {
     CelExpr.CelCall append = step.function().equals("_+_") ? step : step.args().get(1).call();
     return translate.apply(append.args().getLast().list().elements().getFirst(), inner);
   }

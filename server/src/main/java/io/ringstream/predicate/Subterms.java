@@ -3,20 +3,20 @@ package io.ringstream.predicate;
 import java.util.List;
 
 /** The shape of a formula's tree, for whatever walks all of it. */
-final class Terms {
-  private Terms() {}
+final class Subterms {
+  private Subterms() {}
 
-  static List<? extends Term> within(Term term) {
+  static List<? extends Term> of(Term term) {
     if (term instanceof Formula formula) {
-      return withinFormula(formula);
+      return ofFormula(formula);
     }
     if (term instanceof Quantity quantity) {
-      return withinQuantity(quantity);
+      return ofQuantity(quantity);
     }
     return term instanceof Text.Joined joined ? joined.parts() : List.of();
   }
 
-  private static List<? extends Term> withinFormula(Formula formula) {
+  private static List<? extends Term> ofFormula(Formula formula) {
     return switch (formula) {
       case Formula.Constant _, Formula.Before _ -> List.of();
       case Formula.Not not -> List.of(not.operand());
@@ -32,7 +32,7 @@ final class Terms {
     };
   }
 
-  private static List<? extends Term> withinQuantity(Quantity quantity) {
+  private static List<? extends Term> ofQuantity(Quantity quantity) {
     return switch (quantity) {
       case Quantity.Whole _, Quantity.TimePart _ -> List.of();
       case Quantity.Length length -> List.of(length.text());

@@ -19,11 +19,11 @@ import java.util.Map;
  * repaired: a lenient decoder would turn many different names into one. Each method takes the name
  * of the {@code field} that it reads, to say where the fault is.
  */
-final class Text {
+final class Strict {
   /** The largest whole number that every JSON reader keeps exactly. */
   static final long MAX_WHOLE = 1L << 53;
 
-  private Text() {}
+  private Strict() {}
 
   static Refusal invalid(String field, String fault) {
     return new Refusal(

@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** The variables that a subexpression can see, and how many loops over the tags enclose it. */
-record Scope(Map<String, Value> variables, int tagLoops) {
-  static Scope ofLink(Instant now) {
-    return new Scope(
+record Bindings(Map<String, Value> variables, int tagLoops) {
+  static Bindings ofLink(Instant now) {
+    return new Bindings(
         Map.of(
             "time",
             new Value.Timed(TimeLine.TIME),
@@ -24,15 +24,15 @@ record Scope(Map<String, Value> variables, int tagLoops) {
         0);
   }
 
-  Scope with(String name, Value value) {
+  Bindings with(String name, Value value) {
     var inner = new HashMap<>(variables);
     inner.put(name, value);
-    return new Scope(inner, tagLoops);
+    return new Bindings(inner, tagLoops);
   }
 
-  Scope withTag(String name) {
+  Bindings withTag(String name) {
     Value tag = Value.of(new Text.Tag(nextTagVariable()));
-    return new Scope(with(name, tag).variables, tagLoops + 1);
+    return new Bindings(with(name, tag).variables, tagLoops + 1);
   }
 
   int nextTagVariable() {

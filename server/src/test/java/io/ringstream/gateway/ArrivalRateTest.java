@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
-class PaceTest {
+class ArrivalRateTest {
   @Test
   void anEvenSenderHasTheWholeMinute() {
     assertThat(tickOfRefusal(tick -> tick * 300L)).isEqualTo(60);
@@ -23,7 +23,7 @@ class PaceTest {
   }
 
   private static int tickOfRefusal(IntToLongFunction bytesByTick) {
-    Pace pace = new Pace();
+    ArrivalRate pace = new ArrivalRate();
     int tick = 1;
     while (pace.keepsUp(bytesByTick.applyAsLong(tick))) {
       tick++;

@@ -4,7 +4,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Text;
+import io.ringstream.cli.terminal.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What became of all that was sent. Any thread may call it. */
-final class Tally {
+final class SendTotals {
   private static final int PROBLEMS_SHOWN = 10;
   private static final String UNREADABLE = "unreadable";
 
@@ -38,30 +38,30 @@ final class Tally {
       List<String> problems,
       List<String> errors) {}
 
-  synchronized void saved(Input input, Piece piece, Receipt receipt) {
+  synchronized void saved(Input input, Excerpt excerpt, Receipt receipt) {
     links += receipt.links();
     watermark = Math.max(watermark, receipt.watermark());
     holdUp = null;
     receipt.skipped().forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
     for (Receipt.Problem problem : receipt.problems()) {
-      addProblem(at(input, piece.lineInInput(problem.line())) + problem.detail());
+      addProblem(at(input, excerpt.lineInInput(problem.line())) + problem.detail());
     }
   }
 
   /** A node refuses a batch with nothing readable, but in a log that is only a bad stretch. */
-  synchronized void unreadable(Input input, Piece piece, Refusal refusal) {
-    skipped.merge(UNREADABLE, (long) piece.records(), Long::sum);
-    addProblem(explain(input, piece, refusal));
+  synchronized void unreadable(Input input, Excerpt excerpt, Refusal refusal) {
+    skipped.merge(UNREADABLE, (long) excerpt.records(), Long::sum);
+    addProblem(explain(input, excerpt, refusal));
   }
 
   /** Errors are as few as the batches under way, because the first one stops the sending. */
-  synchronized void refused(Input input, Piece piece, Refusal refusal) {
-    fail(explain(input, piece, refusal), Exit.after(refusal));
+  synchronized void refused(Input input, Excerpt excerpt, Refusal refusal) {
+    fail(explain(input, excerpt, refusal), Exit.after(refusal));
     errors.add(
         "Lines %d to %d of %s %s."
             .formatted(
-                piece.firstLine(),
-                piece.lastLine(),
+                excerpt.firstLine(),
+                excerpt.lastLine(),
                 input.name(),
                 refusal.code().isTemporary() ? "may or may not be saved" : "were not saved"));
   }
@@ -89,8 +89,8 @@ final class Tally {
   synchronized String progress() {
     return "%s saved, %s/s%s"
         .formatted(
-            Text.count(links, "link"),
-            Text.number(Math.round(links / seconds())),
+            Spelling.count(links, "link"),
+            Spelling.number(Math.round(links / seconds())),
             holdUp == null ? "" : "; " + holdUp);
   }
 
@@ -115,9 +115,9 @@ final class Tally {
   }
 
   /** The node counts lines within its batch, which would mislead, so its count is taken out. */
-  private static String explain(Input input, Piece piece, Refusal refusal) {
+  private static String explain(Input input, Excerpt excerpt, Refusal refusal) {
     return refusal.where().get("line") instanceof Integer line
-        ? at(input, piece.lineInInput(line))
+        ? at(input, excerpt.lineInInput(line))
             + refusal.detail().replaceFirst(".*?[Ll]ine \\d+: ", "")
         : refusal.detail();
   }

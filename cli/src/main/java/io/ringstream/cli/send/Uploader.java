@@ -23,14 +23,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes inputs, one after another, to a producer, until all are sent or something goes wrong. */
-final class Sender implements AutoCloseable {
-  private static final int PIECE_BYTES = 512 << 10;
+final class Uploader implements AutoCloseable {
+  private static final int EXCERPT_BYTES = 512 << 10;
   private static final int READ_BYTES = 64 << 10;
   private static final long TICK_MILLIS = 200;
   private static final Set<Format> PLAIN_TEXT = Set.of(Format.CSV, Format.EDGES);
 
   private final Producer producer;
-  private final Tally tally;
+  private final SendTotals totals;
   private final Terminal terminal;
   private final @Nullable Format givenFormat;
   private final Function<Format, BodyOptions> options;
@@ -45,18 +45,18 @@ final class Sender implements AutoCloseable {
     InputStream open() throws IOException;
   }
 
-  Sender(
+  Uploader(
       Producer producer,
-      Tally tally,
+      SendTotals totals,
       Terminal terminal,
       @Nullable Format givenFormat,
       Function<Format, BodyOptions> options) {
     this.producer = producer;
-    this.tally = tally;
+    this.totals = totals;
     this.terminal = terminal;
     this.givenFormat = givenFormat;
     this.options = options;
-    everyTick(() -> terminal.progress(tally.progress()));
+    everyTick(() -> terminal.progress(totals.progress()));
   }
 
   void send(Input input, Opener opener) {
@@ -68,7 +68,7 @@ final class Sender implements AutoCloseable {
         split(input, in, head, format.get());
       }
     } catch (IOException | Failure broken) {
-      tally.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
+      totals.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
     }
   }
 
@@ -78,7 +78,7 @@ final class Sender implements AutoCloseable {
   }
 
   boolean isOver() {
-    return stopped || tally.hasFailed();
+    return stopped || totals.hasFailed();
   }
 
   /** Such as "line 7 of conn.log", or "" if nothing was sent. */
@@ -96,7 +96,8 @@ final class Sender implements AutoCloseable {
 
   private void split(Input input, InputStream in, byte[] head, Format format) throws IOException {
     BodyOptions reading = options.apply(format);
-    var splitter = new Splitter(format, head, PIECE_BYTES, piece -> post(input, piece, reading));
+    var splitter =
+        new Splitter(format, head, EXCERPT_BYTES, excerpt -> post(input, excerpt, reading));
     var trickle = everyTick(splitter::flush);
     try {
       splitter.feed(head, head.length);
@@ -113,22 +114,22 @@ final class Sender implements AutoCloseable {
     }
   }
 
-  private void post(Input input, Piece piece, BodyOptions reading) {
-    if (tally.hasFailed()) {
+  private void post(Input input, Excerpt excerpt, BodyOptions reading) {
+    if (totals.hasFailed()) {
       return;
     }
-    lastSent = "line " + piece.lastLine() + " of " + input.name();
+    lastSent = "line " + excerpt.lastLine() + " of " + input.name();
     boolean skips = reading.skipErrors() || !reading.format().equals("links");
     producer
-        .send(piece.body(), reading)
+        .send(excerpt.body(), reading)
         .whenComplete(
             (receipt, failure) -> {
               switch (failure) {
-                case null -> tally.saved(input, piece, receipt);
+                case null -> totals.saved(input, excerpt, receipt);
                 case Refusal refusal when skips && refusal.code() == Code.INVALID_LINK ->
-                    tally.unreadable(input, piece, refusal);
-                case Refusal refusal -> tally.refused(input, piece, refusal);
-                default -> tally.fail(failure.toString(), Exit.BUG);
+                    totals.unreadable(input, excerpt, refusal);
+                case Refusal refusal -> totals.refused(input, excerpt, refusal);
+                default -> totals.fail(failure.toString(), Exit.BUG);
               }
             });
   }

@@ -11,11 +11,11 @@ import java.util.function.Predicate;
  * only the rows still in doubt, and a part of the formula that reads just one dictionary column is
  * worked out once for each word.
  */
-interface Sieve {
+interface Selector {
   /** A new set of those of {@code rows} of which the formula is true. */
   BitSet select(Chunk chunk, BitSet rows);
 
-  static Sieve of(Formula formula) {
+  static Selector of(Formula formula) {
     Set<Column> columns = Column.readBy(formula);
     if (columns.size() == 1 && !columns.contains(Column.TIME)) {
       return byWord(columns.iterator().next(), RowTests.of(formula));
@@ -23,7 +23,7 @@ interface Sieve {
     return switch (formula) {
       case Formula.Before before -> before(before.millis());
       case Formula.Not not -> not(of(not.operand()));
-      case Formula.And and -> all(and.operands().stream().map(Sieve::of).toList());
+      case Formula.And and -> all(and.operands().stream().map(Selector::of).toList());
       case Formula.Or or -> not(all(or.operands().stream().map(each -> not(of(each))).toList()));
       case Formula.Xor xor -> xor(of(xor.left()), of(xor.right()));
       case Formula.Choice choice ->
@@ -32,11 +32,11 @@ interface Sieve {
     };
   }
 
-  private static Sieve not(Sieve operand) {
+  private static Selector not(Selector operand) {
     return (chunk, rows) -> without(rows, operand.select(chunk, rows));
   }
 
-  private static Sieve all(List<Sieve> operands) {
+  private static Selector all(List<Selector> operands) {
     return (chunk, rows) -> {
       BitSet left = (BitSet) rows.clone();
       for (int i = 0; i < operands.size() && !left.isEmpty(); i++) {
@@ -46,7 +46,7 @@ interface Sieve {
     };
   }
 
-  private static Sieve xor(Sieve left, Sieve right) {
+  private static Selector xor(Selector left, Selector right) {
     return (chunk, rows) -> {
       BitSet selected = left.select(chunk, rows);
       selected.xor(right.select(chunk, rows));
@@ -54,7 +54,7 @@ interface Sieve {
     };
   }
 
-  private static Sieve choice(Sieve condition, Sieve then, Sieve otherwise) {
+  private static Selector choice(Selector condition, Selector then, Selector otherwise) {
     return (chunk, rows) -> {
       BitSet chosen = condition.select(chunk, rows);
       BitSet selected = then.select(chunk, chosen);
@@ -69,7 +69,7 @@ interface Sieve {
     return rest;
   }
 
-  private static Sieve before(long millis) {
+  private static Selector before(long millis) {
     return (chunk, rows) -> {
       long[] times = chunk.timeMillis();
       long[] masks = rows.toLongArray();
@@ -86,7 +86,7 @@ interface Sieve {
     };
   }
 
-  private static Sieve byRow(Predicate<Row> test) {
+  private static Selector byRow(Predicate<Row> test) {
     return (chunk, rows) -> {
       var row = new Row(chunk);
       var selected = new BitSet(chunk.size());
@@ -101,7 +101,7 @@ interface Sieve {
     };
   }
 
-  private static Sieve byWord(Column column, Predicate<Row> test) {
+  private static Selector byWord(Column column, Predicate<Row> test) {
     return (chunk, rows) ->
         switch (column) {
           case SRC -> selectByWord(chunk, rows, chunk.src(), chunk.names().size(), test);

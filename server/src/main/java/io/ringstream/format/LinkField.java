@@ -5,30 +5,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Link;
 
 /** One field of the link being read, held to the contract's limits, as UTF-8 in a reused array. */
-final class Text {
+final class LinkField {
   private final String field;
   private final int maxBytes;
   private final boolean isName;
   private final byte[] bytes;
   private int length;
 
-  private Text(String field, int maxBytes, boolean isName) {
+  private LinkField(String field, int maxBytes, boolean isName) {
     this.field = field;
     this.maxBytes = maxBytes;
     this.isName = isName;
     this.bytes = new byte[maxBytes];
   }
 
-  static Text name(String field) {
-    return new Text(field, Link.MAX_NAME_BYTES, true);
+  static LinkField name(String field) {
+    return new LinkField(field, Link.MAX_NAME_BYTES, true);
   }
 
-  static Text sensor() {
-    return new Text("sensor", Link.MAX_SENSOR_BYTES, false);
+  static LinkField sensor() {
+    return new LinkField("sensor", Link.MAX_SENSOR_BYTES, false);
   }
 
-  static Text tag() {
-    return new Text("a tag", Link.MAX_TAG_BYTES, false);
+  static LinkField tag() {
+    return new LinkField("a tag", Link.MAX_TAG_BYTES, false);
   }
 
   String field() {
@@ -43,11 +43,11 @@ final class Text {
     return length;
   }
 
-  Text set(String text) throws Unreadable {
+  LinkField set(String text) throws Unreadable {
     return set(text.toCharArray(), 0, text.length());
   }
 
-  Text set(char[] chars, int offset, int count) throws Unreadable {
+  LinkField set(char[] chars, int offset, int count) throws Unreadable {
     if (count == 0 && isName) {
       throw new Unreadable(field + " is empty");
     }
@@ -63,7 +63,7 @@ final class Text {
     return this;
   }
 
-  private Text setBeyondAscii(String text) throws Unreadable {
+  private LinkField setBeyondAscii(String text) throws Unreadable {
     for (int at = 0; at < text.length(); ) {
       int point = text.codePointAt(at);
       if (isName && Character.isISOControl(point)) {
