@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.ringstream.api.Json;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.recorder.Share;
+import io.ringstream.harness.team.Chief;
 import io.ringstream.harness.workload.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +35,7 @@ import picocli.CommandLine.Option;
 public final class Bench implements Callable<Integer> {
   @Mixin final ClusterOptions cluster = new ClusterOptions();
   @Mixin final LoadOptions load = new LoadOptions();
+  @Mixin final TeamOptions team = new TeamOptions();
 
   @Option(names = "--timeline", paramLabel = "FILE", description = "CSV, one row a second.")
   @Nullable Path timeline;
@@ -53,7 +56,10 @@ public final class Bench implements Callable<Integer> {
   private boolean anyViolation;
 
   public static void main(String[] arguments) {
-    var command = new CommandLine(new Bench()).setCaseInsensitiveEnumValuesAllowed(true);
+    var command =
+        new CommandLine(new Bench())
+            .registerConverter(Share.class, Share::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true);
     System.exit(command.execute(arguments));
   }
 
@@ -63,11 +69,19 @@ public final class Bench implements Callable<Integer> {
       System.err.println("--search and --kill need clusters of their own: leave out --urls.");
       return 2;
     }
+    if (cluster.urls.isEmpty() && team.share.count() > 1) {
+      System.err.println("--share needs a cluster that all generators know: give --urls.");
+      return 2;
+    }
     cluster.moveOffTheNodesCores();
+    Traffic traffic = requireNonNullElse(load.workload, Traffic.OFFICE);
     if (search) {
       print(searchAll());
+    } else if (team.share.index() > 0) {
+      Offer offer = Offer.of(load, traffic, load.rate, team.share);
+      Trial.assist(offer, team.asDeputy(offer.terms()), cluster.runningCluster());
     } else {
-      trial(requireNonNullElse(load.workload, Traffic.OFFICE), load.rate);
+      trial(traffic, load.rate);
     }
     return anyViolation ? 1 : 0;
   }
@@ -110,10 +124,11 @@ public final class Bench implements Callable<Integer> {
   }
 
   private Result trial(Traffic traffic, long rate) throws IOException {
+    Offer offer = Offer.of(load, traffic, rate, team.share);
     Result result =
         cluster.urls.isEmpty()
-            ? trialOnNewCluster(traffic, rate)
-            : new Trial(load, traffic, rate, cluster.runningCluster(), null).run();
+            ? trialOnNewCluster(offer)
+            : new Trial(offer, team.asChief(offer.terms()), cluster.runningCluster(), null).run();
     if (timeline != null) {
       Files.writeString(timeline, result.timeline());
     }
@@ -123,11 +138,11 @@ public final class Bench implements Callable<Integer> {
     return result;
   }
 
-  private Result trialOnNewCluster(Traffic traffic, long rate) {
+  private Result trialOnNewCluster(Offer offer) {
     LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir);
     boolean keep = true;
     try (local) {
-      Result result = new Trial(load, traffic, rate, local.client(), local).run();
+      Result result = new Trial(offer, Chief.alone(), local.client(), local).run();
       keep = cluster.keep || !result.violations().isEmpty();
       return result;
     } finally {

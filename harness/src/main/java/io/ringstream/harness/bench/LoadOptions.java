@@ -3,6 +3,7 @@ package io.ringstream.harness.bench;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.recorder.Habits;
 import io.ringstream.harness.recorder.Recorder;
+import io.ringstream.harness.recorder.Share;
 import io.ringstream.harness.workload.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -58,8 +59,12 @@ final class LoadOptions {
 
   @Option(
       names = "--connections",
-      description = "Kept open and used in turn. Default: as needed; 10,000 for swarm.")
+      description =
+          "Kept open and used in turn, by all shares together. Default: as needed; 10,000 for swarm.")
   @Nullable Integer connections;
+
+  @Option(names = "--zstd", description = "Compresses batches to a ninth, for a slow network.")
+  boolean zstd;
 
   @Option(
       names = "--cut",
@@ -106,9 +111,9 @@ final class LoadOptions {
   @Option(names = "--restart-after", description = "Seconds. By default the node stays away.")
   @Nullable Integer restartAfterSeconds;
 
-  Habits habits() {
+  Habits habits(Share share) {
     boolean wary = !insist && orderPauseSeconds == null;
-    return new Habits(kinds, Duration.ofSeconds(patienceSeconds), wary);
+    return new Habits(kinds, Duration.ofSeconds(patienceSeconds), wary, zstd, share);
   }
 
   int connections(Traffic traffic) {

@@ -11,7 +11,6 @@ import io.ringstream.harness.history.History;
 import io.ringstream.harness.oracle.Oracle;
 import io.ringstream.harness.oracle.Verdict;
 import io.ringstream.harness.workload.Lines;
-import io.ringstream.harness.workload.Traffic;
 import io.ringstream.harness.workload.Workload;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,17 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Result {
   private static final long FRESH_MILLIS = 2_000;
 
-  record Run(
-      LoadOptions load,
-      Traffic traffic,
-      long rate,
-      Workload workload,
-      History history,
-      long startNanos,
-      Pulse pulse,
-      Optional<Loss> loss) {}
+  record Run(Offer offer, History history, long startNanos, Pulse pulse, Optional<Loss> loss) {}
 
   private final Run run;
+  private final Offer offer;
+  private final LoadOptions load;
   private final Map<Moment, Meter> meters;
   private final Map<String, Object> findings;
   private final long warmNanos;
@@ -52,13 +45,15 @@ final class Result {
       Map<String, Object> findings,
       @Nullable LocalCluster local) {
     this.run = run;
+    this.offer = run.offer();
+    this.load = offer.load();
     this.meters = meters;
     this.findings = findings;
-    this.warmNanos = run.startNanos() + SECONDS.toNanos(run.load().warmUpSeconds);
+    this.warmNanos = run.startNanos() + SECONDS.toNanos(load.warmUpSeconds);
     this.whole = Experience.of(run.history(), run.startNanos(), System.nanoTime());
-    this.endNanos = warmNanos + SECONDS.toNanos(run.load().durationSeconds);
+    this.endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
     this.measured = whole.during(warmNanos, endNanos);
-    this.verdict = Oracle.judge(run.workload(), run.history());
+    this.verdict = Oracle.judge(offer.workload(), run.history());
     run.history().orderings().stream()
         .filter(
             it -> it.exchanges().getLast().reply().json().path("state").asText().equals("failed"))
@@ -90,14 +85,14 @@ final class Result {
   }
 
   long achievedRate() {
-    return links(measured) / Math.max(1, run.load().durationSeconds);
+    return links(measured) / Math.max(1, load.durationSeconds);
   }
 
   Map<String, Object> figures() {
     var figures = new LinkedHashMap<String, Object>();
-    figures.put("workload", run.traffic());
-    figures.put("seed", run.load().seed);
-    figures.put("offered_links_per_s", run.rate());
+    figures.put("workload", offer.traffic());
+    figures.put("seed", load.seed);
+    figures.put("offered_links_per_s", offer.rate());
     figures.put("links_per_s", achievedRate());
     figures.put("held", held());
     figures.put("links", links(whole));
@@ -110,7 +105,7 @@ final class Result {
     figures.put("lag_links_max", run.pulse().greatestLagLinks(warmNanos, endNanos));
     figures.putAll(findings);
     run.loss().ifPresent(loss -> figures.put("after_loss", loss.figures(whole)));
-    if (!meters.isEmpty() && run.rate() > 0) {
+    if (!meters.isEmpty() && offer.rate() > 0) {
       addCosts(figures);
     }
     figures.put("answers_checked", verdict.answersChecked());
@@ -123,7 +118,7 @@ final class Result {
     String header =
         "second,links,send_to_answer_p50_ms,send_to_answer_max_ms,question_max_ms,lag_links,"
             + String.join(",", measured.setbacks().keySet());
-    return IntStream.range(0, run.load().warmUpSeconds + run.load().durationSeconds)
+    return IntStream.range(0, load.warmUpSeconds + load.durationSeconds)
         .mapToObj(this::row)
         .collect(joining("\n", header + "\n", "\n"));
   }
@@ -167,7 +162,7 @@ final class Result {
 
     // Between a cut and its purge, the disks hold links that no longer count.
     Meter disks = meters.getOrDefault(Moment.BEFORE_CUT, meter(Moment.AFTER_AUDIT));
-    long stored = run.load().historyLinks + links(whole.during(run.startNanos(), disks.nanos()));
+    long stored = load.historyLinks + links(whole.during(run.startNanos(), disks.nanos()));
     figures.put("disk_bytes_per_link", ratio(disks.diskBytes(), stored));
     figures.put("segment_bytes_per_link", ratio(disks.segmentBytes(), stored));
 
@@ -178,7 +173,7 @@ final class Result {
   }
 
   private double requestBytesPerLink() {
-    Workload workload = run.workload();
+    Workload workload = offer.workload();
     int samples = 100;
     long bytes =
         IntStream.range(0, samples)
@@ -190,13 +185,12 @@ final class Result {
 
   /** The links that were due after the warm-up, and too late to be worth sending. */
   private long linksShed() {
-    if (run.rate() == 0) {
+    if (offer.rate() == 0) {
       return 0;
     }
-    Workload workload = run.workload();
+    Workload workload = offer.workload();
     long warmBatches =
-        (run.load().historyLinks + run.rate() * run.load().warmUpSeconds)
-            / workload.linksPerBatch();
+        (load.historyLinks + offer.rate() * load.warmUpSeconds) / workload.linksPerBatch();
     long sent =
         run.history().sendings().stream()
             .filter(sending -> !sending.repeat() && sending.batch() >= warmBatches)
@@ -205,7 +199,7 @@ final class Result {
   }
 
   private long links(Experience experience) {
-    return experience.batchesAcknowledged() * run.workload().linksPerBatch();
+    return experience.batchesAcknowledged() * offer.workload().linksPerBatch();
   }
 
   private Meter meter(Moment moment) {

@@ -10,12 +10,13 @@ import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.recorder.Absence;
-import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
-import io.ringstream.harness.workload.Traffic;
-import io.ringstream.harness.workload.Workload;
+import io.ringstream.harness.team.Chief;
+import io.ringstream.harness.team.Deputy;
+import io.ringstream.harness.team.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run at one rate: the load, and the things that are done to the cluster meanwhile. */
 final class Trial {
-  /** Long enough to ride out any repair; a cluster further behind has plainly failed. */
-  private static final Duration MAX_DELAY = Duration.ofSeconds(20);
-
   /** When the machine's counters are read. */
   enum Moment {
     WARM,
@@ -43,9 +41,8 @@ final class Trial {
   private record Event(double second, Runnable action) {}
 
   private final LoadOptions load;
-  private final Traffic traffic;
-  private final long rate;
-  private final Workload workload;
+  private final Offer offer;
+  private final Chief chief;
   private final Client client;
   private final @Nullable LocalCluster local;
   private final Map<Moment, Meter> meters = new EnumMap<>(Moment.class);
@@ -55,15 +52,24 @@ final class Trial {
   private Optional<Loss> kill = Optional.empty();
 
   /** {@code local} is null for a cluster that someone else runs. */
-  Trial(LoadOptions load, Traffic traffic, long rate, Client client, @Nullable LocalCluster local) {
-    this.load = load;
-    this.traffic = traffic;
-    this.rate = rate;
-    this.workload =
-        traffic.of(
-            load.seed, load.historyLinks + rate * (load.warmUpSeconds + load.durationSeconds));
+  Trial(Offer offer, Chief chief, Client client, @Nullable LocalCluster local) {
+    this.offer = offer;
+    this.load = offer.load();
+    this.chief = chief;
     this.client = client;
     this.local = local;
+  }
+
+  /** A deputy's part in the trial that its chief runs. */
+  static void assist(Offer offer, Deputy deputy, Client client) {
+    try (Recorder recorder = offer.recorder(client)) {
+      deputy.meet();
+      offer.sendHistory(recorder);
+      deputy.meet();
+      deputy.meet();
+      offer.startTheRest(recorder);
+      deputy.handIn(new Report(recorder.stop().sendings(), recorder.connectionsLost()));
+    }
   }
 
   Result run() {
@@ -71,55 +77,62 @@ final class Trial {
       throw new IllegalStateException("The oracle must know every link: use a new cluster.");
     }
     var routine = new Routine();
-    try (var recorder = new Recorder(client, workload, load.habits());
+    try (Recorder recorder = offer.recorder(client);
         var pulse = new Pulse(recorder)) {
       if (load.orderPauseSeconds != null) {
         recorder.hireOperator(routine, Duration.ofSeconds(load.orderPauseSeconds));
       }
       loadHistory(recorder);
       recorder.hireAnalysts(load.analysts);
-      long startNanos = offer(recorder);
-      if (load.orderPauseSeconds != null) {
-        recorder.dismissOperator();
-        recorder.awaitSent(1);
-        recorder.order(routine.nextCut());
-      }
-      History history = recorder.finish();
-      read(Moment.AFTER_AUDIT);
+      long startNanos = offerTheRest(recorder);
+      History history = finish(recorder, routine);
       List<Absence> absences = recorder.absences();
       findings.put("nodes_set_aside", absences.size());
       Optional<Loss> loss = kill.or(() -> longestOf(absences, startNanos, pulse));
-      var run = new Result.Run(load, traffic, rate, workload, history, startNanos, pulse, loss);
-      return new Result(run, meters, findings, local);
+      return new Result(
+          new Result.Run(offer, history, startNanos, pulse, loss), meters, findings, local);
     }
   }
 
   private void loadHistory(Recorder recorder) {
-    if (load.historyLinks == 0) {
-      return;
-    }
+    chief.meet();
     long startNanos = System.nanoTime();
-    double share = (double) load.historyLinks / workload.linksPerBatch() / workload.batches();
-    share = rate == 0 ? 1 : share;
-    recorder.sendUpTo(share, Pace.flood().withoutProbes());
-    recorder.awaitSent(share);
-    long savedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    recorder.ask(Question.summary(Freshness.FRESH));
-    long freshMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    findings.put("history_seconds", Result.ratio(freshMillis, 1_000));
-    findings.put("history_links_per_s", load.historyLinks * 1_000 / freshMillis);
-    System.out.printf(
-        "Loaded %,d links in %d s. The ring had them %d ms later.%n",
-        load.historyLinks, savedMillis / 1_000, freshMillis - savedMillis);
+    offer.sendHistory(recorder);
+    chief.meet();
+    if (load.historyLinks > 0) {
+      long savedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      System.out.printf("Loaded %,d links in %d s.%n", load.historyLinks, savedMillis / 1_000);
+      Reply summary = recorder.ask(Question.summary(Freshness.FRESH));
+      long freshMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      System.out.printf("After %d s the summary is %s%n", freshMillis / 1_000, summary);
+      findings.put("history_seconds", Result.ratio(freshMillis, 1_000));
+      findings.put("history_links_per_s", load.historyLinks * 1_000 / freshMillis);
+      findings.put("history_entities", summary.json().path("entities").asLong());
+    }
+  }
+
+  private History finish(Recorder recorder, Routine routine) {
+    List<Report> reports = chief.reports();
+    if (load.orderPauseSeconds != null) {
+      recorder.dismissOperator();
+      recorder.awaitSent(1);
+      recorder.order(routine.nextCut());
+    }
+    History own = recorder.finish();
+    read(Moment.AFTER_AUDIT);
+    if (load.connections(offer.traffic()) > 0) {
+      long lostByOthers = reports.stream().mapToLong(Report::connectionsLost).sum();
+      findings.put("connections", load.connections(offer.traffic()));
+      findings.put("connections_lost", recorder.connectionsLost() + lostByOthers);
+    }
+    return own.plus(reports.stream().flatMap(report -> report.sendings().stream()));
   }
 
   /** Goes through the warm-up and the measured time, and returns when the former began. */
-  private long offer(Recorder recorder) {
+  private long offerTheRest(Recorder recorder) {
+    chief.meet();
     long startNanos = System.nanoTime();
-    if (rate > 0) {
-      Pace pace = Pace.of(rate).onConnections(load.connections(traffic));
-      recorder.sendUpTo(1, pace.sheddingAfter(MAX_DELAY));
-    }
+    offer.startTheRest(recorder);
     for (Event event : events(recorder)) {
       long dueNanos = startNanos + (long) (event.second() * 1e9);
       Await.sleep(Duration.ofNanos(Math.max(0, dueNanos - System.nanoTime())));
@@ -156,7 +169,7 @@ final class Trial {
     read(Moment.BEFORE_CUT);
     cuts =
         CompletableFuture.supplyAsync(
-            () -> new Cuts(recorder, client, local).carryOut(load.cuts, rate == 0),
+            () -> new Cuts(recorder, client, local).carryOut(load.cuts, offer.rate() == 0),
             Thread::startVirtualThread);
   }
 

@@ -33,6 +33,12 @@ public record History(
    */
   public record Probe(long dueNanos, long answeredNanos) {}
 
+  /** With the batches that other generators sent. */
+  public History plus(Stream<Sending> others) {
+    List<Sending> all = Stream.concat(sendings.stream(), others).toList();
+    return new History(all, askings, orderings, probes);
+  }
+
   public Stream<Exchange> exchanges() {
     return Stream.of(
             sendings.stream().map(Sending::exchanges),

@@ -11,11 +11,14 @@ import java.util.List;
  * @param patience how long they try a request again
  * @param wary whether they set a silent node aside, as a sensor in service would. A test of faults
  *     wants the opposite: it is the node in trouble that may give a wrong answer.
+ * @param compressing whether they send batches in zstd, for a slow network
+ * @param share which of the batches they send
  */
-public record Habits(List<Kind> kinds, Duration patience, boolean wary) {
+public record Habits(
+    List<Kind> kinds, Duration patience, boolean wary, boolean compressing, Share share) {
 
   /** Those of the fault suite. */
   static Habits asking(List<Kind> kinds) {
-    return new Habits(List.copyOf(kinds), Recorder.PATIENCE, false);
+    return new Habits(List.copyOf(kinds), Recorder.PATIENCE, false, false, Share.ALL);
   }
 }

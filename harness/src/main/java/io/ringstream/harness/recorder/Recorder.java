@@ -61,7 +61,7 @@ public final class Recorder implements AutoCloseable {
     this.kinds = habits.kinds();
     this.wire = new Wire(cluster.nodes(), habits.patience(), new Lookout(cluster.nodes()));
     this.analysts = new Analysts(workload, wire);
-    this.sensors = new Sensors(workload, wire, analysts::probe);
+    this.sensors = new Sensors(workload, habits, wire, analysts::probe);
     this.operators = new Operators(wire);
     if (habits.wary()) {
       wire.lookout().start();
@@ -138,6 +138,11 @@ public final class Recorder implements AutoCloseable {
         .filter(Reply::isSuccess)
         .map(reply -> reply.as(Status.class))
         .filter(status -> status.controlLeader() != null);
+  }
+
+  /** How many of the standing connections of the present pace have had to be opened again. */
+  public long connectionsLost() {
+    return sensors.connectionsLost();
   }
 
   /** Each time that wary clients have set a node aside. */

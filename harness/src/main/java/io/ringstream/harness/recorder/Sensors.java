@@ -1,12 +1,15 @@
 package io.ringstream.harness.recorder;
 
+import com.github.luben.zstd.Zstd;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History.Sending;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Lines;
 import io.ringstream.harness.workload.Workload;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -20,14 +23,20 @@ import java.util.function.Supplier;
 /** Sends the workload's batches on schedule, each until it is acknowledged, and some twice. */
 final class Sensors implements AutoCloseable {
   private static final int MAX_WAITING_BATCHES = 50_000;
-  private static final int MAX_LINKS_IN_FLIGHT = 2_000_000;
+
+  /** The rate is at most this over the time that a batch takes, so it grows with the cluster. */
+  private static final int LINKS_IN_FLIGHT_PER_NODE = 125_000;
+
+  private static final int MIN_LINKS_IN_FLIGHT = 2_000_000;
   private static final int MAX_BATCHES_IN_FLIGHT = 8_000;
   private static final double PROBES_PER_SECOND = 100;
+  private static final int ZSTD_LEVEL = 1;
 
   /** One batch in this many races with a copy of itself; another is sent again afterwards. */
   private static final int BATCHES_PER_REPEAT = 128;
 
   private final Workload workload;
+  private final Habits habits;
   private final Wire wire;
   private final Consumer<Sending> probe;
   private final Crew crew = new Crew();
@@ -42,12 +51,14 @@ final class Sensors implements AutoCloseable {
   private Pace pace = Pace.of(1);
   private Switchboard switchboard;
 
-  Sensors(Workload workload, Wire wire, Consumer<Sending> probe) {
+  Sensors(Workload workload, Habits habits, Wire wire, Consumer<Sending> probe) {
     this.workload = workload;
+    this.habits = habits;
     this.wire = wire;
     this.probe = probe;
     this.switchboard = new Switchboard(wire, 0);
-    int batches = MAX_LINKS_IN_FLIGHT / workload.linksPerBatch();
+    int links = Math.max(MIN_LINKS_IN_FLIGHT, LINKS_IN_FLIGHT_PER_NODE * wire.nodes().size());
+    int batches = links / workload.linksPerBatch();
     this.inFlight = new Semaphore(Math.min(batches, MAX_BATCHES_IN_FLIGHT), true);
   }
 
@@ -69,7 +80,7 @@ final class Sensors implements AutoCloseable {
     stopping = false;
   }
 
-  /** About how many batches have gone out. */
+  /** About how many batches have gone out, those of other shares included. */
   int started() {
     return started.get();
   }
@@ -95,6 +106,10 @@ final class Sensors implements AutoCloseable {
     send(first.batch(), first.sequence(), System.nanoTime(), true, request);
   }
 
+  long connectionsLost() {
+    return switchboard.lost();
+  }
+
   List<Sending> sendings() {
     return List.copyOf(sendings);
   }
@@ -113,6 +128,11 @@ final class Sensors implements AutoCloseable {
       if (stopping) {
         scheduled = index;
         return;
+      }
+      if (!habits.share().has(workload.producer(index))) {
+        started.incrementAndGet();
+        ended.incrementAndGet();
+        continue;
       }
       long dueNanos = startNanos + (long) ((index - first) * 1e9 / batchesPerSecond);
       long earlyNanos = dueNanos - System.nanoTime();
@@ -166,7 +186,16 @@ final class Sensors implements AutoCloseable {
   }
 
   private Request request(int batch, long sequence) {
-    return Request.links(Lines.of(workload, workload.batch(batch)))
-        .from("producer-" + workload.producer(batch), sequence);
+    ByteBuffer lines = Lines.of(workload, workload.batch(batch));
+    Request request =
+        habits.compressing()
+            ? Request.links(compress(lines)).header("Content-Encoding", "zstd")
+            : Request.links(lines);
+    return request.from("producer-" + workload.producer(batch), sequence);
+  }
+
+  private static ByteBuffer compress(ByteBuffer lines) {
+    byte[] plain = Arrays.copyOf(lines.array(), lines.limit());
+    return ByteBuffer.wrap(Zstd.compress(plain, ZSTD_LEVEL));
   }
 }

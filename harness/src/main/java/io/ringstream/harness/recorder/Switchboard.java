@@ -6,6 +6,7 @@ import io.ringstream.harness.http.Request;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** A fixed number of connections that stay open and are used in turn, as many sensors' would be. */
@@ -15,6 +16,7 @@ final class Switchboard implements AutoCloseable {
   private final Wire wire;
   private final BlockingQueue<Line> idle;
   private final Semaphore free;
+  private final AtomicLong lost = new AtomicLong();
 
   Switchboard(Wire wire, int connections) {
     this.wire = wire;
@@ -27,9 +29,13 @@ final class Switchboard implements AutoCloseable {
     Crew.acquire(free);
     Line line = usable(idle.remove());
     Exchange exchange = wire.timed(line.node(), () -> line.connection().exchange(request));
-    idle.add(line.connection().isOpen() ? line : dial());
+    idle.add(line.connection().isOpen() ? line : replace(line));
     free.release();
     return exchange;
+  }
+
+  long lost() {
+    return lost.get();
   }
 
   @Override
@@ -38,9 +44,11 @@ final class Switchboard implements AutoCloseable {
   }
 
   private Line usable(Line line) {
-    if (!wire.lookout().shuns(line.node())) {
-      return line;
-    }
+    return wire.lookout().shuns(line.node()) ? replace(line) : line;
+  }
+
+  private Line replace(Line line) {
+    lost.incrementAndGet();
     line.connection().close();
     return dial();
   }

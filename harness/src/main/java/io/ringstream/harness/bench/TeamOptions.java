@@ -1,0 +1,43 @@
+package io.ringstream.harness.bench;
+
+import io.ringstream.harness.recorder.Share;
+import io.ringstream.harness.team.Chief;
+import io.ringstream.harness.team.Deputy;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import picocli.CommandLine.Option;
+
+/** How the load is divided between generators. */
+final class TeamOptions {
+  @Option(
+      names = "--share",
+      paramLabel = "I/N",
+      description =
+          "This is one of N generators, all started with the same --urls and load. Share 0, the"
+              + " chief, also asks, orders, and judges what all of them sent.")
+  Share share = Share.ALL;
+
+  @Option(
+      names = "--chief",
+      paramLabel = "HOST:PORT",
+      description = "Where share 0 listens for the others. Default: ${DEFAULT-VALUE}.")
+  String chief = "127.0.0.1:7399";
+
+  Chief asChief(String terms) {
+    int deputies = share.count() - 1;
+    return deputies == 0 ? Chief.alone() : Chief.of(deputies, address(), withCount(terms));
+  }
+
+  Deputy asDeputy(String terms) {
+    return new Deputy(address(), share.index(), withCount(terms));
+  }
+
+  private String withCount(String terms) {
+    return terms + " in " + share.count() + " shares";
+  }
+
+  private InetSocketAddress address() {
+    URI uri = URI.create("tcp://" + chief);
+    return new InetSocketAddress(uri.getHost(), uri.getPort());
+  }
+}
