@@ -69,3 +69,11 @@ waits one, and each retry joined at the back. Newcomers now go first (`Rota`), a
 That still left the case of few, large batches. On a starved machine, one flood batch of 100,000 links
 used up a shard's credit for seconds, and 13 of the 14 refusals that a producer of single links got were for
 that. Small batches may now overdraw the credit (`Overdraft`), by a sixteenth of what has gone in.
+
+## A storm of reconnections
+
+The limit on connections was kept by the event loop, but Vert.x accepts sockets on another thread. When
+16,000 clients called one busy node of 1 GB, each calling again as soon as it was hung up on, that
+thread ran ahead until the process had used all its 20,000 descriptors. The next look at the disk
+failed, and the node stopped. `gateway.Turnstile` now counts sockets where they are accepted, and leaves
+callers in the kernel's queue while there are too many.

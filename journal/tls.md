@@ -18,4 +18,5 @@ warming up. So only the difference means something, and it is rough.
 | TLS | 38.1 µs | 215 ms | 479 MiB |
 
 That is 7% more CPU. BoringSSL was not tried: it would add a native library, and memory that the
-budget cannot count. The 48 KB allowed for each TLS connection is an estimate, and was not measured.
+budget cannot count. An idle TLS connection holds 8.6 KB of heap (measured with 1,000 of them). Each
+is allowed 40 KB, for records that have half arrived; a first guess of 48 left a 2 GB node short of 2,500.

@@ -54,7 +54,11 @@ public final class Gateway implements AutoCloseable {
     this.watching = new Watching(cluster, counters);
     this.routes = new Routes(cluster, ingest, watching);
     this.connections = new Connections(limits.connections(), tls);
-    this.vertx = Vertx.vertx(vertxOptions());
+    this.vertx =
+        Vertx.builder()
+            .with(vertxOptions())
+            .withTransport(Turnstile.transport(limits.sockets()))
+            .build();
   }
 
   /**

@@ -23,16 +23,24 @@ record Limits(
   static final int MAX_BODY_BYTES = 16 << 20;
   private static final int ROOM_BYTES_PER_CONNECTION = 8 << 10;
 
-  /** The engine and its keys, and a record that has not all arrived. */
-  private static final int ROOM_BYTES_PER_TLS_CONNECTION = 48 << 10;
+  /** 9 KiB when idle, and a record that has not all arrived behind the read that began it. */
+  private static final int ROOM_BYTES_PER_TLS_CONNECTION = 40 << 10;
 
   private static final int DESCRIPTORS_KEPT_BACK = 2048;
+
+  /** Few enough to come out of those kept back. */
+  private static final int SOCKETS_IN_TRANSIT = 256;
 
   static Limits of(MemoryBudget budget, boolean tls) {
     long room = budget.gatewayBytes();
     long each = tls ? ROOM_BYTES_PER_TLS_CONNECTION : ROOM_BYTES_PER_CONNECTION;
     long connections = Math.min(room / each, spareDescriptors());
     return new Limits(room, (int) connections, 1024, 16, 1000, 4500);
+  }
+
+  /** The connections, and sockets that are on their way to becoming one or have ceased to be. */
+  int sockets() {
+    return connections + SOCKETS_IN_TRANSIT;
   }
 
   /** Clients must never take the descriptors that logs, segments and peers need. */
