@@ -63,7 +63,9 @@ final class MemberPages {
                       .toList();
               Cursor after = cursor.withRest(portions.subList(listed.size(), portions.size()));
               return witnesses
-                  .links(listed.stream().map(MemberPages::address).toList())
+                  .links(
+                      listed.stream().map(MemberPages::address).toList(),
+                      cursor.edition().watermark())
                   .thenApply(fetched -> answer(listed, fetched, after));
             });
   }

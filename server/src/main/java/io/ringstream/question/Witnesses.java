@@ -69,6 +69,11 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
 
   /** The links at those addresses, in the same order. */
   CompletableFuture<List<Link>> links(List<Long> addresses) {
+    return links(addresses, vantage.watermark());
+  }
+
+  /** With their tags as they stood at an earlier watermark of this ring. */
+  CompletableFuture<List<Link>> links(List<Long> addresses, long watermark) {
     var positionsByShard = new TreeMap<Integer, TreeSet<Long>>();
     addresses.forEach(
         address ->
@@ -81,9 +86,7 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
         (shard, wanted) -> {
           long[] positions = wanted.stream().mapToLong(Long::longValue).toArray();
           fetches.add(
-              askShard(
-                      shard,
-                      new Fetch(shard, positions, vantage.watermark(), vantage.planVersion()))
+              askShard(shard, new Fetch(shard, positions, watermark, vantage.planVersion()))
                   .thenAccept(
                       fetched -> {
                         for (int i = 0; i < positions.length; i++) {

@@ -171,6 +171,19 @@ class ShapeTest {
   }
 
   @Example
+  void laterPagesOfATreeHaveTheTagsOfTheFirstPagesWatermark() throws IOException {
+    try (var ring = new TinyRing(9, List.of(link(1, 2), link(2, 3)), List.of())) {
+      Answer.Tree first =
+          ring.await(new MemberPages(ring.witnesses(), "e1", 1, true).first(ring.sight("e1")));
+      var afterATagging = new MemberPages(ring.witnessesAt(TinyRing.WATERMARK + 1), "e1", 9, true);
+      Answer.Tree second = ring.await(afterATagging.next(first.next(), Freshness.FRESH));
+
+      assertThat(second.watermark()).isEqualTo(TinyRing.WATERMARK);
+      assertThat(second.links()).singleElement().extracting(Link::tags).isEqualTo(List.of());
+    }
+  }
+
+  @Example
   void aCursorServesOnlyTheListingThatGaveIt() throws IOException {
     List<Link> pairs = IntStream.range(0, 9).mapToObj(i -> link(i, i + 100)).toList();
     try (var ring = new TinyRing(4, pairs, List.of())) {

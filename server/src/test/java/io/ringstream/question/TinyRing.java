@@ -54,6 +54,9 @@ import java.util.stream.LongStream;
  * a stage, so an answer is right only if it truly looks back to where its question passed.
  */
 final class TinyRing implements Peers, Loop, AutoCloseable {
+  /** A tagging gives every link a tag at the watermark after this one. */
+  static final long WATERMARK = 7;
+
   private static final Label KEY = new Label(1, 2);
   private static final int MAX_STAGES = 1_000;
 
@@ -76,10 +79,14 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   }
 
   Witnesses witnesses() {
+    return witnessesAt(WATERMARK);
+  }
+
+  Witnesses witnessesAt(long watermark) {
     Plan founding = Plan.founding(List.of(new Member(0, "127.0.0.1", 1, 2)), KEY);
     List<Post> posts = Collections.nCopies(MAX_STAGES, new Post(0, 0, List.of()));
     Plan plan = founding.with(founding.serving().withPosts(posts));
-    var vantage = new Vantage(7, false, List.of(), plan.serving().layoutId(), 1);
+    var vantage = new Vantage(watermark, false, List.of(), plan.serving().layoutId(), 1);
     return new Witnesses(new Endpoint(this, this), plan, Set.of(0), vantage);
   }
 
@@ -128,9 +135,16 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
       case FindStrangers ask ->
           new Strangers(stages.get(ask.stage()).setsAt(ask.moment()).strangers(ask.labels()));
       case Fetch ask ->
-          new Fetched(LongStream.of(ask.positions()).mapToObj(at -> stored.get((int) at)).toList());
+          new Fetched(
+              LongStream.of(ask.positions()).mapToObj(at -> link(at, ask.watermark())).toList());
       default -> throw new AssertionError(request);
     };
+  }
+
+  private Link link(long position, long watermark) {
+    Link link = stored.get((int) position);
+    List<String> tags = watermark > WATERMARK ? List.of("later") : link.tags();
+    return new Link(link.src(), link.dst(), link.time(), link.sensor(), tags);
   }
 
   private Sighting ride(Sighting entity) {
