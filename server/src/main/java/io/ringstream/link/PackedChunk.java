@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.google.common.primitives.UnsignedBytes;
+import com.google.common.primitives.Chars;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ import java.util.Objects;
  *
  * columns    = dictionary of names | dictionary of sensors | tag sets | src | dst | sensor | tag set | time
  * dictionary = count u16 | numbers: lengths | text
- * tag sets   = count u16 | for each: count u8, then each tag as length u16 and text
+ * tag sets   = count u16 | for each: count u8 (or 255, and count u16), then each tag as length u16 and text
  * numbers    = width u8 | the lowest byte of every number | the next byte of every number | ...
  * </pre>
  *
@@ -31,6 +31,7 @@ import java.util.Objects;
 public record PackedChunk(byte[] bytes) {
   public static final int HEADER_BYTES = 22;
   private static final int MAX_PLAIN_BYTES = 512 * 1024;
+  private static final int MANY_TAGS = 255;
   private static final int WORTH_COMPRESSING_BYTES = 512;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
@@ -162,7 +163,7 @@ public record PackedChunk(byte[] bytes) {
   private static void putTagSets(ByteBuffer out, List<List<String>> tagSets) {
     out.putChar((char) tagSets.size());
     for (List<String> tags : tagSets) {
-      out.put(UnsignedBytes.checkedCast(tags.size()));
+      putTagCount(out, tags.size());
       for (String tag : tags) {
         byte[] utf8 = tag.getBytes(UTF_8);
         out.putChar((char) utf8.length).put(utf8);
@@ -173,7 +174,7 @@ public record PackedChunk(byte[] bytes) {
   private static List<List<String>> getTagSets(ByteBuffer in) {
     var tagSets = new ArrayList<List<String>>();
     for (int left = in.getChar(); left > 0; left--) {
-      var tags = new String[Byte.toUnsignedInt(in.get())];
+      var tags = new String[getTagCount(in)];
       for (int i = 0; i < tags.length; i++) {
         byte[] utf8 = new byte[in.getChar()];
         in.get(utf8);
@@ -182,6 +183,19 @@ public record PackedChunk(byte[] bytes) {
       tagSets.add(List.of(tags));
     }
     return tagSets;
+  }
+
+  /** A sender gives a link few tags, but taggings may have added any number to one in a backup. */
+  private static void putTagCount(ByteBuffer out, int count) {
+    out.put((byte) Math.min(count, MANY_TAGS));
+    if (count >= MANY_TAGS) {
+      out.putChar(Chars.checkedCast(count));
+    }
+  }
+
+  private static int getTagCount(ByteBuffer in) {
+    int count = Byte.toUnsignedInt(in.get());
+    return count < MANY_TAGS ? count : in.getChar();
   }
 
   private static void putNumbers(ByteBuffer out, int[] numbers) {

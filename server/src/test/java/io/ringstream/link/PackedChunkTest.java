@@ -16,6 +16,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
 
 class PackedChunkTest {
   private final Random random = new Random(1);
@@ -53,6 +54,13 @@ class PackedChunkTest {
       links.add(new Link("a", "a", extremeTime(), "", tags));
     }
     assertRoundTrip(links);
+  }
+
+  @Property(tries = 50)
+  void aLinkComesBackHoweverManyTagsTaggingsHaveAdded(
+      @ForAll @IntRange(min = 250, max = 260) int count) {
+    List<String> tags = IntStream.range(0, count).mapToObj(i -> "incident-" + i).toList();
+    assertRoundTrip(List.of(new Link("a", "b", Instant.EPOCH, "", tags), largestLink()));
   }
 
   @Provide
