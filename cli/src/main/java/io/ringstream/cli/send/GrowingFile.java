@@ -57,7 +57,8 @@ final class GrowingFile extends InputStream {
   private boolean isSuperseded() throws IOException {
     try {
       BasicFileAttributes now = attributes();
-      return !Objects.equals(now.fileKey(), identity) || now.size() < position;
+      // A rotation makes the new file first, and only then tells the writer to leave the old one.
+      return Objects.equals(now.fileKey(), identity) ? now.size() < position : now.size() > 0;
     } catch (NoSuchFileException amidRotation) {
       return false;
     }
