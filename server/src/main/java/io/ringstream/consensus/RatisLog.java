@@ -1,16 +1,11 @@
 package io.ringstream.consensus;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.consensus.RaftMessages.AppendNonce;
 import io.ringstream.consensus.RaftMessages.AskStanding;
-import io.ringstream.consensus.RaftMessages.AskVote;
-import io.ringstream.consensus.RaftMessages.RaftCall;
-import io.ringstream.consensus.RaftMessages.RaftReply;
-import io.ringstream.consensus.RaftMessages.Vote;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
@@ -25,21 +20,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
@@ -49,7 +35,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +46,6 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private static final long RETRY_MILLIS = 100;
   private static final long CALL_MILLIS = 2_000;
   private static final long ERASE_MILLIS = 2 * RatisMachine.ERASE_DELAY_MILLIS;
-  private static final long MAX_LAG_MILLIS = 5_000;
   private static final int MAX_CLOSE_WAITS = 300;
 
   private final int group;
@@ -72,15 +56,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final RatisMachine<R> machine;
   private final RaftGroupId groupId;
   private final RaftServer server;
-  private final ClientId client = ClientId.randomId();
-  private final AtomicLong calls = new AtomicLong();
-  private final Executor blocking;
   private final Steering steering;
-  private final Semaphore following = new Semaphore(1);
+  private final Proposer proposer;
+  private final Responder responder;
   private volatile RaftServer.@Nullable Division division;
-  // A commit index that the leader has named, and since when this member has been short of it.
-  private volatile long owedIndex = -1;
-  private volatile long owedSinceMillis;
 
   RatisLog(
       int group,
@@ -91,7 +70,6 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       Endpoint endpoint,
       Executor blocking)
       throws IOException {
-    this.blocking = blocking;
     this.group = group;
     this.endpoint = endpoint;
     this.folder = folder;
@@ -114,6 +92,14 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             .setStateMachine(this.machine)
             .build();
     this.steering = new Steering(server, groupId, blocking);
+    this.proposer = new Proposer(server, groupId, blocking);
+    this.responder =
+        new Responder(
+            server,
+            this.machine,
+            probation,
+            () -> division().getInfo().getLastAppliedIndex(),
+            endpoint.loop());
   }
 
   void start(boolean trustDisk) throws IOException {
@@ -151,11 +137,9 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   @Override
   public boolean isCaughtUp() {
-    boolean lags =
-        !isLeader()
-            && isShortOf(owedIndex)
-            && endpoint.loop().nowMillis() - owedSinceMillis > MAX_LAG_MILLIS;
-    return probation.isOver() && leader() != PeerFailure.NOBODY && !lags;
+    return probation.isOver()
+        && leader() != PeerFailure.NOBODY
+        && (isLeader() || !responder.lags());
   }
 
   @Override
@@ -211,6 +195,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     }
   }
 
+  Responder responder() {
+    return responder;
+  }
+
   Probation.Standing standing() {
     RaftConfiguration conf = division().getRaftConf();
     List<Set<Integer>> electorates =
@@ -230,75 +218,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
         : new Probation.Standing(term, conf.getLogEntryIndex(), electorates);
   }
 
-  Vote vote(AskVote ask) throws IOException {
-    var request = RequestVoteRequestProto.parseFrom(ask.proto());
-    boolean free = probation.votesFreely(RatisTransport.electionTerm(request));
-    byte[] reply = server.requestVote(request).toByteArray();
-    machine.syncLogFolder();
-    return new Vote(reply, free);
-  }
-
-  /** Ratis breaks if two calls overlap, as a retry and its late original can after a partition. */
-  RaftReply handle(RaftCall call) throws IOException {
-    if (!following.tryAcquire()) {
-      throw new IOException("still busy with the leader's last call");
-    }
-    try {
-      return handleAlone(call);
-    } finally {
-      following.release();
-    }
-  }
-
-  private RaftReply handleAlone(RaftCall call) throws IOException {
-    MessageLite reply =
-        switch (call.verb()) {
-          case APPEND -> {
-            var request = AppendEntriesRequestProto.parseFrom(call.proto());
-            requireMayFollow(request.getLeaderTerm());
-            if (!isShortOf(owedIndex)) {
-              owedSinceMillis = endpoint.loop().nowMillis();
-              owedIndex = request.getLeaderCommit();
-            }
-            yield server.appendEntries(request);
-          }
-          case INSTALL_SNAPSHOT -> {
-            var request = InstallSnapshotRequestProto.parseFrom(call.proto());
-            requireMayFollow(request.getLeaderTerm());
-            yield server.installSnapshot(request);
-          }
-          case STAND_FOR_ELECTION ->
-              server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
-        };
-    machine.syncLogFolder();
-    return new RaftReply(reply.toByteArray());
-  }
-
   CompletableFuture<Message> submit(ByteString entry) {
     if (!isLeader()) {
       return failedFuture(PeerFailure.notLeader(leader()));
     }
-    var request =
-        RaftClientRequest.newBuilder()
-            .setClientId(client)
-            .setServerId(server.getId())
-            .setGroupId(groupId)
-            .setCallId(calls.incrementAndGet())
-            .setMessage(Message.valueOf(entry))
-            .setType(RaftClientRequest.writeRequestType())
-            .build();
-    // Despite its name, the call waits for the server's lock.
-    return completedFuture(request)
-        .thenComposeAsync(this::submitNow, blocking)
-        .handle(RatisLog::messageOf);
-  }
-
-  private CompletableFuture<RaftClientReply> submitNow(RaftClientRequest request) {
-    try {
-      return server.submitClientRequestAsync(request);
-    } catch (IOException failure) {
-      return failedFuture(failure);
-    }
+    return proposer.propose(entry);
   }
 
   /** The machine has all that the files hold, so an erasure mends them: it replaces every one. */
@@ -315,27 +239,6 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   private boolean isClosing() {
     return division != null && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING;
-  }
-
-  private boolean isShortOf(long index) {
-    return division().getInfo().getLastAppliedIndex() < index;
-  }
-
-  /**
-   * Whatever Ratis says, an entry that failed may be in the log, and the next leader may keep it.
-   */
-  private static Message messageOf(@Nullable RaftClientReply reply, @Nullable Throwable failure) {
-    if (reply == null || !reply.isSuccess()) {
-      throw PeerFailure.unknown(
-          "the entry was not confirmed: " + (reply == null ? failure : reply.getException()));
-    }
-    return reply.getMessage();
-  }
-
-  private void requireMayFollow(long leaderTerm) throws IOException {
-    if (!probation.mayFollow(leaderTerm)) {
-      throw new IOException("on probation, and not sure that this leader is the newest");
-    }
   }
 
   private void serveProbation() {

@@ -47,8 +47,8 @@ public final class RatisLogs implements ReplicatedLog.Factory {
     this.endpoint = endpoint;
     this.trustDisk = trustDisk;
     Peers peers = endpoint.peers();
-    peers.serve(RaftCall.class, call -> run(call.group(), log -> log.handle(call)));
-    peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.vote(ask)));
+    peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
+    peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
     peers.serve(AskStanding.class, ask -> run(ask.group(), RatisLog::standing));
     peers.serve(
         AppendNonce.class,
