@@ -217,6 +217,7 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <systemPropertyVariables>
+              <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <!-- Its tests damage hundreds of files on purpose. -->
               <org.slf4j.simpleLogger.log.io.ringstream.store>off</org.slf4j.simpleLogger.log.io.ringstream.store>
               <!-- The simulation brings about thousands of repairs. -->

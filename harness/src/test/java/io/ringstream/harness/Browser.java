@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -39,9 +41,13 @@ final class Browser implements AutoCloseable {
       }
       """;
 
+  /** It warns that it lacks a protocol which nothing here uses. Held, or its level is forgotten. */
+  private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium.devtools");
+
   private final ChromeDriver driver;
 
   Browser(Path downloads) {
+    DEVTOOLS_LOG.setLevel(Level.SEVERE);
     var options = new ChromeOptions();
     options.setBinary(onPath("chromium").orElseThrow());
     options.addArguments(

@@ -153,7 +153,9 @@ class QuestionsOverHttpTest extends GatewayFixture {
 
   @Test
   void aBugBecomesA503ThatGivesNothingAway() throws IOException {
-    cluster.gate = CompletableFuture.failedFuture(new IllegalStateException("a planted bug"));
+    var bug = new IllegalStateException("a planted bug");
+    bug.setStackTrace(new StackTraceElement[0]); // It is logged, and should alarm nobody.
+    cluster.gate = CompletableFuture.failedFuture(bug);
     Response reply = wire.get("/v1/summary");
 
     assertThat(reply.code()).isEqualTo("unavailable");
