@@ -3,7 +3,8 @@
  * io.ringstream.client.Producer}s send links. Any thread may call either.
  *
  * <pre>{@code
- * try (var cluster = Ringstream.connect(List.of(URI.create("http://127.0.0.1:7400")))) {
+ * var nodes = List.of(URI.create("http://127.0.0.1:7400"));
+ * try (var cluster = Ringstream.at(nodes).token(token).connect()) {
  *   try (Producer producer = cluster.producer()) {
  *     producer.send(new Link("host:10.1.2.3", "domain:example.com", Instant.now(), "", List.of()));
  *   }

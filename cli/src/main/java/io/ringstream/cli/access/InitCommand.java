@@ -32,8 +32,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "init",
     description = {
-      "Turn a list of hosts into settings, certificates and an admin token.%n",
-      "  ringstream init --dir keys a.example b.example c.example",
+      "Turn a list of hosts into settings, certificates and an admin token.",
+      "%n  ringstream init --dir keys a.example b.example c.example",
       "  ringstream init --dir keys --add d.example%n"
     })
 public final class InitCommand implements Callable<Integer> {

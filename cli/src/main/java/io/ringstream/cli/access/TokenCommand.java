@@ -19,8 +19,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "token",
     description = {
-      "List, create, rotate or revoke the tokens that clients need.%n",
-      "  ringstream token create branch-sensors --role sensor%n"
+      "List, create, rotate or revoke the tokens that clients need.",
+      "%n  ringstream token create branch-sensors --role sensor%n"
     })
 public final class TokenCommand implements Callable<Integer> {
   @Mixin private Remote remote;

@@ -8,7 +8,10 @@ import picocli.CommandLine.Spec;
 /** {@code ringstream completion}. */
 @Command(
     name = "completion",
-    description = "Print the rules of completion for bash and zsh: source <(ringstream completion)")
+    description = {
+      "Print the rules of completion for bash and zsh.",
+      "%n  source <(ringstream completion)%n"
+    })
 public final class CompletionCommand implements Runnable {
   @Spec private CommandSpec command;
 
