@@ -35,4 +35,13 @@ public final class Address {
   public static boolean isDst(long address) {
     return (address & DST) != 0;
   }
+
+  /** With the end as its lowest bit, so that the entities of nearby links have nearby numbers. */
+  static long endLast(long address) {
+    return (address & ~DST) << 1 | (isDst(address) ? 1 : 0);
+  }
+
+  static long ofEndLast(long number) {
+    return number >>> 1 | (number & 1) * DST;
+  }
 }

@@ -16,7 +16,11 @@ import java.lang.foreign.MemorySegment;
  *                    otherwise:   0 | 0 | neighbour's high bits (10) | join (26) | parent (26) | neighbour's low bits (16)
  * </pre>
  *
- * The root of a set is its block with the smallest label. Labels are random, so this balances the
+ * The index is an ordered hash table (Amble and Knuth, 1974): on the way from a label's home, larger
+ * slots come first. So looking for a label that is not there, as a scan does in every stage, ends
+ * after three slots rather than thirteen.
+ *
+ * <p>The root of a set is its block with the smallest label. Labels are random, so this balances the
  * trees as well as joining by size would, and the root's label is the set's.
  *
  * <p>Three structures share those bits. <i>Parents</i> find the root quickly. <i>Neighbours</i>
@@ -33,7 +37,9 @@ final class Blocks implements AutoCloseable {
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
   private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
   private static final long ROOT = Long.MIN_VALUE;
-  private static final int WARM_AHEAD = 128;
+  private static final int WARM_AHEAD = 256;
+  private static final int LOOKUP_SLOTS = 4;
+  private static final int ENTER_SLOTS = 8;
 
   private final int capacity;
   private final long slots;
@@ -72,7 +78,7 @@ final class Blocks implements AutoCloseable {
     int tag = tag(low);
     for (long slot = home(low); ; slot = after(slot)) {
       int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
-      if (entry == 0) {
+      if (isPast(entry, tag)) {
         return NONE;
       }
       int block = (entry & blockMask) - 1;
@@ -88,38 +94,41 @@ final class Blocks implements AutoCloseable {
    */
   int[] findAll(long[] labels, int labelCount) {
     int[] found = new int[labelCount];
+    int[] hopeful = new int[WARM_AHEAD];
     for (int from = 0; from < labelCount; from += WARM_AHEAD) {
       int to = Math.min(labelCount, from + WARM_AHEAD);
       for (int i = from; i < to; i++) {
-        found[i] = index.getAtIndex(JAVA_INT_UNALIGNED, home(labels[2 * i + 1]));
+        found[i] = touch(home(labels[2 * i + 1]), LOOKUP_SLOTS);
       }
+      int hopes = 0;
       for (int i = from; i < to; i++) {
         found[i] = likely(labels[2 * i + 1]);
+        hopeful[hopes] = i;
+        hopes += found[i] == NONE ? 0 : 1;
       }
-      long sum = 0;
-      for (int i = from; i < to; i++) {
-        int block = Math.max(found[i], 0);
-        sum += high(block) + word(block);
-      }
-      warmed = sum;
-      for (int i = from; i < to; i++) {
-        if (found[i] != NONE
-            && (high(found[i]) != labels[2 * i] || low(found[i]) != labels[2 * i + 1])) {
-          found[i] = find(labels[2 * i], labels[2 * i + 1]);
-        }
-      }
+      confirm(labels, found, hopeful, hopes);
     }
     return found;
   }
 
-  /** Adds a label that is not here yet, as a set of {@code size} entities. There must be room. */
-  int add(long high, long low, long size) {
-    int block = append(high, low, size);
-    enter(block);
-    return block;
+  private void confirm(long[] labels, int[] found, int[] hopeful, int hopes) {
+    long sum = 0;
+    for (int hope = 0; hope < hopes; hope++) {
+      sum += high(found[hopeful[hope]]) + word(found[hopeful[hope]]);
+    }
+    warmed = sum;
+    for (int hope = 0; hope < hopes; hope++) {
+      int i = hopeful[hope];
+      if (high(found[i]) != labels[2 * i] || low(found[i]) != labels[2 * i + 1]) {
+        found[i] = find(labels[2 * i], labels[2 * i + 1]);
+      }
+    }
   }
 
-  /** Like {@link #add}, but the block cannot be found until {@link #enterFrom} has been called. */
+  /**
+   * Adds a label that is not here yet, as a set of {@code size} entities. There must be room. The
+   * block cannot be found until {@link #enterFrom} has been called.
+   */
   int append(long high, long low, long size) {
     int block = count++;
     blocks.set(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES, high);
@@ -136,13 +145,18 @@ final class Blocks implements AutoCloseable {
       int to = Math.min(count, from + WARM_AHEAD);
       long sum = 0;
       for (int block = from; block < to; block++) {
-        sum += index.getAtIndex(JAVA_INT_UNALIGNED, home(low(block)));
+        sum += touch(home(low(block)), ENTER_SLOTS);
       }
       warmed = sum;
       for (int block = from; block < to; block++) {
         enter(block);
       }
     }
+  }
+
+  /** Starts to fetch a block that is about to be needed. */
+  void warm(int block) {
+    warmed += word(block);
   }
 
   int root(int block) {
@@ -221,11 +235,24 @@ final class Blocks implements AutoCloseable {
   }
 
   private void enter(int block) {
-    long slot = home(low(block));
-    while (index.getAtIndex(JAVA_INT_UNALIGNED, slot) != 0) {
-      slot = after(slot);
+    int homeless = tag(low(block)) | (block + 1);
+    for (long slot = home(low(block)); homeless != 0; slot = after(slot)) {
+      int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
+      int larger = Math.max(entry ^ Integer.MIN_VALUE, homeless ^ Integer.MIN_VALUE) ^ Integer.MIN_VALUE;
+      index.setAtIndex(JAVA_INT_UNALIGNED, slot, larger);
+      homeless ^= entry ^ larger;
     }
-    index.setAtIndex(JAVA_INT_UNALIGNED, slot, tag(low(block)) | (block + 1));
+  }
+
+  /** Reads the first and the last of some slots. */
+  private int touch(long first, int count) {
+    return index.getAtIndex(JAVA_INT_UNALIGNED, first)
+        + index.getAtIndex(JAVA_INT_UNALIGNED, Math.min(first + count, slots - 1));
+  }
+
+  /** Whether the slot is free, or so small that a label with that tag would have taken its place. */
+  private static boolean isPast(int entry, int tag) {
+    return Integer.compareUnsigned(entry, tag) <= 0;
   }
 
   /** The first block whose slot matches the label, which is nearly always the right one. */
@@ -233,8 +260,8 @@ final class Blocks implements AutoCloseable {
     int tag = tag(low);
     for (long slot = home(low); ; slot = after(slot)) {
       int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
-      if (entry == 0 || (entry & ~blockMask) == tag) {
-        return (entry & blockMask) - 1;
+      if (isPast(entry, tag | blockMask)) {
+        return isPast(entry, tag) ? NONE : (entry & blockMask) - 1;
       }
     }
   }

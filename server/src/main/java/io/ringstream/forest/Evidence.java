@@ -40,7 +40,7 @@ public final class Evidence {
         members += head.size();
         rest = null;
         if (run.size() > head.size()) {
-          History.Join seam = history.join(blocks.joinNumber(run.block()));
+          Records.Join seam = history.join(blocks.joinNumber(run.block()));
           rest = new Portion.Run(stage, seam.next(), run.size() - head.size());
           if (withSeams) {
             unfolded.add(new Portion.Seam(seam.address()));
@@ -128,7 +128,7 @@ public final class Evidence {
     while (true) {
       boolean climbA = blocks.joinNumber(a) < blocks.joinNumber(b);
       int number = blocks.joinNumber(climbA ? a : b);
-      History.Join join = history.join(number);
+      Records.Join join = history.join(number);
       if (join.root() == (climbA ? b : a)) {
         return rootBefore(number, join.src()) == a
             ? new Crossing(new Hop(join.address(), true), join.src(), join.dst(), to)

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Journal implements AutoCloseable {
   static final int MAX_CONTENTS_BYTES = 4096;
   private static final int FRAME_OVERHEAD = Character.BYTES + Integer.BYTES;
-  private static final int FORMAT = 0x52534a01; // RSJ, version 1
+  private static final int FORMAT = 0x52534a02; // RSJ, version 2
   private static final int BUFFER_BYTES = 128 * 1024;
 
   private final Path file;

@@ -1,5 +1,7 @@
 package io.ringstream.forest;
 
+import java.nio.ByteBuffer;
+
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,29 +42,15 @@ public final class Stage implements AutoCloseable {
 
   /** Does again what the next frames of the journal record. False if the stage is too small. */
   public boolean replay(Journal.Frames frames) {
-    var replay =
-        new History.Replay() {
-          boolean fits = true;
-
-          @Override
-          public void block(long high, long low, long origin) {
-            fits &= blocks.count() < blocks.capacity();
-            if (fits) {
-              blocks.append(high, low, count(origin));
-            }
-          }
-
-          @Override
-          public void join(int src, int dst) {
-            if (fits) {
-              joinSets(src, blocks.root(src), dst, blocks.root(dst));
-            }
-          }
-        };
     int first = blocks.count();
-    history.replay(frames, replay);
+    for (ByteBuffer contents : Journal.contents(frames)) {
+      if (blocks.count() + Records.blocksIn(contents) > blocks.capacity()) {
+        return false;
+      }
+      replay(history.replay(contents));
+    }
     blocks.enterFrom(first);
-    return replay.fits;
+    return true;
   }
 
   /** For a stage that was loaded or set back: whether there is one after it. */
@@ -77,6 +65,7 @@ public final class Stage implements AutoCloseable {
   /** Takes what it can of the bundle. What is left in it is for the next stage. */
   public void pass(Bundle bundle) {
     int[] found = blocks.findAll(bundle.labels, bundle.labelCount);
+    int firstNew = blocks.count();
     int taken = 0;
     while (!sealed && taken < bundle.linkCount) {
       if (take(bundle, taken, found)) {
@@ -85,6 +74,7 @@ public final class Stage implements AutoCloseable {
         sealed = true;
       }
     }
+    blocks.enterFrom(firstNew);
     if (taken == bundle.linkCount) {
       bundle.linkCount = 0;
       bundle.labelCount = 0;
@@ -138,6 +128,22 @@ public final class Stage implements AutoCloseable {
     blocks.close();
   }
 
+  private void replay(Records records) {
+    for (int block = 0; block < records.blocks(); block++) {
+      blocks.append(records.high(block), records.low(block), count(records.origin(block)));
+    }
+    for (int join = 0; join < records.joins(); join++) {
+      blocks.warm(records.src(join));
+      blocks.warm(records.dst(join));
+      blocks.warm(records.root(join));
+    }
+    for (int join = 0; join < records.joins(); join++) {
+      int src = records.src(join);
+      int dst = records.dst(join);
+      joinSets(src, blocks.root(src), dst, blocks.root(dst));
+    }
+  }
+
   /** Joins one link, unless it needs more room than is left. */
   private boolean take(Bundle bundle, int link, int[] found) {
     int srcLabel = bundle.ends[2 * link];
@@ -166,7 +172,7 @@ public final class Stage implements AutoCloseable {
     if (found[label] == Blocks.NONE) {
       long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
       found[label] =
-          blocks.add(bundle.labels[2 * label], bundle.labels[2 * label + 1], count(origin));
+          blocks.append(bundle.labels[2 * label], bundle.labels[2 * label + 1], count(origin));
       history.addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
     }
   }

@@ -1,5 +1,7 @@
 package io.ringstream.gateway;
 
+import io.ringstream.net.Deference;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.api.Receipt;
@@ -31,7 +33,7 @@ final class Ingest implements AutoCloseable {
 
   /** It holds one task for each body in the queue, so the queue's bound is its bound too. */
   private final ExecutorService parser =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("parser").daemon().factory());
+      Executors.newSingleThreadExecutor(Deference.threads(Thread.ofPlatform().name("parser").daemon()));
 
   Ingest(Cluster cluster, ParseQueue<Runnable> queue) {
     this.cluster = cluster;

@@ -12,12 +12,14 @@ import java.util.function.Function;
  * @param upkeep whatever waits for the disk
  */
 public record Loops(Loop main, Loop ring, Loop feed, Loop scan, Loop upkeep) {
+  static final String SCAN = "scan";
+
   public static Loops named(Function<String, Loop> newLoop) {
     return new Loops(
         newLoop.apply("main"),
         newLoop.apply("ring"),
         newLoop.apply("feed"),
-        newLoop.apply("scan"),
+        newLoop.apply(SCAN),
         newLoop.apply("upkeep"));
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.net;
 
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** A loop on a real thread. */
@@ -10,8 +11,17 @@ public final class ThreadLoop implements Loop {
   private final ScheduledExecutorService thread;
 
   public ThreadLoop(String name) {
+    this(name, Thread.ofPlatform().name(name).factory());
+  }
+
+  private ThreadLoop(String name, ThreadFactory threads) {
     this.name = name;
-    this.thread = new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name(name).factory());
+    this.thread = new ScheduledThreadPoolExecutor(1, threads);
+  }
+
+  /** A node's loops. The one that reads history gives way, so that live work comes first. */
+  public static Loops forNode() {
+    return Loops.named(name -> name.equals(Loops.SCAN) ? new ThreadLoop(name, Deference.threads(Thread.ofPlatform().name(name))) : new ThreadLoop(name));
   }
 
   @Override

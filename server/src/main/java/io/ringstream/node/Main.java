@@ -43,7 +43,7 @@ public final class Main {
 
   private static void start(NodeConfig config) {
     Tls tls = Tls.of(config);
-    Loops loops = Loops.named(ThreadLoop::new);
+    Loops loops = ThreadLoop.forNode();
     Watchdog.watch(loops.main(), new ThreadLoop("watchdog"));
     var folder = new DataFolder(config, loops.upkeep());
     var peers = new TcpPeers(config, tls);

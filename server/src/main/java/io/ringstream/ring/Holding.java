@@ -61,7 +61,7 @@ final class Holding {
     return Optional.ofNullable(station).filter(here -> here.layout().equals(layout));
   }
 
-  /** First step of a new plan: gives up the stage, unless it can go on exactly as it stands. */
+  /** First step of a new plan: gives up the stage, unless it can go on as it stands. */
   void release(Generation next, boolean hosts) {
     boolean sameLayout = next.layout() == generation.layout();
     generation = next;
@@ -70,8 +70,7 @@ final class Holding {
     }
     restart();
     if (station != null) {
-      boolean reusable =
-          hosts && station.stage().isPresent() && journal.end().equals(next.base().extent(index));
+      boolean reusable = hosts && station.stage().isPresent() && mayGoOn(station.layout(), next);
       Stage stage = station.close();
       station = null;
       if (reusable) {
@@ -133,6 +132,17 @@ final class Holding {
       station.close().close();
     }
     journal.close();
+  }
+
+  /**
+   * The builder may be ahead of the base. All that it has joined since is below the layout's floor
+   * and came through the same sealed stages, so the same links will only find their work done. But a
+   * full ring answers at its base, and must stand exactly there.
+   */
+  private boolean mayGoOn(LayoutId last, Generation next) {
+    Extent base = next.base().extent(index);
+    boolean mayBeAhead = index == next.base().stages().size() - 1 && next.layout() == last.layout() + 1 && !next.isFull();
+    return mayBeAhead ? journal.holds(base) : journal.end().equals(base);
   }
 
   private void restart() {

@@ -46,7 +46,8 @@ final class Pump {
     this.positions = base.positions().clone();
     this.busy = new boolean[positions.length];
     this.failures = new int[positions.length];
-    this.watermark = base.watermark();
+    // Below the floor, the builder may hold more than the base's links.
+    this.watermark = base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
     this.links = base.links();
     this.dropped = base.dropped();
   }
