@@ -41,6 +41,11 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return Math.min(totalBytes / SIEVE_SHARE, forestBytes / 2);
   }
 
+  /** How many labels of its history a shard reads ahead, and looks up in the atlas at once. */
+  public int runLabels() {
+    return (int) Math.min(1 << 16, sieveBytes() / 512);
+  }
+
   public long stageBytes() {
     return forestBytes / STAGES_PER_NODE;
   }
@@ -69,6 +74,10 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "-Xss512k",
         "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
         "-XX:ReservedCodeCacheSize=64m",
+        // The compiler shares the one core, and spends most of its time on what it inlines.
+        "-XX:FreqInlineSize=120",
+        "-XX:InlineSmallCode=1000",
+        "-XX:MaxInlineLevel=9",
         "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=2",
         "-XX:+UseCompactObjectHeaders",

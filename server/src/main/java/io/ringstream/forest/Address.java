@@ -36,6 +36,11 @@ public final class Address {
     return (address & DST) != 0;
   }
 
+  /** A link's address with the shard last, so that older links have smaller numbers. */
+  static long byAge(long link) {
+    return position(link) * MAX_SHARDS + shard(link);
+  }
+
   /** With the end as its lowest bit, so that the entities of nearby links have nearby numbers. */
   static long endLast(long address) {
     return (address & ~DST) << 1 | (isDst(address) ? 1 : 0);

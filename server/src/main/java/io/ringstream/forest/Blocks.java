@@ -16,12 +16,12 @@ import java.lang.foreign.MemorySegment;
  *                    otherwise:   0 | 0 | neighbour's high bits (10) | join (26) | parent (26) | neighbour's low bits (16)
  * </pre>
  *
- * The index is an ordered hash table (Amble and Knuth, 1974): on the way from a label's home, larger
- * slots come first. So looking for a label that is not there, as a scan does in every stage, ends
- * after three slots rather than thirteen.
+ * The index is an ordered hash table (Amble and Knuth, 1974): on the way from a label's home,
+ * larger slots come first. So looking for a label that is not there, as a scan does in every stage,
+ * ends after three slots rather than thirteen.
  *
- * <p>The root of a set is its block with the smallest label. Labels are random, so this balances the
- * trees as well as joining by size would, and the root's label is the set's.
+ * <p>The root of a set is its block with the smallest label. Labels are random, so this balances
+ * the trees as well as joining by size would, and the root's label is the set's.
  *
  * <p>Three structures share those bits. <i>Parents</i> find the root quickly. <i>Neighbours</i>
  * follow the real tree links towards the root, for paths. And each set is a list from its
@@ -64,6 +64,10 @@ final class Blocks implements AutoCloseable {
 
   static int capacityOf(long bytes) {
     return (int) Math.min((bytes - Integer.BYTES) / (BLOCK_BYTES + INDEX_BYTES), NUMBER_MASK);
+  }
+
+  static long bytesOf(int capacity) {
+    return (long) capacity * (BLOCK_BYTES + INDEX_BYTES);
   }
 
   int capacity() {
@@ -238,7 +242,8 @@ final class Blocks implements AutoCloseable {
     int homeless = tag(low(block)) | (block + 1);
     for (long slot = home(low(block)); homeless != 0; slot = after(slot)) {
       int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
-      int larger = Math.max(entry ^ Integer.MIN_VALUE, homeless ^ Integer.MIN_VALUE) ^ Integer.MIN_VALUE;
+      int larger =
+          Math.max(entry ^ Integer.MIN_VALUE, homeless ^ Integer.MIN_VALUE) ^ Integer.MIN_VALUE;
       index.setAtIndex(JAVA_INT_UNALIGNED, slot, larger);
       homeless ^= entry ^ larger;
     }
@@ -250,7 +255,9 @@ final class Blocks implements AutoCloseable {
         + index.getAtIndex(JAVA_INT_UNALIGNED, Math.min(first + count, slots - 1));
   }
 
-  /** Whether the slot is free, or so small that a label with that tag would have taken its place. */
+  /**
+   * Whether the slot is free, or so small that a label with that tag would have taken its place.
+   */
   private static boolean isPast(int entry, int tag) {
     return Integer.compareUnsigned(entry, tag) <= 0;
   }

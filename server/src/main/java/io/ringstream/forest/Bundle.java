@@ -28,7 +28,7 @@ public final class Bundle {
   final char[] ends;
 
   final int[] offsets;
-  final long firstAddress;
+  long firstAddress;
   int labelCount;
   int linkCount;
 
@@ -42,6 +42,22 @@ public final class Bundle {
 
   public int links() {
     return linkCount;
+  }
+
+  public int labels() {
+    return labelCount;
+  }
+
+  /** One with no room to spare. */
+  public Bundle copy() {
+    var copy = new Bundle(labelCount, linkCount, firstAddress);
+    copy.labelCount = labelCount;
+    copy.linkCount = linkCount;
+    System.arraycopy(labels, 0, copy.labels, 0, copy.labels.length);
+    System.arraycopy(sizes, 0, copy.sizes, 0, copy.sizes.length);
+    System.arraycopy(ends, 0, copy.ends, 0, copy.ends.length);
+    System.arraycopy(offsets, 0, copy.offsets, 0, copy.offsets.length);
+    return copy;
   }
 
   public byte[] encode() {

@@ -8,21 +8,33 @@ import java.util.Objects;
 
 /**
  * Makes a bundle of stored links. It keeps only a spanning forest of them, which joins exactly what
- * they all would; repeats and cycles within the bundle never enter the ring.
+ * they all would; repeats and cycles within the bundle never enter the ring. It is costly to make
+ * and cheap to use again, by one thread at a time.
  */
 public final class Bundler {
-  private final Fingerprints fingerprints;
   private final Bundle bundle;
   private final int[] slots;
   private final char[] parents;
+  private Fingerprints fingerprints = new Fingerprints(new Label(0, 0));
+  private int mask;
 
-  /** For at most {@code maxLinks} links, whose addresses are all near {@code firstAddress}. */
-  public Bundler(Label key, long firstAddress, int maxLinks) {
+  /** For bundles of at most that many links. */
+  public Bundler(int maxLinks) {
     int maxLabels = Objects.checkIndex(2 * maxLinks, Bundle.MAX_LABELS + 1);
-    this.fingerprints = new Fingerprints(key);
-    this.bundle = new Bundle(maxLabels, maxLinks, firstAddress);
-    this.slots = new int[Integer.highestOneBit(maxLabels | 1) * 4];
+    this.bundle = new Bundle(maxLabels, maxLinks, 0);
+    this.slots = new int[slotsFor(maxLinks)];
     this.parents = new char[maxLabels];
+  }
+
+  /** Overwrites the last bundle with one for so many links, all near {@code firstAddress}. */
+  public Bundler begin(Label key, long firstAddress, int links) {
+    fingerprints = new Fingerprints(key);
+    mask = slotsFor(links) - 1;
+    Arrays.fill(slots, 0, mask + 1, 0);
+    bundle.firstAddress = firstAddress;
+    bundle.labelCount = 0;
+    bundle.linkCount = 0;
+    return this;
   }
 
   /** Adds the given rows of a chunk, whose links are stored at {@code positions}. */
@@ -49,6 +61,10 @@ public final class Bundler {
     return bundle;
   }
 
+  private static int slotsFor(int links) {
+    return Integer.highestOneBit(links | 1) * 8;
+  }
+
   private int label(Dictionary names, int name, int[] labelOfName) {
     if (labelOfName[name] < 0) {
       labelOfName[name] = intern(names, name);
@@ -60,7 +76,7 @@ public final class Bundler {
     int fresh = bundle.labelCount;
     long[] labels = bundle.labels;
     fingerprints.write(names.bytes(), names.start(name), names.end(name), labels, 2 * fresh);
-    int mask = slots.length - 1;
+
     int slot = (int) labels[2 * fresh + 1] & mask;
     for (; slots[slot] != 0; slot = (slot + 1) & mask) {
       int known = slots[slot] - 1;

@@ -1,8 +1,8 @@
 package io.ringstream.forest;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
-import java.nio.ByteBuffer;
 
 /**
  * All that a stage has done, in its journal: enough to do it again, and to look up any block or

@@ -1,9 +1,9 @@
 package io.ringstream.forest;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The blocks and joins of one frame of a journal, and their bytes.
@@ -95,7 +95,12 @@ final class Records {
 
   Join join(int join) {
     int first = JOIN_FIELDS * join;
-    return new Join(src(join), dst(join), root(join), (int) joinFields[first + NEXT], joinFields[first + ADDRESS]);
+    return new Join(
+        src(join),
+        dst(join),
+        root(join),
+        (int) joinFields[first + NEXT],
+        joinFields[first + ADDRESS]);
   }
 
   void addBlock(long high, long low, long origin) {

@@ -1,7 +1,6 @@
 package io.ringstream.forest;
 
 import java.nio.ByteBuffer;
-
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -38,6 +37,11 @@ public final class Stage implements AutoCloseable {
   /** How many blocks fit in that much memory. */
   public static int capacityOf(long bytes) {
     return Blocks.capacityOf(bytes);
+  }
+
+  /** The memory that so many blocks take. */
+  public static long bytesOf(int capacity) {
+    return Blocks.bytesOf(capacity);
   }
 
   /** Does again what the next frames of the journal record. False if the stage is too small. */

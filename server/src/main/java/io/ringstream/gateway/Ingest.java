@@ -1,7 +1,5 @@
 package io.ringstream.gateway;
 
-import io.ringstream.net.Deference;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.api.Receipt;
@@ -11,6 +9,7 @@ import io.ringstream.format.BodyReader;
 import io.ringstream.format.Format;
 import io.ringstream.format.Reading;
 import io.ringstream.link.Batch;
+import io.ringstream.net.Deference;
 import io.ringstream.service.Cluster;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +32,8 @@ final class Ingest implements AutoCloseable {
 
   /** It holds one task for each body in the queue, so the queue's bound is its bound too. */
   private final ExecutorService parser =
-      Executors.newSingleThreadExecutor(Deference.threads(Thread.ofPlatform().name("parser").daemon()));
+      Executors.newSingleThreadExecutor(
+          Deference.threads(Thread.ofPlatform().name("parser").daemon()));
 
   Ingest(Cluster cluster, ParseQueue<Runnable> queue) {
     this.cluster = cluster;

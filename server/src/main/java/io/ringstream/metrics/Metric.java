@@ -12,6 +12,7 @@ public enum Metric {
   RECORDS_SKIPPED_TOTAL("Records in those batches that gave no link.", "reason"),
   PEER_SENT_BYTES_TOTAL("Bodies of this node's answered requests to other nodes.", "kind", "peer"),
   PEER_RECEIVED_BYTES_TOTAL("Bodies of the replies to those requests.", "kind", "peer"),
+  LINKS_ENTERED_TOTAL("Links that this node's heads have put into a ring, after thinning."),
   IN_TOUCH("1 if this node hears from control. If not, it leaves out all metrics below."),
   DISK_FILL_RATIO("The share of this node's disk, or of its disk-limit, that is used."),
   DISK_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),

@@ -2,13 +2,13 @@ package io.ringstream.net;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
-import java.lang.foreign.ValueLayout;
 
 /**
- * Lets a thread give way to the rest of its node. A node has one core, and the kernel would share it
- * evenly between taking on new work and finishing what has been promised.
+ * Lets a thread give way to the rest of its node. A node has one core, and the kernel would share
+ * it evenly between taking on new work and finishing what has been promised.
  */
 public final class Deference {
   /** Such a thread gets a third of the time of any other that wants the core. */
@@ -32,7 +32,8 @@ public final class Deference {
       Linker linker = Linker.nativeLinker();
       MethodHandle nice =
           linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
+              linker.defaultLookup().findOrThrow("nice"),
+              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
       try {
         nice.invokeExact(NICENESS);
       } catch (Throwable impossible) {

@@ -21,7 +21,11 @@ public final class ThreadLoop implements Loop {
 
   /** A node's loops. The one that reads history gives way, so that live work comes first. */
   public static Loops forNode() {
-    return Loops.named(name -> name.equals(Loops.SCAN) ? new ThreadLoop(name, Deference.threads(Thread.ofPlatform().name(name))) : new ThreadLoop(name));
+    return Loops.named(
+        name ->
+            name.equals(Loops.SCAN)
+                ? new ThreadLoop(name, Deference.threads(Thread.ofPlatform().name(name)))
+                : new ThreadLoop(name));
   }
 
   @Override

@@ -56,6 +56,7 @@ public final class Main {
             new SecureRandom(),
             InstantSource.system(),
             folder::disk,
+            peers.counters(),
             Stage.capacityOf(config.budget().stageBytes()));
     Gateway.start(config, tls, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)

@@ -74,7 +74,14 @@ public final class Node implements Cluster {
     this.shards = new Shards(config, world.peers(), loops, world.logs(), briefing, control);
     this.ring =
         new Ring(
-            config, incarnation, world.stageCapacity(), world.peers(), loops, briefing, control);
+            config,
+            incarnation,
+            world.stageCapacity(),
+            world.peers(),
+            loops,
+            briefing,
+            control,
+            world.counters());
     this.dispatch = new Dispatch(main, briefing, new SplittableRandom(random.nextLong()));
     this.inquiry = new Inquiry(main, briefing);
     this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());

@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.Vitals;
+import io.ringstream.metrics.Counters;
 import io.ringstream.net.Loops;
 import io.ringstream.net.Peers;
 import java.time.InstantSource;
@@ -21,4 +22,5 @@ public record Surroundings(
     RandomGenerator random,
     InstantSource calendar,
     Supplier<Vitals.Disk> disk,
+    Counters counters,
     int stageCapacity) {}

@@ -2,12 +2,14 @@ package io.ringstream.plan;
 
 import io.ringstream.api.Order;
 import io.ringstream.config.Member;
+import io.ringstream.config.MemoryBudget;
 import io.ringstream.forest.Label;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,24 @@ public record Plan(
   /** With two stages a node, this leaves room for a second generation and for a lost node. */
   public int maxStages() {
     return Math.max(1, workers().size() - 1);
+  }
+
+  /**
+   * The nodes that have a sheet of that layout's atlas: those with room for another stage, but not
+   * the heads, which have enough to do. Only the newest generation has an atlas.
+   */
+  public List<Integer> sheetHosts(LayoutId layout) {
+    if (!generations().getLast().layoutId().equals(layout)) {
+      return List.of();
+    }
+    Map<Integer, Long> stages =
+        generations().stream()
+            .flatMap(generation -> generation.posts().stream())
+            .collect(Collectors.groupingBy(Post::host, Collectors.counting()));
+    return workers().stream()
+        .filter(node -> stages.getOrDefault(node, 0L) < MemoryBudget.STAGES_PER_NODE)
+        .filter(node -> generations().stream().noneMatch(generation -> generation.head() == node))
+        .toList();
   }
 
   public List<Generation> generations() {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Head {
   private static final long WINDOW_BYTES = 12 << 20;
-  private static final long BUILDING_WINDOW_BYTES = 8 << 20;
+
   private static final int WINDOW_PARCELS = 128;
   private static final long FULL_PARCEL_BYTES = 256 * 1024;
   private static final long POLL_PATIENCE_MILLIS = 2_000;
@@ -164,10 +164,7 @@ final class Head {
           && !generation.isFull()) {
         pump.aimAt(newest);
       } else {
-        boolean live = newest != null && newest.role() == Role.SERVING;
-        pump.pull(
-            (live ? WINDOW_BYTES : BUILDING_WINDOW_BYTES) - underwayBytes,
-            live && lastExact.watermark() != Checkpoint.BETWEEN_WATERMARKS);
+        pump.pull(WINDOW_BYTES - underwayBytes, newest != null && newest.role() == Role.SERVING);
         questions.expire(now);
         return;
       }

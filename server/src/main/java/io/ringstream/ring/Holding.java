@@ -136,12 +136,15 @@ final class Holding {
 
   /**
    * The builder may be ahead of the base. All that it has joined since is below the layout's floor
-   * and came through the same sealed stages, so the same links will only find their work done. But a
-   * full ring answers at its base, and must stand exactly there.
+   * and came through the same sealed stages, so the same links will only find their work done. But
+   * a full ring answers at its base, and must stand exactly there.
    */
   private boolean mayGoOn(LayoutId last, Generation next) {
     Extent base = next.base().extent(index);
-    boolean mayBeAhead = index == next.base().stages().size() - 1 && next.layout() == last.layout() + 1 && !next.isFull();
+    boolean mayBeAhead =
+        index == next.base().stages().size() - 1
+            && next.layout() == last.layout() + 1
+            && !next.isFull();
     return mayBeAhead ? journal.holds(base) : journal.end().equals(base);
   }
 

@@ -1,8 +1,10 @@
 package io.ringstream.ring;
 
 import io.ringstream.control.ControlMessages.Horizon;
+import io.ringstream.metrics.Metric;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.LayoutId;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import java.util.ArrayList;
@@ -19,8 +21,11 @@ final class Pump {
   private static final long RETRY_MILLIS = 20;
   private static final int BYTES_PER_LINK = 40;
 
+  /** A shard that is further ahead than this is read as history, even for the serving ring. */
+  private static final long MAX_LIVE_LINKS = 4_000_000;
+
   private final Site site;
-  private final long generation;
+  private final LayoutId layout;
   private final Runnable onProgress;
   private final long[] positions;
   private final boolean[] busy;
@@ -41,13 +46,14 @@ final class Pump {
   Pump(Site site, Generation generation, Runnable onProgress) {
     Checkpoint base = generation.base();
     this.site = site;
-    this.generation = generation.id();
+    this.layout = generation.layoutId();
     this.onProgress = onProgress;
     this.positions = base.positions().clone();
     this.busy = new boolean[positions.length];
     this.failures = new int[positions.length];
     // Below the floor, the builder may hold more than the base's links.
-    this.watermark = base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
+    this.watermark =
+        base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
     this.links = base.links();
     this.dropped = base.dropped();
   }
@@ -74,7 +80,7 @@ final class Pump {
   }
 
   /** Asks the shards for more, as far as {@code roomBytes} allows. */
-  void pull(long roomBytes, boolean live) {
+  void pull(long roomBytes, boolean serving) {
     Horizon horizon = target;
     for (int turn = 0;
         horizon != null && turn < positions.length && heldBytes + expectedBytes < roomBytes;
@@ -82,9 +88,9 @@ final class Pump {
       int shard = nextShard;
       nextShard = (nextShard + 1) % positions.length;
       if (!busy[shard] && positions[shard] < horizon.positions()[shard]) {
-        feed(
-            new Feed(shard, positions[shard], horizon.positions()[shard], generation, live),
-            horizon.leaders()[shard]);
+        long to = horizon.positions()[shard];
+        boolean live = serving && to - positions[shard] <= MAX_LIVE_LINKS;
+        feed(new Feed(shard, positions[shard], to, layout, live), horizon.leaders()[shard]);
       }
     }
   }
@@ -137,10 +143,9 @@ final class Pump {
     positions[shard] = fed.reached();
     links += fed.links();
     dropped += fed.dropped();
-    if (fed.bundle().length > 0) {
-      bundles.add(fed.bundle());
-      heldBytes += fed.bundle().length;
-    }
+    bundles.addAll(fed.bundles());
+    heldBytes += fed.bundles().stream().mapToLong(bundle -> bundle.length).sum();
+    site.counters().add(Metric.LINKS_ENTERED_TOTAL, fed.bundled());
     noteArrival();
   }
 

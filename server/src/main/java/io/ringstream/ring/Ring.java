@@ -11,6 +11,7 @@ import io.ringstream.forest.Census;
 import io.ringstream.forest.DamagedJournal;
 import io.ringstream.forest.Evidence;
 import io.ringstream.forest.Sets;
+import io.ringstream.metrics.Counters;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loops;
 import io.ringstream.net.PeerFailure;
@@ -36,6 +37,7 @@ import io.ringstream.ring.RingMessages.Unfold;
 import io.ringstream.ring.RingMessages.Unfolded;
 import io.ringstream.ring.RingMessages.Walk;
 import io.ringstream.ring.RingMessages.Walked;
+import io.ringstream.shard.ShardMessages.Consult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -52,23 +54,26 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part in the rings of both generations: heads, stages and journals, as the plan says.
  */
 public final class Ring {
   private static final long VITALS_EVERY_MILLIS = 100;
+  private static final long SPARE_EVERY_MILLIS = 2_000;
   private static final long AWAIT_PLAN_MILLIS = 5;
   private static final int AWAIT_PLAN_TRIES = 600;
 
   private final Site site;
+  private final SpareRoom spare;
   private final Path folder;
   private final long incarnation;
   private final Duration scrubEvery;
   private final Map<StageId, Holding> holdings = new LinkedHashMap<>();
   private final Map<LayoutId, Head> heads = new LinkedHashMap<>();
   private volatile List<Vitals.Kept> vitals = List.of();
-  private volatile long arrangedVersion;
+  private volatile @Nullable Plan arranged;
 
   private record StageId(long generation, int stage) {
     String fileName() {
@@ -83,9 +88,11 @@ public final class Ring {
       Peers peers,
       Loops loops,
       Briefing briefing,
-      ControlClient control) {
+      ControlClient control,
+      Counters counters) {
     var endpoint = new Endpoint(peers, loops.ring());
-    this.site = new Site(endpoint, loops.upkeep(), briefing, control, stageCapacity);
+    this.site = new Site(endpoint, loops.upkeep(), briefing, control, counters, stageCapacity);
+    this.spare = new SpareRoom(site);
     this.folder = config.data().resolve("stages");
     this.incarnation = incarnation;
     this.scrubEvery = config.scrubEvery();
@@ -123,7 +130,11 @@ public final class Ring {
     endpoint.answer(
         Follow.class, ask -> holding(ask.layout().generation(), ask.stage()).serve(ask));
     endpoint.answer(Recover.class, ask -> holding(ask.generation(), ask.stage()).serve(ask));
+    endpoint.answer(
+        Consult.class,
+        ask -> spare.consult(Optional.ofNullable(arranged).orElseThrow(Ring::notHere), ask));
     briefing.watch(site.loop(), this::arrange);
+    site.loop().every(SPARE_EVERY_MILLIS, spare::clearIfIdle);
     site.loop()
         .every(
             VITALS_EVERY_MILLIS,
@@ -141,7 +152,12 @@ public final class Ring {
 
   /** Whether the journals of all generations before that plan's are gone. Any thread may call. */
   public boolean isArrangedFor(Plan plan) {
-    return arrangedVersion == plan.version();
+    return arrangedVersion() == plan.version();
+  }
+
+  private long arrangedVersion() {
+    Plan plan = arranged;
+    return plan == null ? 0 : plan.version();
   }
 
   private void arrange(Plan plan) {
@@ -170,9 +186,10 @@ public final class Ring {
     holdings.clear();
     holdings.putAll(held);
     deleteOtherJournals();
+    spare.arrange(plan);
     hosted.forEach(Holding::host);
     arrangeHeads(plan);
-    arrangedVersion = plan.version();
+    arranged = plan;
   }
 
   private void arrangeHeads(Plan plan) {
@@ -214,7 +231,7 @@ public final class Ring {
 
   /** A parcel can overtake the plan that opens its stage. */
   private CompletableFuture<Done> receive(Parcel parcel, int tries) {
-    if (arrangedVersion < parcel.planVersion()
+    if (arrangedVersion() < parcel.planVersion()
         && tries > 0
         && !isOpen(parcel.layout(), parcel.tallies().size())) {
       return site.loop().pause(AWAIT_PLAN_MILLIS).thenCompose(_ -> receive(parcel, tries - 1));

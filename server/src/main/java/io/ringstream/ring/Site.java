@@ -1,6 +1,7 @@
 package io.ringstream.ring;
 
 import io.ringstream.control.ControlClient;
+import io.ringstream.metrics.Counters;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.Request;
@@ -10,7 +11,12 @@ import java.util.function.Consumer;
 
 /** What the parts of the ring on one node share. */
 record Site(
-    Endpoint endpoint, Loop upkeep, Briefing briefing, ControlClient control, int stageCapacity) {
+    Endpoint endpoint,
+    Loop upkeep,
+    Briefing briefing,
+    ControlClient control,
+    Counters counters,
+    int stageCapacity) {
   private static final long PATIENCE_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 200;
 

@@ -3,9 +3,11 @@ package io.ringstream.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Link;
+import io.ringstream.config.MemoryBudget;
 import io.ringstream.forest.Address;
 import io.ringstream.forest.Bundle;
 import io.ringstream.forest.Bundler;
+import io.ringstream.link.Chunk;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
@@ -30,6 +32,7 @@ import io.ringstream.store.Span;
 import io.ringstream.store.StoredChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,17 +40,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 
 /**
- * Reads stored links for the ring, for questions and for other copies. It needs no state between
- * requests, so any copy of a shard can go on where another stopped.
+ * Reads stored links for the ring, for questions and for other copies. It relies on no state
+ * between requests, so any copy of a shard can go on where another stopped.
  */
 final class Feeder {
   private static final int LEND_LINKS = 200_000;
 
+  private static final ThreadLocal<Bundler> BUNDLER =
+      ThreadLocal.withInitial(() -> new Bundler(Feed.MAX_LINKS + Chunk.MAX_LINKS));
+
   private final Briefing briefing;
   private final Sieves sieves;
-  private final Loop clock;
+  private final Endpoint scan;
+  private final int runLabels;
+  private final Map<ReelKey, Reel> reels = new HashMap<>();
   private final IntFunction<ShardMachine> copies;
   private final Map<RulesKey, Rules> rulesCache = new ConcurrentHashMap<>();
+
+  private record ReelKey(int shard, long generation) {}
 
   private record RulesKey(int shard, int ordersThrough, int purgedThrough) {}
 
@@ -59,22 +69,29 @@ final class Feeder {
       Endpoint scan,
       Briefing briefing,
       IntFunction<ShardMachine> copies,
-      Sieves sieves) {
-    this.sieves = sieves;
-    this.clock = feed.loop();
+      MemoryBudget budget) {
+    this.sieves = new Sieves(budget.sieveBytes());
+    this.runLabels = budget.runLabels();
+    this.scan = scan;
     this.briefing = briefing;
     this.copies = copies;
     feed.peers()
         .serve(
             Feed.class,
             request ->
-                (request.live() ? feed : scan).loop().submit(() -> completedFuture(feed(request))));
+                request.live()
+                    ? feed.loop()
+                        .submit(() -> completedFuture(Stretch.fed(List.of(stretch(request)))))
+                    : scan.loop().submit(() -> unreel(request)));
     feed.answer(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
     scan.answer(Export.class, new Exporter(briefing, copies)::export);
     scan.serve(Survey.class, request -> survey(scan.loop(), request));
     scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
+    briefing.watch(
+        scan.loop(),
+        plan -> reels.keySet().removeIf(key -> plan.generation(key.generation()).isEmpty()));
   }
 
   static List<StoredChunk> read(LinkStore store, Span span, int maxLinks) {
@@ -85,22 +102,41 @@ final class Feeder {
     }
   }
 
-  private Fed feed(Feed request) {
+  private CompletableFuture<Fed> unreel(Feed request) {
+    var key = new ReelKey(request.shard(), request.layout().generation());
+    Reel reel = reels.get(key);
+    if (reel == null || !reel.expects(request)) {
+      if (reel != null) {
+        reel.close();
+      }
+      reel = new Reel(scan.loop(), new Atlas(scan, briefing), this::stretch, runLabels);
+      reels.put(key, reel);
+    }
+    return reel.feed(request);
+  }
+
+  /** Its bundle lasts until this thread reads the next. */
+  private Stretch stretch(Feed request) {
+    long generation = request.layout().generation();
     Plan plan = briefing.plan();
     ShardMachine copy = copies.apply(request.shard());
-    Rules rules =
-        rules(plan, request.shard(), generation(plan, request.generation()).ordersThrough(), copy);
+    Rules rules = rules(plan, request.shard(), generation(plan, generation).ordersThrough(), copy);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span = new Span(request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
-    List<StoredChunk> chunks = read(copy.store(), span, Feed.MAX_LINKS);
+    List<StoredChunk> chunks =
+        read(
+            copy.store(),
+            span,
+            request.live() ? Feed.MAX_LINKS : Math.min(Feed.MAX_LINKS, runLabels / 2));
     // A later cut is purged only after this generation has left the plan; so it was not, just now.
-    generation(briefing.plan(), request.generation());
-
-    var bundler =
-        new Bundler(
-            plan.key(),
-            Address.of(request.shard(), span.from()),
-            chunks.stream().mapToInt(StoredChunk::links).sum());
+    generation(briefing.plan(), generation);
+    Bundler bundler =
+        BUNDLER
+            .get()
+            .begin(
+                plan.key(),
+                Address.of(request.shard(), span.from()),
+                chunks.stream().mapToInt(StoredChunk::links).sum());
     long links = 0;
     long dropped = 0;
     for (StoredChunk stored : chunks) {
@@ -113,8 +149,8 @@ final class Feeder {
     }
     Bundle bundle = bundler.bundle();
     long reached = Math.min(span.to(), chunks.getLast().to());
-    sieves.thin(bundle, plan, request, reached, clock.nowMillis());
-    return new Fed(reached, links, dropped, bundle.links() == 0 ? new byte[0] : bundle.encode());
+    sieves.thin(bundle, plan, request, reached, scan.loop().nowMillis());
+    return new Stretch(reached, links, dropped, bundle);
   }
 
   private Fetched fetch(Fetch request) {

@@ -4,6 +4,7 @@ import io.ringstream.api.Link;
 import io.ringstream.fair.Sender;
 import io.ringstream.link.PackedChunk;
 import io.ringstream.net.Request;
+import io.ringstream.plan.LayoutId;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
 import java.util.List;
@@ -23,10 +24,19 @@ public final class ShardMessages {
 
   record Saved(long watermark) {}
 
-  /** To any copy: the next links from {@code from}, as that generation is to see them. */
-  public record Feed(int shard, long from, long to, long generation, boolean live)
+  /**
+   * To any copy: the next links from {@code from}, as that layout's generation is to see them. All
+   * before that position is in its ring.
+   *
+   * @param live answers wait for these links; otherwise they are history, and give way
+   */
+  public record Feed(int shard, long from, long to, LayoutId layout, boolean live)
       implements Request<Fed> {
     public static final int MAX_LINKS = 16_384;
+
+    Feed startingAt(long position) {
+      return new Feed(shard, position, to, layout, live);
+    }
 
     @Override
     public boolean bulk() {
@@ -35,12 +45,28 @@ public final class ShardMessages {
   }
 
   /**
-   * A bundle, and what it stands for.
+   * Bundles, and what they stand for.
    *
-   * @param links the stored links before {@code reached} that survive; the bundle may have fewer
+   * @param links the stored links before {@code reached} that survive
    * @param dropped those that only the generation's last order removes
+   * @param bundled those that are in the bundles
    */
-  public record Fed(long reached, long links, long dropped, byte[] bundle) {}
+  public record Fed(long reached, long links, long dropped, int bundled, List<byte[]> bundles) {}
+
+  /**
+   * From a shard to a node with a {@link Sheet}: take these notes, and answer this question.
+   *
+   * @param sheetBytes how large to make the sheet, if it is new
+   */
+  public record Consult(LayoutId layout, long sheetBytes, byte[] notes, byte[] question)
+      implements Request<Consulted> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  public record Consulted(byte[] answer) {}
 
   /** To any copy: whole links, with their tags as they were at that watermark. */
   public record Fetch(int shard, long[] positions, long watermark, long planVersion)

@@ -72,7 +72,7 @@ public final class Shards {
         new Endpoint(peers, loops.scan()),
         briefing,
         this::machine,
-        new Sieves(config.budget().sieveBytes()));
+        config.budget());
     main.serve(Save.class, this::save);
     briefing.watch(main.loop(), this::arrange);
     main.loop()

@@ -45,11 +45,12 @@ final class Sieves {
 
   /** Thins the bundle that stands for that span. Any thread may call. */
   void thin(Bundle bundle, Plan plan, ShardMessages.Feed request, long reached, long nowMillis) {
-    Slot slot = slotOf(plan, request.generation());
+    long generation = request.layout().generation();
+    Slot slot = slotOf(plan, generation);
     synchronized (slot) {
-      boolean isOwn = slot.generation == request.generation() && slot.shard == request.shard();
+      boolean isOwn = slot.generation == generation && slot.shard == request.shard();
       if (!isOwn
-          && slot.generation == request.generation()
+          && slot.generation == generation
           && nowMillis - slot.usedMillis < YIELD_AFTER_MILLIS) {
         return;
       }
@@ -57,7 +58,7 @@ final class Sieves {
         slot.clear();
       }
       slot.sieve = slot.sieve == null ? new Sieve(slot.bytes) : slot.sieve;
-      slot.generation = request.generation();
+      slot.generation = generation;
       slot.shard = request.shard();
       slot.end = reached;
       slot.usedMillis = nowMillis;

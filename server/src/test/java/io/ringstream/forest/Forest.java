@@ -56,7 +56,7 @@ final class Forest implements AutoCloseable {
     links.forEach(builder::add);
     var rows = new BitSet();
     rows.set(0, links.size());
-    var bundler = new Bundler(KEY, Address.of(3, stored.size()), links.size());
+    var bundler = new Bundler(links.size()).begin(KEY, Address.of(3, stored.size()), links.size());
     bundler.add(
         builder.take(),
         rows,

@@ -60,7 +60,7 @@ class SieveTest {
     links.forEach(builder::add);
     var rows = new BitSet();
     rows.set(0, links.size());
-    var bundler = new Bundler(Forest.KEY, 0, links.size());
+    var bundler = new Bundler(links.size()).begin(Forest.KEY, 0, links.size());
     bundler.add(builder.take(), rows, LongStream.range(0, links.size()).toArray());
     Bundle bundle = bundler.bundle();
     sieve.thin(bundle);

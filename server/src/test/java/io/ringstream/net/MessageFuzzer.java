@@ -54,7 +54,7 @@ class MessageFuzzer {
 
   @FuzzTest(maxDuration = LIMIT)
   void bundle(byte[] edits) {
-    var bundler = new Bundler(new Label(1, 2), 0, 8);
+    var bundler = new Bundler(8).begin(new Label(1, 2), 0, 8);
     bundler.add(SMALL.unpack(), BitSet.valueOf(new long[] {7}), new long[] {0, 1, 2});
     byte[] bytes = Tampering.apply(edits, bundler.bundle().encode());
     unlessRefused(

@@ -158,7 +158,7 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   private void build(Link link) {
     var chunk = new ChunkBuilder();
     chunk.add(link);
-    var bundler = new Bundler(KEY, Address.of(0, stored.size()), 1);
+    var bundler = new Bundler(1).begin(KEY, Address.of(0, stored.size()), 1);
     bundler.add(chunk.take(), BitSet.valueOf(new long[] {1}), new long[] {stored.size()});
     stored.add(link);
     Bundle bundle = bundler.bundle();

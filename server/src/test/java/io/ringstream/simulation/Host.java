@@ -8,6 +8,7 @@ import io.ringstream.config.NodeConfig;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.Vitals;
+import io.ringstream.metrics.Counters;
 import io.ringstream.net.Loops;
 import io.ringstream.node.Node;
 import io.ringstream.node.Surroundings;
@@ -98,6 +99,7 @@ final class Host implements ReplicatedLog.Factory {
                     world.nowMicros() < diskFullUntilMicros
                         ? new Vitals.Disk(0.99, true)
                         : new Vitals.Disk(0.1, false),
+                new Counters(),
                 shape.stageCapacity()));
   }
 

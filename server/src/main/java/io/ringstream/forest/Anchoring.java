@@ -1,0 +1,167 @@
+package io.ringstream.forest;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Thins some bundles by what the atlas knows of their entities, and works out what they add to it.
+ * First come the {@link #questions}, then {@link #thin} with their answers, and then the {@link
+ * #notes}, which are true only once all the bundles are in the ring.
+ */
+public final class Anchoring {
+  private static final int NONE = -1;
+
+  private final List<Bundle> bundles;
+
+  /** The labels of all the bundles, one after another, as they were before thinning. */
+  private final long[] labels;
+
+  /** For each label, its anchor in the atlas; after thinning, the one to note, if any. */
+  private final long[] anchors;
+
+  // A union-find of anchors, each of whose roots has the oldest of its set.
+  private final long[] anchorOfSet;
+  private final int[] parents;
+  private int[] setOfAnchor = new int[1024];
+  private int sets;
+
+  public Anchoring(List<Bundle> bundles) {
+    int count = bundles.stream().mapToInt(Bundle::labels).sum();
+    this.bundles = bundles;
+    this.labels = new long[2 * count];
+    this.anchors = new long[count];
+    this.anchorOfSet = new long[count];
+    this.parents = new int[count];
+    int at = 0;
+    for (Bundle bundle : bundles) {
+      System.arraycopy(bundle.labels, 0, labels, at, 2 * bundle.labelCount);
+      at += 2 * bundle.labelCount;
+    }
+  }
+
+  /** One for each sheet. */
+  public List<byte[]> questions(Binding binding) {
+    return deal(binding, false);
+  }
+
+  /** A sheet that did not answer has an empty answer, and its entities count as unknown. */
+  public void thin(Binding binding, List<byte[]> answers) {
+    ByteBuffer[] in = answers.stream().map(Sheet::wrap).toArray(ByteBuffer[]::new);
+    int[] setOf = new int[anchors.length];
+    for (int label = 0; label < anchors.length; label++) {
+      ByteBuffer answer = in[binding.sheetOf(labels[2 * label])];
+      anchors[label] = answer.hasRemaining() ? answer.getLong() : Sheet.UNKNOWN;
+      setOf[label] = anchors[label] == Sheet.UNKNOWN ? NONE : setOf(anchors[label]);
+    }
+    int first = 0;
+    for (Bundle bundle : bundles) {
+      int count = bundle.labelCount;
+      bundle.shed(redundant(bundle, setOf, first));
+      first += count;
+    }
+    for (int label = 0; label < anchors.length; label++) {
+      long oldest = anchorOfSet[root(setOf[label])];
+      anchors[label] = oldest == anchors[label] ? Sheet.UNKNOWN : oldest;
+    }
+  }
+
+  /** For each sheet. */
+  public List<byte[]> notes(Binding binding) {
+    return deal(binding, true);
+  }
+
+  private BitSet redundant(Bundle bundle, int[] setOf, int first) {
+    var redundant = new BitSet(bundle.linkCount);
+    for (int link = 0; link < bundle.linkCount; link++) {
+      int src = first + bundle.ends[2 * link];
+      int dst = first + bundle.ends[2 * link + 1];
+      if (setOf[src] != NONE && setOf[dst] != NONE) {
+        if (!join(root(setOf[src]), root(setOf[dst]))) {
+          redundant.set(link);
+        }
+      } else {
+        int known = Math.max(setOf[src], setOf[dst]);
+        setOf[src] =
+            known != NONE
+                ? known
+                : newSet(Address.byAge(bundle.firstAddress + bundle.offsets[link]) + 1);
+        setOf[dst] = setOf[src];
+      }
+    }
+    return redundant;
+  }
+
+  private List<byte[]> deal(Binding binding, boolean asNotes) {
+    int[] counts = new int[binding.nodes().size()];
+    for (int label = 0; label < anchors.length; label++) {
+      counts[binding.sheetOf(labels[2 * label])] +=
+          !asNotes || anchors[label] != Sheet.UNKNOWN ? 1 : 0;
+    }
+    int width = asNotes ? Sheet.NOTE_BYTES : Sheet.LABEL_BYTES;
+    ByteBuffer[] out =
+        Arrays.stream(counts)
+            .mapToObj(count -> Sheet.wrap(new byte[count * width]))
+            .toArray(ByteBuffer[]::new);
+    for (int label = 0; label < anchors.length; label++) {
+      if (!asNotes || anchors[label] != Sheet.UNKNOWN) {
+        ByteBuffer hand = out[binding.sheetOf(labels[2 * label])];
+        hand.putLong(labels[2 * label]).putLong(labels[2 * label + 1]);
+        if (asNotes) {
+          hand.putLong(anchors[label]);
+        }
+      }
+    }
+    return Stream.of(out).map(ByteBuffer::array).toList();
+  }
+
+  private int setOf(long anchor) {
+    if (2 * sets > setOfAnchor.length) {
+      setOfAnchor = new int[4 * setOfAnchor.length];
+      for (int set = 0; set < sets; set++) {
+        setOfAnchor[slotOf(anchorOfSet[set])] = set + 1;
+      }
+    }
+    int slot = slotOf(anchor);
+    if (setOfAnchor[slot] == 0) {
+      setOfAnchor[slot] = newSet(anchor) + 1;
+    }
+    return setOfAnchor[slot] - 1;
+  }
+
+  private int slotOf(long anchor) {
+    int mask = setOfAnchor.length - 1;
+    int slot = (int) ((anchor * 0x9e3779b97f4a7c15L) >>> Integer.SIZE) & mask;
+    while (setOfAnchor[slot] != 0 && anchorOfSet[setOfAnchor[slot] - 1] != anchor) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private int newSet(long anchor) {
+    anchorOfSet[sets] = anchor;
+    parents[sets] = sets;
+    return sets++;
+  }
+
+  /** Of two roots. False if they are the same. */
+  private boolean join(int a, int b) {
+    if (anchorOfSet[a] < anchorOfSet[b]) {
+      parents[b] = a;
+    } else {
+      parents[a] = b;
+    }
+    return a != b;
+  }
+
+  private int root(int set) {
+    int at = set;
+    while (parents[at] != at) {
+      parents[at] = parents[parents[at]];
+      at = parents[at];
+    }
+    return at;
+  }
+}

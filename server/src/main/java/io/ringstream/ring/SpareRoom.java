@@ -1,0 +1,59 @@
+package io.ringstream.ring;
+
+import io.ringstream.forest.Sheet;
+import io.ringstream.forest.Stage;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.plan.LayoutId;
+import io.ringstream.plan.Plan;
+import io.ringstream.shard.ShardMessages.Consult;
+import io.ringstream.shard.ShardMessages.Consulted;
+import org.jspecify.annotations.Nullable;
+
+/** The memory of a stage that this node does not host. It holds a sheet of the atlas meanwhile. */
+final class SpareRoom {
+  private static final long IDLE_MILLIS = 10_000;
+
+  private final Site site;
+  private @Nullable LayoutId layout;
+  private @Nullable Sheet sheet;
+  private long usedMillis;
+
+  SpareRoom(Site site) {
+    this.site = site;
+  }
+
+  /** {@code plan} is the one that the node's stages are arranged for. */
+  Consulted consult(Plan plan, Consult request) {
+    if (!plan.sheetHosts(request.layout()).contains(site.endpoint().self())) {
+      throw PeerFailure.declined("this node has no sheet for that layout");
+    }
+    if (sheet == null) {
+      layout = request.layout();
+      sheet = new Sheet(Math.min(request.sheetBytes(), Stage.bytesOf(site.stageCapacity())));
+    }
+    usedMillis = site.loop().nowMillis();
+    sheet.note(request.notes());
+    return new Consulted(sheet.answer(request.question()));
+  }
+
+  /** Comes before the plan's stages are opened, since one of them may need the room. */
+  void arrange(Plan plan) {
+    if (layout != null && !plan.sheetHosts(layout).contains(site.endpoint().self())) {
+      clear();
+    }
+  }
+
+  void clearIfIdle() {
+    if (site.loop().nowMillis() - usedMillis > IDLE_MILLIS) {
+      clear();
+    }
+  }
+
+  private void clear() {
+    if (sheet != null) {
+      sheet.close();
+    }
+    sheet = null;
+    layout = null;
+  }
+}

@@ -1,0 +1,26 @@
+package io.ringstream.shard;
+
+import io.ringstream.forest.Bundle;
+import io.ringstream.shard.ShardMessages.Fed;
+import java.util.List;
+
+/**
+ * Consecutive stored links of one shard, as a generation is to see them.
+ *
+ * @param reached the position after them
+ * @param links those that survive; the bundle may have fewer
+ * @param dropped those that only the generation's last order removes
+ */
+record Stretch(long reached, long links, long dropped, Bundle bundle) {
+  /** Those must follow on from each other. */
+  static Fed fed(List<Stretch> stretches) {
+    List<Bundle> bundles =
+        stretches.stream().map(Stretch::bundle).filter(bundle -> bundle.links() > 0).toList();
+    return new Fed(
+        stretches.getLast().reached(),
+        stretches.stream().mapToLong(Stretch::links).sum(),
+        stretches.stream().mapToLong(Stretch::dropped).sum(),
+        bundles.stream().mapToInt(Bundle::links).sum(),
+        bundles.stream().map(Bundle::encode).toList());
+  }
+}
