@@ -44,6 +44,10 @@ public record Generation(
     return posts.isEmpty() ? PeerFailure.NOBODY : posts.getFirst().host();
   }
 
+  public int builder() {
+    return posts.isEmpty() ? PeerFailure.NOBODY : posts.getLast().host();
+  }
+
   public Generation withPosts(List<Post> all) {
     return new Generation(id, ordersThrough, layout, List.copyOf(all), base, floor, fullAt);
   }

@@ -5,6 +5,7 @@ import io.ringstream.metrics.Metric;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
+import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ final class Pump {
 
   /** A shard that is further ahead than this is read as history, even for the serving ring. */
   private static final long MAX_LIVE_LINKS = 4_000_000;
+
+  private static final long SHARE_LINKS = 2_000_000;
 
   private final Site site;
   private final LayoutId layout;
@@ -88,9 +91,7 @@ final class Pump {
       int shard = nextShard;
       nextShard = (nextShard + 1) % positions.length;
       if (!busy[shard] && positions[shard] < horizon.positions()[shard]) {
-        long to = horizon.positions()[shard];
-        boolean live = serving && to - positions[shard] <= MAX_LIVE_LINKS;
-        feed(new Feed(shard, positions[shard], to, layout, live), horizon.leaders()[shard]);
+        feedTowards(shard, horizon.positions()[shard], horizon.leaders()[shard], serving);
       }
     }
   }
@@ -110,7 +111,38 @@ final class Pump {
     closed = true;
   }
 
-  private void feed(Feed request, int leader) {
+  /**
+   * The leader is the first to have new links, and failing that the copies take turns. But a head
+   * or a builder would hold up a whole cut if it read history too, so the other copies share its
+   * part.
+   */
+  private void feedTowards(int shard, long end, int leader, boolean serving) {
+    Plan plan = site.briefing().plan();
+    List<Integer> holders = plan.placement(shard).holders();
+    long from = positions[shard];
+    boolean live = serving && end - from <= MAX_LIVE_LINKS;
+    List<Integer> idle =
+        live ? holders : holders.stream().filter(node -> !isAtAnEnd(plan, node)).toList();
+    if (idle.isEmpty()
+        || idle.contains(leader)
+        || failures[shard] > 0
+        || end - from < SHARE_LINKS / 16) {
+      int turn = Math.max(0, holders.indexOf(leader)) + failures[shard];
+      feed(holders.get(turn % holders.size()), new Feed(shard, from, end, layout, live));
+    } else {
+      long share = from / SHARE_LINKS;
+      feed(
+          idle.get((int) (share % idle.size())),
+          new Feed(shard, from, Math.min(end, (share + 1) * SHARE_LINKS), layout, false));
+    }
+  }
+
+  private static boolean isAtAnEnd(Plan plan, int node) {
+    return plan.generations().getLast().head() == node
+        || plan.generations().getLast().builder() == node;
+  }
+
+  private void feed(int source, Feed request) {
     int shard = request.shard();
     long bytes = BYTES_PER_LINK * Math.min(Feed.MAX_LINKS, request.to() - request.from());
     busy[shard] = true;
@@ -125,18 +157,12 @@ final class Pump {
         };
     site.loop()
         .when(
-            site.endpoint().peers().call(source(shard, leader), request, FEED_MILLIS),
+            site.endpoint().peers().call(source, request, FEED_MILLIS),
             fed -> {
               accept(shard, fed);
               finish.run();
             },
             _ -> site.loop().after(RETRY_MILLIS * Math.min(failures[shard]++, 10), finish));
-  }
-
-  /** The leader is the first to have new links. Failing that, the copies take turns. */
-  private int source(int shard, int leader) {
-    List<Integer> holders = site.briefing().plan().placement(shard).holders();
-    return holders.get((Math.max(0, holders.indexOf(leader)) + failures[shard]) % holders.size());
   }
 
   private void accept(int shard, Fed fed) {

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.forest.Anchoring;
 import io.ringstream.forest.Binding;
-import io.ringstream.forest.Bundle;
 import io.ringstream.net.Endpoint;
 import io.ringstream.plan.Briefing;
+import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Consult;
 import io.ringstream.shard.ShardMessages.Consulted;
@@ -14,6 +14,7 @@ import io.ringstream.shard.ShardMessages.Feed;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,31 +35,45 @@ final class Atlas {
 
   private final Endpoint endpoint;
   private final Briefing briefing;
-  private Binding binding = new Binding(List.of());
+  private final LongSupplier storedLinks;
+  private Binding lastBinding = new Binding(List.of());
 
-  /** What the bundles before added; the next consultation tells the sheets. */
-  private @Nullable Anchoring previous;
+  private @Nullable Told last;
 
-  Atlas(Endpoint endpoint, Briefing briefing) {
+  /** What some links add to the atlas, once that layout's ring has them. */
+  private record Told(Anchoring anchoring, LayoutId layout, long reached) {
+    /** A head asks from a position only once all before it is in its ring. */
+    boolean isTrueBy(Feed request) {
+      return layout.equals(request.layout()) && reached <= request.from();
+    }
+  }
+
+  /** {@code storedLinks} are those of this shard, by which the sheets are sized. */
+  Atlas(Endpoint endpoint, Briefing briefing, LongSupplier storedLinks) {
+    this.storedLinks = storedLinks;
     this.endpoint = endpoint;
     this.briefing = briefing;
   }
 
-  /** All the bundles of earlier calls must be in that layout's ring by now. */
-  CompletableFuture<Void> thin(Feed request, List<Bundle> bundles) {
+  /** Thins the stretches that answer the request, and tells the sheets of the ones before. */
+  CompletableFuture<Void> thin(Feed request, List<Stretch> run) {
     Plan plan = briefing.plan();
     List<Integer> nodes =
         plan.sheetHosts(request.layout()).stream().filter(briefing.ready()::contains).toList();
     if (nodes.isEmpty()) {
       return completedFuture(null);
     }
-    binding = nodes.equals(binding.nodes()) ? binding : new Binding(nodes);
-    long sheetBytes = BYTES_PER_LINK * request.to() * plan.shards().size() / nodes.size();
-    var anchoring = new Anchoring(bundles);
+    Binding binding = nodes.equals(lastBinding.nodes()) ? lastBinding : new Binding(nodes);
+    lastBinding = binding;
+    long sheetBytes =
+        BYTES_PER_LINK * storedLinks.getAsLong() * plan.shards().size() / nodes.size();
+    var anchoring = new Anchoring(run.stream().map(Stretch::bundle).toList());
     List<byte[]> questions = anchoring.questions(binding);
     List<byte[]> notes =
-        previous == null ? Collections.nCopies(nodes.size(), NOTHING) : previous.notes(binding);
-    previous = anchoring;
+        last != null && last.isTrueBy(request)
+            ? last.anchoring().notes(binding)
+            : Collections.nCopies(nodes.size(), NOTHING);
+    last = null;
     List<CompletableFuture<byte[]>> answers =
         IntStream.range(0, nodes.size())
             .mapToObj(
@@ -70,7 +85,10 @@ final class Atlas {
             .toList();
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenRunAsync(
-            () -> anchoring.thin(binding, answers.stream().map(CompletableFuture::join).toList()),
+            () -> {
+              anchoring.thin(binding, answers.stream().map(CompletableFuture::join).toList());
+              last = new Told(anchoring, request.layout(), run.getLast().reached());
+            },
             endpoint.loop());
   }
 

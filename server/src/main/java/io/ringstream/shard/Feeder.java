@@ -104,15 +104,16 @@ final class Feeder {
 
   private CompletableFuture<Fed> unreel(Feed request) {
     var key = new ReelKey(request.shard(), request.layout().generation());
-    Reel reel = reels.get(key);
-    if (reel == null || !reel.expects(request)) {
-      if (reel != null) {
-        reel.close();
-      }
-      reel = new Reel(scan.loop(), new Atlas(scan, briefing), this::stretch, runLabels);
-      reels.put(key, reel);
-    }
+    Reel last = reels.get(key);
+    Reel reel =
+        last == null ? newReel(request.shard()) : last.expects(request) ? last : last.replacement();
+    reels.put(key, reel);
     return reel.feed(request);
+  }
+
+  private Reel newReel(int shard) {
+    var atlas = new Atlas(scan, briefing, () -> copies.apply(shard).store().end());
+    return new Reel(scan.loop(), atlas, this::stretch, runLabels);
   }
 
   /** Its bundle lasts until this thread reads the next. */

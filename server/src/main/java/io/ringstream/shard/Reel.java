@@ -59,17 +59,15 @@ final class Reel {
               long reached = run.getLast().reached();
               ahead = reached < request.to() ? readRun(request.startingAt(reached)) : null;
               ready.addAll(run);
-              // The head asks from a position only once all before it is in the ring, as the atlas
-              // needs.
-              return labels(run) < runLabels / 8
-                  ? completedFuture(null)
-                  : atlas.thin(request, run.stream().map(Stretch::bundle).toList());
+              return labels(run) < runLabels / 8 ? completedFuture(null) : atlas.thin(request, run);
             })
         .thenApply(_ -> handOut(request));
   }
 
-  void close() {
+  /** Ends this one, and begins again with what it had yet to tell the atlas. */
+  Reel replacement() {
     closed = true;
+    return new Reel(loop, atlas, reader, runLabels);
   }
 
   private Fed handOut(Feed request) {
