@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.ringstream.api.Json;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.cluster.PortBlock;
+import io.ringstream.harness.faults.Network;
 import io.ringstream.harness.recorder.Share;
 import io.ringstream.harness.team.Chief;
 import io.ringstream.harness.workload.Traffic;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -65,12 +68,9 @@ public final class Bench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (!cluster.urls.isEmpty() && (search || load.kill != null)) {
-      System.err.println("--search and --kill need clusters of their own: leave out --urls.");
-      return 2;
-    }
-    if (cluster.urls.isEmpty() && team.share.count() > 1) {
-      System.err.println("--share needs a cluster that all generators know: give --urls.");
+    Optional<String> clash = clashOfOptions();
+    if (clash.isPresent()) {
+      System.err.println(clash.get());
       return 2;
     }
     cluster.moveOffTheNodesCores();
@@ -84,6 +84,20 @@ public final class Bench implements Callable<Integer> {
       trial(traffic, load.rate);
     }
     return anyViolation ? 1 : 0;
+  }
+
+  private Optional<String> clashOfOptions() {
+    boolean own = cluster.urls.isEmpty();
+    if (!own && (search || load.kill != null || cluster.narrow != null)) {
+      return Optional.of("--search, --kill and --narrow need their own cluster: leave out --urls.");
+    }
+    if (own && team.share.count() > 1) {
+      return Optional.of("--share needs a cluster that all generators know: give --urls.");
+    }
+    if (cluster.narrow != null && cluster.nodes > Network.MAX_NODES) {
+      return Optional.of("--narrow has relays for " + Network.MAX_NODES + " nodes: use no more.");
+    }
+    return Optional.empty();
   }
 
   /** The figures of the best trial of the worst workload. */
@@ -125,10 +139,7 @@ public final class Bench implements Callable<Integer> {
 
   private Result trial(Traffic traffic, long rate) throws IOException {
     Offer offer = Offer.of(load, traffic, rate, team.share);
-    Result result =
-        cluster.urls.isEmpty()
-            ? trialOnNewCluster(offer)
-            : new Trial(offer, team.asChief(offer.terms()), cluster.runningCluster(), null).run();
+    Result result = cluster.urls.isEmpty() ? trialOnNewCluster(offer) : trialAtUrls(offer);
     if (timeline != null) {
       Files.writeString(timeline, result.timeline());
     }
@@ -138,11 +149,28 @@ public final class Bench implements Callable<Integer> {
     return result;
   }
 
+  private Result trialAtUrls(Offer offer) {
+    var venue = new Venue(cluster.runningCluster(), null, null);
+    return new Trial(offer, team.asChief(offer.terms()), venue).run();
+  }
+
   private Result trialOnNewCluster(Offer offer) {
-    LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir);
+    PortBlock ports = PortBlock.claim();
+    Double share = cluster.narrow;
+    if (share == null) {
+      return trialOnNewCluster(offer, ports, null);
+    }
+    try (var network = new Network(ports.first(), cluster.nodes)) {
+      return trialOnNewCluster(offer, ports, new Bottleneck(network, share));
+    }
+  }
+
+  private Result trialOnNewCluster(Offer offer, PortBlock ports, @Nullable Bottleneck bottleneck) {
+    LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir, ports);
     boolean keep = true;
     try (local) {
-      Result result = new Trial(offer, Chief.alone(), local.client(), local).run();
+      var venue = new Venue(local.client(), local, bottleneck);
+      Result result = new Trial(offer, Chief.alone(), venue).run();
       keep = cluster.keep || !result.violations().isEmpty();
       return result;
     } finally {

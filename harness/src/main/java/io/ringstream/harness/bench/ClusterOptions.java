@@ -3,6 +3,7 @@ package io.ringstream.harness.bench;
 import io.ringstream.api.Trust;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.faults.Saboteur;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
 import java.io.IOException;
@@ -36,6 +37,15 @@ final class ClusterOptions {
       paramLabel = "CORE",
       description = "Gives each node one core, from this one up, and the generator all others.")
   @Nullable Integer pin;
+
+  @Option(
+      names = "--narrow",
+      paramLabel = "SHARE",
+      description =
+          "For the measured time, slows the ring's busiest connection to this share, such as 0.3,"
+              + " of what it carried at the end of the warm-up. All traffic between the nodes, of"
+              + " which there may be 8, then passes through the generator. Needs a C compiler.")
+  @Nullable Double narrow;
 
   @Option(names = "--launcher", description = "The bin/ringstream of another checkout.")
   @Nullable Path launcher;
@@ -76,7 +86,7 @@ final class ClusterOptions {
     for (String setting : settings) {
       spec = spec.withSetting(setting);
     }
-    return spec;
+    return narrow == null ? spec : Saboteur.within(spec);
   }
 
   void moveOffTheNodesCores() {

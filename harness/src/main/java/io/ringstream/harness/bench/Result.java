@@ -24,7 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class Result {
   private static final long FRESH_MILLIS = 2_000;
 
-  record Run(Offer offer, History history, long startNanos, Pulse pulse, Optional<Loss> loss) {}
+  record Run(
+      Offer offer,
+      History history,
+      long startNanos,
+      Pulse pulse,
+      Flows flows,
+      Optional<Loss> loss) {}
 
   private final Run run;
   private final Offer offer;
@@ -105,6 +111,9 @@ final class Result {
     figures.put("lag_links_max", run.pulse().greatestLagLinks(warmNanos, endNanos));
     figures.putAll(findings);
     run.loss().ifPresent(loss -> figures.put("after_loss", loss.figures(whole)));
+    if (offer.rate() > 0) {
+      run.flows().addFigures(achievedRate(), figures);
+    }
     if (!meters.isEmpty() && offer.rate() > 0) {
       addCosts(figures);
     }

@@ -1,5 +1,6 @@
 package io.ringstream.harness.bench;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -45,19 +46,21 @@ final class Trial {
   private final Chief chief;
   private final Client client;
   private final @Nullable LocalCluster local;
+  private final @Nullable Bottleneck bottleneck;
   private final Map<Moment, Meter> meters = new EnumMap<>(Moment.class);
+  private final Map<Moment, Flows.Mark> marks = new EnumMap<>(Moment.class);
   private final Map<String, Object> findings = new LinkedHashMap<>();
   private CompletableFuture<List<Map<String, Object>>> cuts =
       CompletableFuture.completedFuture(List.of());
   private Optional<Loss> kill = Optional.empty();
 
-  /** {@code local} is null for a cluster that someone else runs. */
-  Trial(Offer offer, Chief chief, Client client, @Nullable LocalCluster local) {
+  Trial(Offer offer, Chief chief, Venue venue) {
     this.offer = offer;
     this.load = offer.load();
     this.chief = chief;
-    this.client = client;
-    this.local = local;
+    this.client = venue.client();
+    this.local = venue.local();
+    this.bottleneck = venue.bottleneck();
   }
 
   /** A deputy's part in the trial that its chief runs. */
@@ -88,9 +91,12 @@ final class Trial {
       History history = finish(recorder, routine);
       List<Absence> absences = recorder.absences();
       findings.put("nodes_set_aside", absences.size());
+      Flows flows =
+          Flows.between(
+              requireNonNull(marks.get(Moment.WARM)), requireNonNull(marks.get(Moment.END)));
       Optional<Loss> loss = kill.or(() -> longestOf(absences, startNanos, pulse));
       return new Result(
-          new Result.Run(offer, history, startNanos, pulse, loss), meters, findings, local);
+          new Result.Run(offer, history, startNanos, pulse, flows, loss), meters, findings, local);
     }
   }
 
@@ -146,6 +152,12 @@ final class Trial {
 
   private List<Event> events(Recorder recorder) {
     var events = new ArrayList<Event>();
+    Bottleneck narrows = bottleneck;
+    if (narrows != null) {
+      double second = secondAt(0) - Bottleneck.GAUGING.toSeconds();
+      events.add(new Event(second, () -> findings.put("narrowed", narrows.impose(client))));
+      events.add(new Event(secondAt(1), narrows::lift));
+    }
     events.add(new Event(secondAt(0), () -> read(Moment.WARM)));
     events.add(new Event(secondAt(1), () -> read(Moment.END)));
     if (!load.cuts.isEmpty()) {
@@ -202,5 +214,6 @@ final class Trial {
     if (local != null) {
       meters.put(moment, Meter.read(local));
     }
+    marks.put(moment, Flows.Mark.read(client));
   }
 }

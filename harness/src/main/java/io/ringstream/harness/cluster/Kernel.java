@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The kernel's own account of processes, which nothing in them can flatter. */
 public final class Kernel {
@@ -15,6 +16,23 @@ public final class Kernel {
   public static long loopbackBytes() {
     try {
       return number(field(Files.readAllLines(Path.of("/proc/net/dev")), "lo"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static long residentBytes(long pid) {
+    return number(field(status(pid), "VmRSS")) * 1024;
+  }
+
+  public static long threads(long pid) {
+    return number(field(status(pid), "Threads"));
+  }
+
+  /** Sockets included. */
+  public static long openFiles(long pid) {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
+      return descriptors.count();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -25,7 +25,10 @@ import java.util.function.BiPredicate;
  * <p>A cut link behaves as it does under TCP: nothing says that it is cut, and what was sent
  * meanwhile arrives late, once it has healed.
  */
-final class Network implements AutoCloseable {
+public final class Network implements AutoCloseable {
+  /** The relays of more would not fit in a block of ports. */
+  public static final int MAX_NODES = 8;
+
   /** As in saboteur.c. */
   private static final int PORTS_PER_NODE = 20;
 
@@ -51,7 +54,7 @@ final class Network implements AutoCloseable {
   /** One with no bytes is the end of its stream. */
   private record Packet(byte[] bytes, long sentNanos) {}
 
-  Network(int firstPort, int nodes) {
+  public Network(int firstPort, int nodes) {
     for (int from = 0; from < nodes; from++) {
       for (int to = 0; to < nodes; to++) {
         listen(from, to, firstPort + nodes + to);
@@ -75,11 +78,11 @@ final class Network implements AutoCloseable {
   }
 
   /** Each connection between those nodes carries no more than that. */
-  void narrow(BiPredicate<Integer, Integer> fromTo, long bytesPerSecond) {
+  public void narrow(BiPredicate<Integer, Integer> fromTo, long bytesPerSecond) {
     impose(new Conditions((_, _) -> false, Duration.ZERO, 0, new Narrows(fromTo, bytesPerSecond)));
   }
 
-  void heal() {
+  public void heal() {
     conditions = Conditions.PERFECT;
   }
 

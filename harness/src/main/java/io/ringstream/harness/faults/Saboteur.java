@@ -8,19 +8,19 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
 /** Has a cluster's nodes start with {@code src/main/c/saboteur.c} preloaded. */
-final class Saboteur {
+public final class Saboteur {
   private static final Path SOURCE =
       Path.of(System.getProperty("ringstream.home"), "harness/src/main/c/saboteur.c");
 
   private Saboteur() {}
 
-  static ClusterSpec within(ClusterSpec spec) {
+  /** {@code variables} are as for {@link #preloading}. */
+  public static ClusterSpec within(ClusterSpec spec, String... variables) {
     Path library = newFile(".so");
     Command.run(
             List.of("cc", "-O2", "-shared", "-fPIC", "-o", library.toString(), SOURCE.toString()))
         .requireSuccess();
-    // Nodes that start so often would spend a third of their time in the optimising compiler.
-    return preloading(spec, library, "RINGSTREAM_JAVA_OPTS=-XX:TieredStopAtLevel=1");
+    return preloading(spec, library, variables);
   }
 
   /** {@code variables} are further lines of the form {@code NAME=value}. */

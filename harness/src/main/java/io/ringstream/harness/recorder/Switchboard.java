@@ -7,7 +7,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** A fixed number of connections that stay open and are used in turn, as many sensors' would be. */
 final class Switchboard implements AutoCloseable {
@@ -22,7 +22,7 @@ final class Switchboard implements AutoCloseable {
     this.wire = wire;
     this.idle = new ArrayBlockingQueue<>(Math.max(1, connections));
     this.free = new Semaphore(connections);
-    Stream.generate(this::dial).limit(connections).forEach(idle::add);
+    IntStream.range(0, connections).forEach(i -> idle.add(dial(i % wire.nodes().size())));
   }
 
   Exchange once(Request request) {
@@ -50,11 +50,10 @@ final class Switchboard implements AutoCloseable {
   private Line replace(Line line) {
     lost.incrementAndGet();
     line.connection().close();
-    return dial();
+    return dial(wire.lookout().anyNode());
   }
 
-  private Line dial() {
-    int node = wire.lookout().anyNode();
+  private Line dial(int node) {
     return new Line(node, wire.nodes().get(node).connect());
   }
 }

@@ -56,9 +56,14 @@ final class Drill implements AutoCloseable {
 
   /** Nothing is sent or asked yet. */
   Drill(Clusters clusters, ClusterSpec spec, Workload workload) {
+    // Nodes that start so often would spend a third of their time in the optimising compiler.
+    this(clusters, spec, workload, "-XX:TieredStopAtLevel=1");
+  }
+
+  Drill(Clusters clusters, ClusterSpec spec, Workload workload, String javaOption) {
     PortBlock ports = PortBlock.claim();
     network = new Network(ports.first(), spec.nodes());
-    cluster = clusters.start(Saboteur.within(spec), ports);
+    cluster = clusters.start(Saboteur.within(spec, "RINGSTREAM_JAVA_OPTS=" + javaOption), ports);
     nodes = new Nodes(cluster);
     recorder = new Recorder(cluster.client(), workload);
   }

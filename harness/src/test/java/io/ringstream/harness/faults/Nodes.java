@@ -36,6 +36,10 @@ final class Nodes {
     return cluster.data(node);
   }
 
+  long pid(int node) {
+    return cluster.pid(node);
+  }
+
   String log(int node) {
     return Io.get(() -> Files.readString(folder(node).resolve("node.log")));
   }

@@ -22,15 +22,6 @@ class StormIT {
 
   private static final int FAULTS = 10;
 
-  private enum Fault {
-    KILL,
-    POWER_LOSS,
-    PAUSE,
-    CUT_OFF,
-    WIPE,
-    OLDER_DISK
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void everyPromiseHoldsThroughAStorm(long seed) {
@@ -43,7 +34,7 @@ class StormIT {
         drill.recorder.order(order);
         Await.sleep(Duration.ofMillis(random.nextInt(2_000)));
         Fault fault = Fault.values()[(int) ((seed + i) % Fault.values().length)];
-        Runnable end = begin(drill, fault, victim, disks.get(victim));
+        Runnable end = fault.begin(drill, victim, disks.get(victim));
         Await.sleep(Duration.ofMillis(random.nextInt(4_000)));
         drill.recorder.interrogate(victim);
         end.run();
@@ -51,26 +42,5 @@ class StormIT {
       }
       drill.finish();
     }
-  }
-
-  /** Returns what ends the fault. */
-  private static Runnable begin(Drill drill, Fault fault, int node, Path olderDisk) {
-    drill.nodes.note(fault + " for node " + node);
-    switch (fault) {
-      case KILL -> drill.nodes.kill(node);
-      case POWER_LOSS -> {
-        drill.nodes.kill(node);
-        drill.nodes.loseUnsyncedWrites(node);
-      }
-      case PAUSE -> drill.nodes.pause(node);
-      case CUT_OFF -> drill.network.split(List.of(node));
-      case WIPE -> drill.nodes.wipe(node);
-      case OLDER_DISK -> drill.nodes.swapDisk(node, olderDisk);
-    }
-    return switch (fault) {
-      case PAUSE -> () -> drill.nodes.resume(node);
-      case CUT_OFF -> drill.network::heal;
-      case KILL, POWER_LOSS, WIPE, OLDER_DISK -> () -> drill.nodes.restart(node);
-    };
   }
 }
