@@ -282,6 +282,14 @@
       </build>
     </profile>
 
+    <!-- Only for bin/bench-neo4j. -->
+    <profile>
+      <id>neo4j</id>
+      <modules>
+        <module>neo4j</module>
+      </modules>
+    </profile>
+
     <!-- The formatter and the static checks run inside Maven, so they need it on JDK 25: bin/mvn. -->
     <profile>
       <id>lint</id>

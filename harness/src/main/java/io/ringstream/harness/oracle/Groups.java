@@ -1,10 +1,12 @@
 package io.ringstream.harness.oracle;
 
+import io.ringstream.harness.workload.Batch;
 import io.ringstream.harness.workload.Dice;
+import io.ringstream.harness.workload.Workload;
 import java.util.Arrays;
 
 /** A textbook union-find, at twelve bytes an entity. Many may read it while nobody joins. */
-final class Groups {
+public final class Groups {
   static final int UNKNOWN = -1;
 
   /** 0 for an entity that no link names; minus its size for a root; else its parent plus one. */
@@ -20,6 +22,18 @@ final class Groups {
   Groups(int entities) {
     cells = new int[entities];
     membership = new long[entities];
+  }
+
+  /** How many groups all the links of a workload make. */
+  public static long countIn(Workload workload) {
+    var groups = new Groups(workload.entities());
+    for (int index = 0; index < workload.batches(); index++) {
+      Batch batch = workload.batch(index);
+      for (int row = 0; row < batch.size(); row++) {
+        groups.join(batch.src()[row], batch.dst()[row]);
+      }
+    }
+    return groups.count();
   }
 
   void clear() {
