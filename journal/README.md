@@ -20,6 +20,7 @@ failed, and the wrong guesses. Where an option was only reasoned about, the entr
 **Speed**
 
 - [Where a node's one core goes](cost-of-a-link.md)
+- [Measuring losses, swarms and billions of links](measuring.md)
 - [The sieve](sieve.md)
 - [Admitting requests at the gateway](admission.md)
 

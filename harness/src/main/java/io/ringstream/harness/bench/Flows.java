@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,9 +16,14 @@ record Flows(List<Flow> all) {
 
   /** Requests of one kind, or the replies to them. */
   record Flow(int from, int to, String kind, long bytesPerSecond) {
-    /** All but saving: feeding the head, passing parcels on, and copying journals. */
+    /** No link waits for these: a keeper that falls behind only makes the checkpoint older. */
+    boolean copiesAJournal() {
+      return kind.startsWith("Follow") || kind.startsWith("Recover");
+    }
+
+    /** Feeding the head, and passing parcels on. */
     boolean isTheRings() {
-      return !kind.startsWith("Raft") && !kind.startsWith("Save");
+      return !kind.startsWith("Raft") && !kind.startsWith("Save") && !copiesAJournal();
     }
   }
 
@@ -45,14 +51,17 @@ record Flows(List<Flow> all) {
   }
 
   Optional<Flow> busiestOfTheRing() {
-    return all.stream()
-        .filter(Flow::isTheRings)
-        .max(Comparator.comparingLong(Flow::bytesPerSecond));
+    return busiest(Flow::isTheRings);
   }
 
   void addFigures(long linksPerSecond, Map<String, Object> figures) {
     figures.put("peer_bytes_per_link", Result.ratio(bytesPerSecond(), linksPerSecond));
     busiestOfTheRing().ifPresent(flow -> figures.put("busiest_in_ring", flow));
+    busiest(Flow::copiesAJournal).ifPresent(flow -> figures.put("busiest_to_keeper", flow));
+  }
+
+  private Optional<Flow> busiest(Predicate<Flow> among) {
+    return all.stream().filter(among).max(Comparator.comparingLong(Flow::bytesPerSecond));
   }
 
   private static Stream<Flow> flows(Tally bytes, double seconds) {
