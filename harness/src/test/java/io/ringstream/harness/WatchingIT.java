@@ -1,6 +1,7 @@
 package io.ringstream.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.ringstream.api.Order;
 import io.ringstream.harness.cluster.ClusterSpec;
@@ -14,6 +15,7 @@ import io.ringstream.metrics.Metric;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -48,15 +50,17 @@ class WatchingIT {
             "\nringstream_refusals_total{code=\"invalid_link\"} 1\n",
             "\nringstream_cuts{state=\"done\"} 1\n",
             "\nringstream_peer_sent_bytes_total{kind=\"RaftCall\",peer=\"1\"} ");
+    assertThat(sample(page, "ringstream_disk_fill_ratio"))
+        .isCloseTo(fillByDf(cluster.dir()), within(0.05));
     Path file = Files.writeString(cluster.dir().resolve("metrics"), page);
     Script.shell("promtool check metrics <'" + file + "'").requireSuccess();
     assertThat(status(stranger, "/metrics")).isEqualTo(401);
     Await.until("readiness", () -> status(stranger, "/readyz"), status -> status == 200);
+    var said = new ArrayList<String>();
     for (int id = 0; id < 3; id++) {
-      assertThat(Files.readAllLines(cluster.dir().resolve("node-" + id + "/node.log")))
-          .hasSizeLessThan(10)
-          .allMatch(line -> line.contains(" INFO "));
+      said.addAll(quietLog(cluster, id));
     }
+    assertThat(said).filteredOn(line -> line.contains("Founded")).hasSizeLessThan(2);
 
     cluster.kill(2);
     awaitSample(node, "ringstream_cluster_copies_missing 3");
@@ -64,6 +68,22 @@ class WatchingIT {
     awaitSample(node, "ringstream_in_touch 0");
     Await.until("unreadiness", () -> status(stranger, "/readyz"), status -> status == 503);
     assertThat(status(stranger, "/healthz")).isEqualTo(200);
+  }
+
+  private static double sample(String page, String name) {
+    String line = page.lines().filter(it -> it.startsWith(name + " ")).findFirst().orElseThrow();
+    return Double.parseDouble(line.substring(name.length()));
+  }
+
+  private static double fillByDf(Path folder) {
+    String said = Script.shell("df --output=pcent '" + folder + "'").output();
+    return Integer.parseInt(said.replaceAll("\\D", "")) / 100.0;
+  }
+
+  private static List<String> quietLog(LocalCluster cluster, int node) throws IOException {
+    List<String> lines = Files.readAllLines(cluster.dir().resolve("node-" + node + "/node.log"));
+    assertThat(lines).hasSizeLessThan(10).allMatch(line -> line.contains(" INFO "));
+    return lines;
   }
 
   private static void work(Client client) {

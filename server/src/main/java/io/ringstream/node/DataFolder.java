@@ -91,8 +91,9 @@ final class DataFolder {
   private void measure() {
     try {
       var store = Files.getFileStore(config.data());
-      long total = store.getTotalSpace();
       long free = store.getUsableSpace();
+      // As df has it: blocks that the file system holds back count as neither used nor free.
+      long total = Math.max(1, store.getTotalSpace() - store.getUnallocatedSpace() + free);
       if (config.diskLimitBytes() < total) {
         total = config.diskLimitBytes();
         free = Math.min(free, total - usedBytes(config.data().toFile()));
