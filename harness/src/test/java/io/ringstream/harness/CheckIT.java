@@ -1,5 +1,6 @@
 package io.ringstream.harness;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
@@ -10,6 +11,7 @@ import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Client;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +72,9 @@ class CheckIT {
 
   @Test
   void namesAnyFileThatIsCutShort() throws IOException {
-    for (String kind : List.of("plan", "snapshot.*", ".*\\.segment", ".*\\.journal")) {
+    for (String kind :
+        List.of(
+            "plan", "raft-meta", "raft-meta.conf", "snapshot.*", ".*\\.segment", ".*\\.journal")) {
       Path file = largest(kind);
       assertDamage(
           checkWith(file, bytes -> Arrays.copyOf(bytes, bytes.length - 3)), file + " is damaged");
@@ -78,7 +82,20 @@ class CheckIT {
   }
 
   @Test
-  void missesNeitherASegmentNorASnapshot() throws IOException {
+  void findsAChangedWordInTheAuditLog() throws IOException {
+    Path file =
+        Folders.files(cluster.data(0)).keySet().stream()
+            .filter(it -> it.startsWith(cluster.data(0).resolve("control")))
+            .filter(it -> text(it).contains("cut.ordered"))
+            .findFirst()
+            .orElseThrow();
+    byte[] changed = text(file).replace("cut.ordered", "tag.ordered").getBytes(ISO_8859_1);
+    assertDamage(checkWith(file, _ -> changed), file + " is damaged");
+  }
+
+  @Test
+  void missesNoSegmentSnapshotOrVote() throws IOException {
+    assertDamage(checkWith(largest("raft-meta"), _ -> null), "vote are missing");
     assertDamage(checkWith(largest(".*\\.segment"), _ -> null), "lacks the segment");
     assertDamage(checkWith(largest("snapshot.*"), _ -> null), "are missing");
   }
@@ -142,6 +159,14 @@ class CheckIT {
         .max((a, b) -> Long.compare(a.getValue().size(), b.getValue().size()))
         .orElseThrow()
         .getKey();
+  }
+
+  private static String text(Path file) {
+    try {
+      return Files.readString(file, ISO_8859_1);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static byte[] flip(byte[] bytes) {

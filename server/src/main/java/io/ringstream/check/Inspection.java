@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * identity, plan, lock
- * control/log/…                      a Raft log and its snapshot
+ * control/log/…                      a Raft log, its vote and its snapshot; the audit log is in these
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * stages/G-S.journal                 stage S of generation G
  * </pre>
@@ -137,6 +137,8 @@ public final class Inspection {
           check(file, LogFiles::checkEntries, remedy);
         }
       }
+      check(folder.resolve(LogFiles.VOTE), LogFiles::checkVote, remedy);
+      check(folder.resolve(LogFiles.MEMBERS), LogFiles::checkMembers, remedy);
       if (damage.size() == foundBefore) {
         attempt(folder, LogFiles::checkComplete, remedy);
       }

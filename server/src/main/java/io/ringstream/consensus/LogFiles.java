@@ -1,5 +1,7 @@
 package io.ringstream.consensus;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
 import java.io.IOException;
@@ -11,19 +13,26 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.SizeInBytes;
 
 /** Verifies the files of a log. */
 public final class LogFiles {
   public static final String SNAPSHOTS = "sm";
   public static final String ENTRIES = "current";
+  public static final String VOTE = ENTRIES + "/raft-meta";
+  public static final String MEMBERS = ENTRIES + "/raft-meta.conf";
 
   private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
   private static final Pattern CLOSED = Pattern.compile("log_(\\d{1,18})-(\\d{1,18})");
   private static final Pattern OPEN = Pattern.compile("log_inprogress_(\\d{1,18})");
+
+  private static final Pattern VOTE_FORM =
+      Pattern.compile("(#.*\n){0,2}term=\\d{1,18}\nvotedFor=\\d{0,10}\n");
 
   private record Stretch(long first, long last) {}
 
@@ -68,6 +77,21 @@ public final class LogFiles {
     }
   }
 
+  /** Ratis gives this file no checksum, so only its form can be verified. */
+  public static void checkVote(Path file) throws IOException {
+    if (!VOTE_FORM.matcher(Files.readString(file, ISO_8859_1)).matches()) {
+      throw new DamagedFile(file, "it holds no term and vote");
+    }
+  }
+
+  /** Nor has this one a checksum. It is the log's last entry that changed the members. */
+  public static void checkMembers(Path file) throws IOException {
+    List<String> ids = memberIds(Files.readAllBytes(file));
+    if (ids.isEmpty() || !ids.stream().allMatch(id -> id.matches("\\d{1,10}"))) {
+      throw new DamagedFile(file, "it holds no list of members");
+    }
+  }
+
   /** Verifies the snapshots, and the log files if wanted. One being written may look damaged. */
   static void check(Path log, boolean entriesToo) throws IOException {
     for (Path folder : foldersIn(log)) {
@@ -84,19 +108,35 @@ public final class LogFiles {
     }
   }
 
-  /** Verifies that the entries follow on from the newest snapshot, without a hole. */
+  /**
+   * Verifies that the entries follow on from the newest snapshot, without a hole, and have a vote.
+   */
   public static void checkComplete(Path folder) throws IOException {
     long next = 0;
     for (Path file : list(folder.resolve(SNAPSHOTS))) {
       Matcher snapshot = match(SNAPSHOT, file);
       next = snapshot.matches() ? Math.max(next, number(snapshot, 1) + 1) : next;
     }
-    for (Stretch stretch : stretches(folder.resolve(ENTRIES))) {
+    List<Stretch> stretches = stretches(folder.resolve(ENTRIES));
+    if (!stretches.isEmpty() && !Files.exists(folder.resolve(VOTE))) {
+      throw new DamagedFile(folder, "its term and vote are missing");
+    }
+    for (Stretch stretch : stretches) {
       if (stretch.first() > next) {
         throw new DamagedFile(
             folder, "its entries " + next + " to " + (stretch.first() - 1) + " are missing");
       }
       next = Math.max(next, stretch.last() + 1);
+    }
+  }
+
+  private static List<String> memberIds(byte[] entry) {
+    try {
+      return LogEntryProto.parseFrom(entry).getConfigurationEntry().getPeersList().stream()
+          .map(peer -> peer.getId().toStringUtf8())
+          .toList();
+    } catch (InvalidProtocolBufferException unreadable) {
+      return List.of();
     }
   }
 
