@@ -33,20 +33,34 @@ class ArchiveIT {
   }
 
   @Test
-  void installsLoadsAndReplacesADeadNode() throws Exception {
+  void installsLoadsRestartsAndReplacesADeadNode() throws Exception {
     run("tar -xzf '" + ARCHIVE + "' && mkdir path && ln -s $PWD/ringstream/bin/ringstream path/");
     assertThat(run("source ringstream/share/completion.bash; complete -p ringstream"))
         .contains("_complete_ringstream");
     run("ringstream init --dir keys --set memory=1g %s %s %s".formatted(host(0), host(1), host(2)));
-    for (int id = 0; id < 3; id++) {
-      start(id);
-    }
+    start(0);
+    Await.until(
+        "advice for a founder that is alone",
+        () -> Command.run(bash("ringstream status")).output(),
+        said -> said.contains("start all the nodes in its members setting"));
+    start(1);
+    start(2);
     awaitWhole();
     run("echo '{\"src\":\"a\",\"dst\":\"b\"}' >first.json && ringstream send first.json");
+
+    nodes.get(2).destroy();
+    nodes.get(2).waitFor();
+    start(2);
+    Await.until(
+        "the guide's sign that a restart is over",
+        () -> Command.run(bash("ringstream status --url https://" + host(2))),
+        status -> status.exitCode() == 0);
 
     nodes.get(1).destroyForcibly().waitFor();
     run("ringstream init --dir keys --add " + host(3));
     start(3);
+    assertThat(run("ringstream nodes add 3 --patience 2m"))
+        .containsPattern(host(3) + "\\S* +working ");
     run("ringstream nodes replace 1 3 --patience 2m");
     awaitWhole();
 

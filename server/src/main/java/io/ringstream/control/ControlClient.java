@@ -16,16 +16,22 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's line to control's leader. It sends the heartbeats, and keeps the briefing current. */
 public final class ControlClient {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlClient.class);
   private static final long HEARTBEAT_PATIENCE_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 50;
+  private static final long USUAL_SEARCH_MILLIS = 30_000;
 
   private final NodeConfig config;
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final LeaderSearch search;
+  private final long sinceMillis;
+  private boolean toldOfSearch;
   private int outsider;
   private int informant;
   private volatile boolean inTouch;
@@ -35,6 +41,7 @@ public final class ControlClient {
     this.config = config;
     this.endpoint = endpoint;
     this.briefing = briefing;
+    this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderSearch(endpoint, this::candidates);
     briefing.watch(endpoint.loop(), plan -> endpoint.peers().meet(plan.members()));
   }
@@ -51,6 +58,13 @@ public final class ControlClient {
   /** Whether the last heartbeat was answered. Any thread may call. */
   public boolean isInTouch() {
     return inTouch;
+  }
+
+  /** What an operator should do for a node that is not in touch. Any thread may call. */
+  public String whyOutOfTouch() {
+    return briefing.latest() == null
+        ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
+        : "This node is out of touch with control, which needs most of its three members up; after a restart of two, it needs all three, or the trust-disk setting.";
   }
 
   /** When, by the main loop's clock, the briefing was last known to be the leader's own plan. */
@@ -81,8 +95,19 @@ public final class ControlClient {
             _ -> {
               inTouch = false;
               askAround();
+              tellOfLongSearch();
               endpoint.loop().after(RETRY_MILLIS, () -> beat(vitals));
             });
+  }
+
+  /** Founders wait for each other, so this need not be trouble; but it may never end by itself. */
+  private void tellOfLongSearch() {
+    if (!toldOfSearch
+        && briefing.latest() == null
+        && endpoint.loop().nowMillis() - sinceMillis > USUAL_SEARCH_MILLIS) {
+      toldOfSearch = true;
+      LOG.info(whyOutOfTouch());
+    }
   }
 
   /** Control may be on nodes that this one has never heard of. Any member's plan says where. */

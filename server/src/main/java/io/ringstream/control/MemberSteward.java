@@ -95,7 +95,8 @@ final class MemberSteward {
                         plan.draining().contains(member.id())
                             ? Roll.State.DRAINING
                             : Roll.State.WORKING,
-                        roster.isUp(member.id()),
+                        // A node that has only just been added has yet to be heard as a member.
+                        roster.isUp(member.id()) || roster.announced(member.id()).isPresent(),
                         holds(plan, member.id())));
     Stream<Roll.Node> waiting =
         roster.announced().stream()

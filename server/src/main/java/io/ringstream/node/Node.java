@@ -144,8 +144,7 @@ public final class Node implements Cluster {
                     0,
                     0,
                     false,
-                    List.of(
-                        "This node is out of touch with control, which needs most of its three members up; after a restart of two, it needs all three, or the trust-disk setting."),
+                    List.of(control.whyOutOfTouch()),
                     List.of(),
                     List.of(),
                     List.of()));

@@ -35,6 +35,20 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void draw(Status status, Terminal terminal) {
+    if (status.controlLeader() == null) {
+      terminal.print("NOT WHOLE, as node " + status.node() + " sees it: it cannot reach control.");
+    } else {
+      drawCluster(status, terminal);
+    }
+    // Last, because on a large cluster the top has scrolled away.
+    terminal.print("");
+    status.warnings().forEach(warning -> terminal.print("! " + warning));
+    if (status.warnings().isEmpty()) {
+      terminal.print(status.whole() ? "Nothing needs doing." : "The cluster is not whole yet.");
+    }
+  }
+
+  private static void drawCluster(Status status, Terminal terminal) {
     drawHeadline(status, terminal);
     terminal.print("");
     terminal.table(nodes(status));
@@ -42,12 +56,6 @@ public final class StatusCommand implements Callable<Integer> {
       terminal.print("");
       terminal.print(headline(generation));
       terminal.table(stages(generation));
-    }
-    // Last, because on a large cluster the top has scrolled away.
-    terminal.print("");
-    status.warnings().forEach(warning -> terminal.print("! " + warning));
-    if (status.warnings().isEmpty()) {
-      terminal.print(status.whole() ? "Nothing needs doing." : "The cluster is not whole yet.");
     }
   }
 
@@ -79,7 +87,7 @@ public final class StatusCommand implements Callable<Integer> {
               Integer.toString(node.id()),
               node.url(),
               node.up() ? state : "DOWN",
-              Spelling.percent(node.diskFill()),
+              node.up() ? Spelling.percent(node.diskFill()) : "?",
               shards(status.shards(), node.id()),
               node.control() ? role : ""));
     }
