@@ -40,3 +40,15 @@ done, and looks only after reading, since that is the earliest that a purge coul
 A restore is ordinary batches, with a producer for each shard of the backup, sent strictly in turn. So
 resuming is sending everything again, and "too old" means "saved". That costs the upload twice, and
 needs no record of progress that could be lost or be wrong.
+
+## What following the guide on separate machines found
+
+The tests on one machine had passed over all of these.
+
+- **The wait between restarts could end at once.** Control misses a node after two seconds, and `status`
+  takes about one. The tests start a node and only then ask. A node's own `status` is whole only once
+  control has heard from this very process, so the guide now asks the restarted node.
+- **A node with an empty disk waited in silence,** when all the others in its `members` had been removed.
+  Its `status`, like a founder's, spoke of `trust-disk`, which is the wrong remedy and a dangerous one.
+- **Disks that `df` had as 56% full were 91% full to the nodes,** which counted the blocks that the file
+  system holds back as used. An aging policy acts on that figure, and would have cut too early.
