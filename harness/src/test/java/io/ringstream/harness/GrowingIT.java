@@ -122,6 +122,12 @@ class GrowingIT {
     var self = new Member(7, known.host(), known.httpPort() + 50, known.httpPort() + 51);
     Files.createDirectories(config(cluster, 7).getParent());
     founder.at(config(cluster, 7)).with(Setting.ID, "7").withMembers(List.of(known, self)).write();
+    if (cluster.authority().isPresent()) {
+      for (String file : List.of("ca.pem", "node.pem", "node-key.pem")) {
+        Files.copy(
+            config(cluster, 0).resolveSibling(file), config(cluster, 7).resolveSibling(file));
+      }
+    }
     cluster.stopAll();
     cluster.wipe(0);
     cluster.restart(0);

@@ -37,7 +37,7 @@ class WatchingIT {
   void aNodeTellsOfItsWorkAndOfTroubleAndIsOtherwiseQuiet() throws IOException {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
     Endpoint node = cluster.endpoint(0);
-    var stranger = new Endpoint(node.url(), null);
+    Endpoint stranger = node.bearing(null);
     work(new Client(List.of(node)));
 
     String page = metrics(node);
