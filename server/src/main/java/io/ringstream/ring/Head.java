@@ -198,6 +198,9 @@ final class Head {
   private void reply(Underway sent, Checkpoint point, Returned parcel) {
     List<Sighting> sightings = parcel.sightings();
     Shape shape = parcel.census() == null ? null : new Shape(parcel.census(), point.positions());
+    // The answers' watermark may be later than their read, and a tagging may lie between the two.
+    long planVersion =
+        Math.max(newest == null ? 0 : newest.planVersion(), site.briefing().plan().version());
     int from = 0;
     for (Question question : sent.questions()) {
       int to = from + question.ask.sightings().size();
@@ -207,7 +210,7 @@ final class Head {
               point.watermark() < question.freshAt,
               mutes,
               layout,
-              Math.max(question.planVersion, site.briefing().plan().version()));
+              Math.max(question.planVersion, planVersion));
       question.reply.complete(
           new Sighted(
               vantage,

@@ -34,6 +34,7 @@ final class Loader {
   private final Extent target;
   private final List<Integer> sources;
   private Extent reached = Extent.EMPTY;
+  private long startMillis;
   private long lastProgressMillis;
 
   Loader(
@@ -53,7 +54,8 @@ final class Loader {
   }
 
   void start() {
-    lastProgressMillis = site.loop().nowMillis();
+    startMillis = site.loop().nowMillis();
+    lastProgressMillis = startMillis;
     step(journal.holds(target));
   }
 
@@ -64,6 +66,14 @@ final class Loader {
     if (reached.equals(target)) {
       journal.keep(target);
       station.loaded(isSealed(generation, index));
+      if (target.bytes() > 0) {
+        LOG.info(
+            "Stage {} of generation {} has loaded {} MiB of journal in {} ms",
+            index,
+            generation.id(),
+            target.bytes() >> 20,
+            site.loop().nowMillis() - startMillis);
+      }
       return;
     }
     Journal.Frames frames =

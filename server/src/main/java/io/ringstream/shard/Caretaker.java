@@ -63,8 +63,8 @@ final class Caretaker {
       Path folder,
       Endpoint upkeep,
       Briefing briefing,
-      Seat<List<Receipt>, ShardMachine> seat,
-      Seat.Taken<List<Receipt>, ShardMachine> taken,
+      Seat<List<Outcome>, ShardMachine> seat,
+      Seat.Taken<List<Outcome>, ShardMachine> taken,
       Duration scrubEvery) {
     this.shard = shard;
     this.folder = folder;
@@ -165,7 +165,10 @@ final class Caretaker {
     } else if (purgeNextSegment(now, end)) {
       upkeep.loop().execute(this::step);
     } else {
-      Durably.deleteTree(folder.resolve(Seat.ASIDE));
+      // Only a cut is a reason to delete what may be the last of the shard's links.
+      if (end > 0) {
+        Durably.deleteTree(folder.resolve(Seat.ASIDE));
+      }
       machine.notePurged(now.through);
       purge = null;
       rest();

@@ -38,7 +38,7 @@ final class Intake {
   private final int shard;
   private final Endpoint endpoint;
   private final Loop loop;
-  private final ReplicatedLog<List<Receipt>> log;
+  private final ReplicatedLog<List<Outcome>> log;
   private final ShardMachine machine;
   private final ControlClient control;
   private final Lobby lobby;
@@ -66,7 +66,7 @@ final class Intake {
   Intake(
       int shard,
       Endpoint endpoint,
-      Seat.Taken<List<Receipt>, ShardMachine> seat,
+      Seat.Taken<List<Outcome>, ShardMachine> seat,
       ControlClient control,
       Limits limits) {
     this.shard = shard;
@@ -90,7 +90,7 @@ final class Intake {
 
   CompletableFuture<Saved> save(Save save) {
     Batch.Origin origin = save.piece().origin();
-    Receipt known = origin == null ? null : machine.recall(origin, limits.maxProducers());
+    Outcome known = origin == null ? null : machine.recall(origin, limits.maxProducers());
     CompletableFuture<Saved> reply;
     if (known != null) {
       reply = new CompletableFuture<>();
@@ -178,7 +178,7 @@ final class Intake {
     lastEntryMillis = loop.nowMillis();
     loop.when(
         log.append(Wire.encode(entry)),
-        receipts -> applied(taken, receipts),
+        outcomes -> applied(taken, outcomes),
         _ -> {
           abandon(taken);
           end();
@@ -189,12 +189,12 @@ final class Intake {
     batch.pieces().forEach(piece -> logging.add(new Logging(batch, piece)));
   }
 
-  private void applied(List<Logging> taken, List<Receipt> receipts) {
+  private void applied(List<Logging> taken, List<Outcome> outcomes) {
     appending = false;
     for (int i = 0; i < taken.size(); i++) {
       if (taken.get(i).piece().last()) {
         lobby.release(taken.get(i).batch());
-        settle(receipts.get(i), taken.get(i).batch().reply());
+        settle(outcomes.get(i), taken.get(i).batch().reply());
       }
     }
     proceed();
@@ -209,13 +209,13 @@ final class Intake {
     }
   }
 
-  private void settle(Receipt receipt, CompletableFuture<Saved> reply) {
-    switch (receipt) {
-      case Receipt.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
-      case Receipt.Refused refused ->
+  private void settle(Outcome outcome, CompletableFuture<Saved> reply) {
+    switch (outcome) {
+      case Outcome.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
+      case Outcome.Refused refused ->
           reply.completeExceptionally(new Refusal(refused.code(), refused.why()));
-      case Receipt.Incomplete _ -> reply.completeExceptionally(inDoubt());
-      case Receipt.Stored stored -> {
+      case Outcome.Incomplete _ -> reply.completeExceptionally(inDoubt());
+      case Outcome.Stored stored -> {
         var batch = new Unacknowledged(stored.end(), loop.nowMillis(), reply);
         if (ended) {
           reply.completeExceptionally(inDoubt());

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that came here and are within the window of the newest.
  *
  * <pre>
- * clock i64 | producers i32 | for each: name | last seen i64 | receipts u8 | for each: sequence, body hash, mark, as i64
+ * clock i64 | producers i32 | for each: name | last seen i64 | outcomes u8 | for each: sequence, body hash, mark, as i64
  * </pre>
  *
  * A mark is the batch's watermark, or until that is known minus the position where the batch ends.
@@ -44,11 +44,11 @@ final class Producers {
 
   private static final class Producer {
     long lastSeenMillis;
-    long[] receipts = {};
+    long[] outcomes = {};
 
     int find(int field, long value) {
-      for (int at = 0; at < receipts.length; at += FIELDS) {
-        if (receipts[at + field] == value) {
+      for (int at = 0; at < outcomes.length; at += FIELDS) {
+        if (outcomes[at + field] == value) {
           return at;
         }
       }
@@ -57,8 +57,8 @@ final class Producers {
 
     long newest() {
       long newest = -1;
-      for (int at = 0; at < receipts.length; at += FIELDS) {
-        newest = Math.max(newest, receipts[at + SEQUENCE]);
+      for (int at = 0; at < outcomes.length; at += FIELDS) {
+        newest = Math.max(newest, outcomes[at + SEQUENCE]);
       }
       return newest;
     }
@@ -84,13 +84,13 @@ final class Producers {
   }
 
   /** Null if the batch is new. */
-  @Nullable Receipt recall(Batch.Origin origin) {
+  @Nullable Outcome recall(Batch.Origin origin) {
     Producer producer = byName.get(origin.producer());
     if (producer == null) {
       return null;
     }
     if (origin.sequence() <= producer.newest() - WINDOW) {
-      return new Receipt.Refused(
+      return new Outcome.Refused(
           Code.SEQUENCE_TOO_OLD,
           "Sequence "
               + origin.sequence()
@@ -102,32 +102,32 @@ final class Producers {
     if (at < 0) {
       return null;
     }
-    if (producer.receipts[at + BODY_HASH] != origin.bodyHash()) {
-      return new Receipt.Refused(
+    if (producer.outcomes[at + BODY_HASH] != origin.bodyHash()) {
+      return new Outcome.Refused(
           Code.SEQUENCE_REUSED,
           "Sequence "
               + origin.sequence()
               + " of this producer is known, with another body. This one was not saved.");
     }
-    long mark = producer.receipts[at + MARK];
-    return mark < 0 ? new Receipt.Stored(-mark) : new Receipt.Stamped(mark);
+    long mark = producer.outcomes[at + MARK];
+    return mark < 0 ? new Outcome.Stored(-mark) : new Outcome.Stamped(mark);
   }
 
   void remember(Batch.Origin origin, long end) {
     Producer producer = byName.computeIfAbsent(origin.producer(), this::enrol);
     long oldest = Math.max(producer.newest(), origin.sequence()) - WINDOW + 1;
-    long[] kept = new long[producer.receipts.length + FIELDS];
+    long[] kept = new long[producer.outcomes.length + FIELDS];
     int length = 0;
-    for (int at = 0; at < producer.receipts.length; at += FIELDS) {
-      if (producer.receipts[at + SEQUENCE] >= oldest) {
-        System.arraycopy(producer.receipts, at, kept, length, FIELDS);
+    for (int at = 0; at < producer.outcomes.length; at += FIELDS) {
+      if (producer.outcomes[at + SEQUENCE] >= oldest) {
+        System.arraycopy(producer.outcomes, at, kept, length, FIELDS);
         length += FIELDS;
       }
     }
     kept[length + SEQUENCE] = origin.sequence();
     kept[length + BODY_HASH] = origin.bodyHash();
     kept[length + MARK] = -end;
-    producer.receipts = Arrays.copyOf(kept, length + FIELDS);
+    producer.outcomes = Arrays.copyOf(kept, length + FIELDS);
     producer.lastSeenMillis = clockMillis;
     unstampedByEnd.put(end, producer);
   }
@@ -138,7 +138,7 @@ final class Producers {
         (end, producer) -> {
           int at = producer.find(MARK, -end);
           if (at >= 0) {
-            producer.receipts[at + MARK] = stamp.watermark();
+            producer.outcomes[at + MARK] = stamp.watermark();
           }
         });
     covered.clear();
@@ -162,8 +162,8 @@ final class Producers {
     for (var entry : byName.entrySet()) {
       out.writeUTF(entry.getKey());
       out.writeLong(entry.getValue().lastSeenMillis);
-      out.writeByte(entry.getValue().receipts.length / FIELDS);
-      for (long field : entry.getValue().receipts) {
+      out.writeByte(entry.getValue().outcomes.length / FIELDS);
+      for (long field : entry.getValue().outcomes) {
         out.writeLong(field);
       }
     }
@@ -182,11 +182,11 @@ final class Producers {
     for (int left = in.readInt(); left > 0; left--) {
       Producer producer = byName.computeIfAbsent(in.readUTF(), this::enrol);
       producer.lastSeenMillis = in.readLong();
-      producer.receipts = new long[FIELDS * in.readUnsignedByte()];
-      for (int at = 0; at < producer.receipts.length; at++) {
-        producer.receipts[at] = in.readLong();
-        if (at % FIELDS == MARK && producer.receipts[at] < 0) {
-          unstampedByEnd.put(-producer.receipts[at], producer);
+      producer.outcomes = new long[FIELDS * in.readUnsignedByte()];
+      for (int at = 0; at < producer.outcomes.length; at++) {
+        producer.outcomes[at] = in.readLong();
+        if (at % FIELDS == MARK && producer.outcomes[at] < 0) {
+          unstampedByEnd.put(-producer.outcomes[at], producer);
         }
       }
     }

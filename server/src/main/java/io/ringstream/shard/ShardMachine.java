@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot = zstd(end i64 | stamped through i64 | producers)
  * </pre>
  */
-public final class ShardMachine implements Machine<List<Receipt>> {
+public final class ShardMachine implements Machine<List<Outcome>> {
   public static final int PURGED_MAGIC = 0x52535047; // RSPG
 
   private final Path folder;
@@ -87,16 +87,16 @@ public final class ShardMachine implements Machine<List<Receipt>> {
   }
 
   /** Null if the batch is new, and there is room to remember it. */
-  synchronized @Nullable Receipt recall(Batch.Origin origin, long maxProducers) {
+  synchronized @Nullable Outcome recall(Batch.Origin origin, long maxProducers) {
     return !producers.hasPlaceFor(origin.producer(), maxProducers)
-        ? new Receipt.Refused(
+        ? new Outcome.Refused(
             Code.TOO_MANY_PRODUCERS,
             "The cluster remembers as many of this token's producers as it can: use a known producer, or give the nodes more memory.")
         : producers.recall(origin);
   }
 
   @Override
-  public synchronized List<Receipt> apply(byte[] bytes) {
+  public synchronized List<Outcome> apply(byte[] bytes) {
     Entry entry = Wire.decode(bytes, Entry.class);
     producers.age(entry.elapsedMillis());
     for (Stamp stamp : entry.stamps()) {
@@ -161,17 +161,17 @@ public final class ShardMachine implements Machine<List<Receipt>> {
   }
 
   /** A batch's pieces follow each other in the log, and it counts only from its last. */
-  private Receipt apply(Piece piece) {
+  private Outcome apply(Piece piece) {
     if (partial == null
         || partial.batch() != piece.batch()
         || partial.index() + 1 != piece.index()) {
       abandon();
       if (piece.index() > 0) {
-        return new Receipt.Incomplete();
+        return new Outcome.Incomplete();
       }
     }
     Batch.Origin origin = piece.origin();
-    Receipt known = origin == null || !piece.last() ? null : producers.recall(origin);
+    Outcome known = origin == null || !piece.last() ? null : producers.recall(origin);
     if (known != null) {
       abandon();
       return known;
@@ -180,7 +180,7 @@ public final class ShardMachine implements Machine<List<Receipt>> {
     partialHasLinks |= !piece.chunks().isEmpty();
     if (!piece.last()) {
       partial = piece;
-      return new Receipt.Incomplete();
+      return new Outcome.Incomplete();
     }
     if (!partialHasLinks) {
       store().skip();
@@ -191,7 +191,7 @@ public final class ShardMachine implements Machine<List<Receipt>> {
     if (origin != null) {
       producers.remember(origin, store().end());
     }
-    return new Receipt.Stored(store().end());
+    return new Outcome.Stored(store().end());
   }
 
   private void abandon() {

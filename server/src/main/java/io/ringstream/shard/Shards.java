@@ -44,11 +44,11 @@ public final class Shards {
   private long arrangedVersion;
 
   private static final class Copy {
-    final Seat<List<Receipt>, ShardMachine> seat;
-    Seat.@Nullable Taken<List<Receipt>, ShardMachine> caredFor;
+    final Seat<List<Outcome>, ShardMachine> seat;
+    Seat.@Nullable Taken<List<Outcome>, ShardMachine> caredFor;
     @Nullable Intake intake;
 
-    Copy(Seat<List<Receipt>, ShardMachine> seat) {
+    Copy(Seat<List<Outcome>, ShardMachine> seat) {
       this.seat = seat;
     }
   }

@@ -27,8 +27,8 @@ class ProducersTest {
     producers.remember(origin(0), 10);
     producers.remember(origin(1), 20);
     producers.stamp(new Stamp(0, 10, 7));
-    assertThat(producers.recall(origin(0))).isEqualTo(new Receipt.Stamped(7));
-    assertThat(producers.recall(origin(1))).isEqualTo(new Receipt.Stored(20));
+    assertThat(producers.recall(origin(0))).isEqualTo(new Outcome.Stamped(7));
+    assertThat(producers.recall(origin(1))).isEqualTo(new Outcome.Stored(20));
     assertThat(producers.recall(origin(2))).isNull();
     assertThat(producers.recall(new Batch.Origin("another", 0, 0))).isNull();
   }
@@ -48,13 +48,13 @@ class ProducersTest {
     for (int sent = 0; sent < 500; sent++) {
       long newest = ends.isEmpty() ? 0 : ends.lastKey();
       long sequence = Math.max(0, newest + random.nextInt(-70, 10));
-      Receipt receipt = shard.recall(origin(sequence));
+      Outcome outcome = shard.recall(origin(sequence));
       if (sequence <= newest - 64) {
-        assertThat(codeOf(receipt)).isEqualTo(Code.SEQUENCE_TOO_OLD);
+        assertThat(codeOf(outcome)).isEqualTo(Code.SEQUENCE_TOO_OLD);
       } else if (ends.containsKey(sequence)) {
-        assertThat(receipt).isEqualTo(new Receipt.Stored(ends.get(sequence)));
+        assertThat(outcome).isEqualTo(new Outcome.Stored(ends.get(sequence)));
       } else {
-        assertThat(receipt).isNull();
+        assertThat(outcome).isNull();
         ends.put(sequence, sent + 1L);
         shard.remember(origin(sequence), sent + 1);
       }
@@ -72,8 +72,8 @@ class ProducersTest {
     var restored = new Producers(SHARDS);
     restored.read(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
     restored.stamp(new Stamp(10, 20, 9));
-    assertThat(restored.recall(origin(0))).isEqualTo(new Receipt.Stamped(7));
-    assertThat(restored.recall(origin(1))).isEqualTo(new Receipt.Stamped(9));
+    assertThat(restored.recall(origin(0))).isEqualTo(new Outcome.Stamped(7));
+    assertThat(restored.recall(origin(1))).isEqualTo(new Outcome.Stamped(9));
   }
 
   @Test
@@ -89,7 +89,7 @@ class ProducersTest {
     return new Batch.Origin("sensor", sequence, 1_000 + sequence);
   }
 
-  private static Code codeOf(Receipt receipt) {
-    return ((Receipt.Refused) receipt).code();
+  private static Code codeOf(Outcome outcome) {
+    return ((Outcome.Refused) outcome).code();
   }
 }
