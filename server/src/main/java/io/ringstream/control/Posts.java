@@ -15,14 +15,17 @@ final class Posts {
   private Posts() {}
 
   /**
-   * A host for one stage of {@code generation}, which must be the plan's. A keeper is best, as it
-   * has the journal already; but not if that would leave the whole forest on one node.
+   * A host for one stage of {@code generation}, which must be the plan's. Its standby is best. Next
+   * is a keeper, as it has the journal already; but not if that would leave the whole forest on one
+   * node.
    */
   static Optional<Post> host(Plan plan, Roster roster, Generation generation, int stage) {
     Post old = stage < generation.posts().size() ? generation.posts().get(stage) : null;
     List<Integer> holders = old == null ? List.of() : old.holders();
     Comparator<Integer> preference =
         Comparator.<Integer, Boolean>comparing(roster::isSuspect)
+            .thenComparing(
+                node -> !holders.contains(node) || !roster.standsBy(node, generation.id(), stage))
             .thenComparing(node -> old == null || node != old.host())
             .thenComparing(
                 node ->

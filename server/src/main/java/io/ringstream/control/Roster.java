@@ -138,6 +138,16 @@ final class Roster {
     return vitals(node).filter(vitals -> vitals.keeps(layout, stage, extent)).isPresent();
   }
 
+  boolean standsBy(int node, long generation, int stage) {
+    return vitals(node).stream()
+        .flatMap(vitals -> vitals.journals().stream())
+        .anyMatch(
+            kept ->
+                kept.standsBy()
+                    && kept.layout().generation() == generation
+                    && kept.stage() == stage);
+  }
+
   /** The blocks that one generation may have, if every stage were as small as the smallest. */
   long room(Plan plan) {
     long smallest =

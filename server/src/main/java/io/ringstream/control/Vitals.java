@@ -34,7 +34,7 @@ public record Vitals(
   public record Copy(int group, boolean complete, boolean leads, Set<Integer> members) {}
 
   /** A journal, of which that many bytes are synced and known to be those of that layout. */
-  public record Kept(LayoutId layout, int stage, long bytes) {}
+  public record Kept(LayoutId layout, int stage, long bytes, boolean standsBy) {}
 
   Optional<Copy> copy(int group) {
     return copies.stream().filter(copy -> copy.group() == group).findFirst();

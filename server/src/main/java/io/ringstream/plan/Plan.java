@@ -2,14 +2,12 @@ package io.ringstream.plan;
 
 import io.ringstream.api.Order;
 import io.ringstream.config.Member;
-import io.ringstream.config.MemoryBudget;
 import io.ringstream.forest.Label;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,22 +106,11 @@ public record Plan(
     return Math.max(1, workers().size() - 1);
   }
 
-  /**
-   * The nodes that have a sheet of that layout's atlas: those with room for another stage, but not
-   * the heads, which have enough to do. Only the newest generation has an atlas.
-   */
+  /** The nodes that have a sheet of that layout's atlas. Only the newest generation has one. */
   public List<Integer> sheetHosts(LayoutId layout) {
-    if (!generations().getLast().layoutId().equals(layout)) {
-      return List.of();
-    }
-    Map<Integer, Long> stages =
-        generations().stream()
-            .flatMap(generation -> generation.posts().stream())
-            .collect(Collectors.groupingBy(Post::host, Collectors.counting()));
-    return workers().stream()
-        .filter(node -> stages.getOrDefault(node, 0L) < MemoryBudget.STAGES_PER_NODE)
-        .filter(node -> generations().stream().noneMatch(generation -> generation.head() == node))
-        .toList();
+    return generations().getLast().layoutId().equals(layout)
+        ? Rooms.of(this).sheetHosts()
+        : List.of();
   }
 
   public List<Generation> generations() {

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One stage's journal on this node, and the stage itself if this node is its host. Otherwise the
- * node is a keeper, and follows the host's journal. Either way it syncs and scrubs the file.
+ * node is a keeper, follows the host's journal, and may have a {@link Standby}. Either way it syncs
+ * and scrubs the file.
  */
 final class Holding {
   static final int SLICE_BYTES = 512 * 1024;
@@ -27,12 +28,22 @@ final class Holding {
   private static final long TICK_MILLIS = 250;
   private static final long FOLLOW_MILLIS = 20_000;
 
+  /** Between a standby's steps. It has all the time in the world, and the ring has not. */
+  private static final long STANDBY_REST_MILLIS = 4;
+
   private final Site site;
   private final int index;
   private final Journal journal;
   private final long scrubEveryMillis;
   private Generation generation;
+  private Duty duty = Duty.KEEPER;
   private @Nullable Station station;
+  private @Nullable Standby standby;
+
+  /** The last point between two parcels that has been copied, and the layout that it was in. */
+  private Extent settled = Extent.EMPTY;
+
+  private long settledInLayout;
 
   /** Grows when the journal changes hands or is cut back, so that work begun before is dropped. */
   private int epoch;
@@ -41,11 +52,18 @@ final class Holding {
   private boolean confirmed;
   private boolean complete;
   private boolean following;
+  private boolean replaying;
   private boolean syncing;
   private boolean closed;
   private long syncedBytes;
   private @Nullable Extent scrubbed;
   private long nextScrubMillis;
+
+  enum Duty {
+    HOST,
+    STANDBY,
+    KEEPER
+  }
 
   Holding(Site site, Path file, Generation generation, int index, Duration scrubEvery) {
     this.site = site;
@@ -62,7 +80,11 @@ final class Holding {
   }
 
   /** First step of a new plan: gives up the stage, unless it can go on as it stands. */
-  void release(Generation next, boolean hosts) {
+  void release(Generation next, Duty nextDuty) {
+    duty = nextDuty;
+    if (duty == Duty.KEEPER) {
+      dropStandby();
+    }
     boolean sameLayout = next.layout() == generation.layout();
     generation = next;
     if (sameLayout) {
@@ -70,7 +92,10 @@ final class Holding {
     }
     restart();
     if (station != null) {
-      boolean reusable = hosts && station.stage().isPresent() && mayGoOn(station.layout(), next);
+      boolean reusable =
+          duty == Duty.HOST
+              && station.stage().isPresent()
+              && mayStartAt(journal.end(), station.layout().layout());
       Stage stage = station.close();
       station = null;
       if (reusable) {
@@ -87,16 +112,29 @@ final class Holding {
   void host() {
     if (station == null) {
       restart();
-      var stage = new Stage(index, site.stageCapacity(), journal);
-      station = new Station(site, generation.layoutId(), index, stage);
-      new Loader(site, generation, index, journal, stage, station).start();
+      Extent base = generation.base().extent(index);
+      boolean isAhead = settled.bytes() > base.bytes();
+      if (standby != null
+          && (standby.hasFailed()
+              || !journal.holds(base)
+              || (isAhead && !mayStartAt(settled, settledInLayout)))) {
+        dropStandby();
+      }
+      Extent target = standby != null && isAhead ? settled : base;
+      Standby start = standby != null ? standby : newStandby();
+      standby = null;
+      settled = Extent.EMPTY;
+      station = new Station(site, generation.layoutId(), index, start.stage());
+      new Loader(site, generation, index, journal, start, target, station).start();
     }
     station.forward();
   }
 
   Optional<Vitals.Kept> vitals() {
     return isConfirmed()
-        ? Optional.of(new Vitals.Kept(generation.layoutId(), index, syncedBytes))
+        ? Optional.of(
+            new Vitals.Kept(
+                generation.layoutId(), index, syncedBytes, standby != null && !standby.hasFailed()))
         : Optional.empty();
   }
 
@@ -113,9 +151,8 @@ final class Holding {
       here.damaged(new IllegalStateException("its journal is damaged"));
       throw PeerFailure.declined("the journal is damaged");
     }
-    return new Copied(
-        frames,
-        frames != null && frames.end().equals(end) && here.stage().orElseThrow().isSealed());
+    boolean isCurrent = frames != null && frames.end().equals(end);
+    return new Copied(frames, isCurrent, isCurrent && here.stage().orElseThrow().isSealed());
   }
 
   Copied serve(Recover request) {
@@ -123,6 +160,7 @@ final class Holding {
         journal.holds(request.target())
             ? journal.read(request.from(), request.target().bytes(), SLICE_BYTES)
             : null,
+        false,
         false);
   }
 
@@ -131,6 +169,7 @@ final class Holding {
     if (station != null) {
       station.close().close();
     }
+    dropStandby();
     journal.close();
   }
 
@@ -139,13 +178,35 @@ final class Holding {
    * and came through the same sealed stages, so the same links will only find their work done. But
    * a full ring answers at its base, and must stand exactly there.
    */
-  private boolean mayGoOn(LayoutId last, Generation next) {
-    Extent base = next.base().extent(index);
+  private boolean mayStartAt(Extent end, long reachedInLayout) {
+    Extent base = generation.base().extent(index);
     boolean mayBeAhead =
-        index == next.base().stages().size() - 1
-            && next.layout() == last.layout() + 1
-            && !next.isFull();
-    return mayBeAhead ? journal.holds(base) : journal.end().equals(base);
+        index == generation.base().stages().size() - 1
+            && generation.layout() == reachedInLayout + 1
+            && !generation.isFull();
+    return mayBeAhead ? journal.holds(base) : end.equals(base);
+  }
+
+  private Standby newStandby() {
+    return new Standby(new Stage(index, site.stageCapacity(), journal), journal);
+  }
+
+  private void dropStandby() {
+    if (standby != null) {
+      standby.stage().close();
+      standby = null;
+    }
+  }
+
+  private void replay() {
+    if (standby == null && duty == Duty.STANDBY && !closed && settled.bytes() > 0) {
+      standby = newStandby();
+    }
+    replaying = standby != null && standby.isShortOf(settled);
+    if (standby != null && replaying) {
+      standby.stepTowards(settled);
+      site.loop().after(STANDBY_REST_MILLIS, this::replay);
+    }
   }
 
   private void restart() {
@@ -169,6 +230,9 @@ final class Holding {
     if (station == null && !following && !complete) {
       following = true;
       follow(epoch, Extent.EMPTY);
+    }
+    if (!replaying) {
+      replay();
     }
     if (isConfirmed()) {
       sync();
@@ -213,6 +277,10 @@ final class Holding {
     } else {
       confirmed = true;
       complete = copied.isFinal();
+      if (copied.isCurrent()) {
+        settled = frames.end();
+        settledInLayout = generation.layout();
+      }
       following = !complete && frames.bytes().length >= SLICE_BYTES;
       if (following) {
         follow(epoch, Extent.EMPTY);
@@ -223,6 +291,10 @@ final class Holding {
   }
 
   private void cutBack(Extent extent) {
+    if (extent.bytes() < settled.bytes()) {
+      dropStandby();
+      settled = Extent.EMPTY;
+    }
     journal.keep(extent);
     restart();
   }

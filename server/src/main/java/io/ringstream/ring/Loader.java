@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings an empty stage to its layout's base, by replaying its journal. What this node lacks of
+ * Brings a stage to where its layout starts, by replaying its journal. What this node lacks of
  * that, or has only damaged, comes from the other holders as it goes.
  */
 final class Loader {
@@ -33,19 +33,27 @@ final class Loader {
   private final Station station;
   private final Extent target;
   private final List<Integer> sources;
-  private Extent reached = Extent.EMPTY;
+  private Extent reached;
+  private long startBytes;
   private long startMillis;
   private long lastProgressMillis;
 
   Loader(
-      Site site, Generation generation, int index, Journal journal, Stage stage, Station station) {
+      Site site,
+      Generation generation,
+      int index,
+      Journal journal,
+      Standby start,
+      Extent target,
+      Station station) {
     this.site = site;
     this.generation = generation;
     this.index = index;
     this.journal = journal;
-    this.stage = stage;
+    this.stage = start.stage();
+    this.reached = start.reached();
     this.station = station;
-    this.target = generation.base().extent(index);
+    this.target = target;
     this.sources = new ArrayList<>(generation.posts().get(index).keepers());
   }
 
@@ -56,6 +64,7 @@ final class Loader {
   void start() {
     startMillis = site.loop().nowMillis();
     lastProgressMillis = startMillis;
+    startBytes = reached.bytes();
     step(journal.holds(target));
   }
 
@@ -71,7 +80,7 @@ final class Loader {
             "Stage {} of generation {} has loaded {} MiB of journal in {} ms",
             index,
             generation.id(),
-            target.bytes() >> 20,
+            (target.bytes() - startBytes) >> 20,
             site.loop().nowMillis() - startMillis);
       }
       return;

@@ -22,6 +22,7 @@ import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
+import io.ringstream.plan.Rooms;
 import io.ringstream.ring.RingMessages.Ask;
 import io.ringstream.ring.RingMessages.FindSets;
 import io.ringstream.ring.RingMessages.FindStrangers;
@@ -47,6 +48,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +56,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part in the rings of both generations: heads, stages and journals, as the plan says.
@@ -73,7 +74,7 @@ public final class Ring {
   private final Map<StageId, Holding> holdings = new LinkedHashMap<>();
   private final Map<LayoutId, Head> heads = new LinkedHashMap<>();
   private volatile List<Vitals.Kept> vitals = List.of();
-  private volatile @Nullable Plan arranged;
+  private volatile long arrangedVersion;
 
   private record StageId(long generation, int stage) {
     String fileName() {
@@ -130,9 +131,7 @@ public final class Ring {
     endpoint.answer(
         Follow.class, ask -> holding(ask.layout().generation(), ask.stage()).serve(ask));
     endpoint.answer(Recover.class, ask -> holding(ask.generation(), ask.stage()).serve(ask));
-    endpoint.answer(
-        Consult.class,
-        ask -> spare.consult(Optional.ofNullable(arranged).orElseThrow(Ring::notHere), ask));
+    endpoint.answer(Consult.class, spare::consult);
     briefing.watch(site.loop(), this::arrange);
     site.loop().every(SPARE_EVERY_MILLIS, spare::clearIfIdle);
     site.loop()
@@ -152,18 +151,14 @@ public final class Ring {
 
   /** Whether the journals of all generations before that plan's are gone. Any thread may call. */
   public boolean isArrangedFor(Plan plan) {
-    return arrangedVersion() == plan.version();
-  }
-
-  private long arrangedVersion() {
-    Plan plan = arranged;
-    return plan == null ? 0 : plan.version();
+    return arrangedVersion == plan.version();
   }
 
   private void arrange(Plan plan) {
     int self = site.endpoint().self();
     var held = new LinkedHashMap<StageId, Holding>();
     var hosted = new ArrayList<Holding>();
+    Map<Integer, Integer> standbys = Rooms.of(plan).standbys();
     for (Generation generation : plan.generations()) {
       for (int index = 0; index < generation.posts().size(); index++) {
         Post post = generation.posts().get(index);
@@ -174,7 +169,13 @@ public final class Ring {
               holding != null
                   ? holding
                   : new Holding(site, folder.resolve(id.fileName()), generation, index, scrubEvery);
-          holding.release(generation, hosts(post));
+          boolean standsBy =
+              generation.id() == plan.serving().id() && Objects.equals(standbys.get(index), self);
+          holding.release(
+              generation,
+              hosts(post)
+                  ? Holding.Duty.HOST
+                  : standsBy ? Holding.Duty.STANDBY : Holding.Duty.KEEPER);
           held.put(id, holding);
           if (hosts(post)) {
             hosted.add(holding);
@@ -189,7 +190,7 @@ public final class Ring {
     spare.arrange(plan);
     hosted.forEach(Holding::host);
     arrangeHeads(plan);
-    arranged = plan;
+    arrangedVersion = plan.version();
   }
 
   private void arrangeHeads(Plan plan) {
@@ -231,7 +232,7 @@ public final class Ring {
 
   /** A parcel can overtake the plan that opens its stage. */
   private CompletableFuture<Done> receive(Parcel parcel, int tries) {
-    if (arrangedVersion() < parcel.planVersion()
+    if (arrangedVersion < parcel.planVersion()
         && tries > 0
         && !isOpen(parcel.layout(), parcel.tallies().size())) {
       return site.loop().pause(AWAIT_PLAN_MILLIS).thenCompose(_ -> receive(parcel, tries - 1));

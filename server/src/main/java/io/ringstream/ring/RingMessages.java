@@ -129,7 +129,8 @@ public final class RingMessages {
    * Part of a journal.
    *
    * @param frames null if the journal asked for is not the one here
+   * @param isCurrent they end where the host's stage stands, between two parcels
    * @param isFinal nothing will ever come after these frames, in this layout
    */
-  record Copied(Journal.@Nullable Frames frames, boolean isFinal) {}
+  record Copied(Journal.@Nullable Frames frames, boolean isCurrent, boolean isFinal) {}
 }

@@ -7,6 +7,7 @@ import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Consult;
 import io.ringstream.shard.ShardMessages.Consulted;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The memory of a stage that this node does not host. It holds a sheet of the atlas meanwhile. */
@@ -22,13 +23,12 @@ final class SpareRoom {
     this.site = site;
   }
 
-  /** {@code plan} is the one that the node's stages are arranged for. */
-  Consulted consult(Plan plan, Consult request) {
-    if (!plan.sheetHosts(request.layout()).contains(site.endpoint().self())) {
+  Consulted consult(Consult request) {
+    if (!request.layout().equals(layout)) {
       throw PeerFailure.declined("this node has no sheet for that layout");
     }
     if (sheet == null) {
-      layout = request.layout();
+
       sheet = new Sheet(Math.min(request.sheetBytes(), Stage.bytesOf(site.stageCapacity())));
     }
     usedMillis = site.loop().nowMillis();
@@ -38,9 +38,12 @@ final class SpareRoom {
 
   /** Comes before the plan's stages are opened, since one of them may need the room. */
   void arrange(Plan plan) {
-    if (layout != null && !plan.sheetHosts(layout).contains(site.endpoint().self())) {
+    LayoutId newest = plan.generations().getLast().layoutId();
+    LayoutId next = plan.sheetHosts(newest).contains(site.endpoint().self()) ? newest : null;
+    if (!Objects.equals(layout, next)) {
       clear();
     }
+    layout = next;
   }
 
   void clearIfIdle() {
@@ -54,6 +57,5 @@ final class SpareRoom {
       sheet.close();
     }
     sheet = null;
-    layout = null;
   }
 }

@@ -1,0 +1,51 @@
+package io.ringstream.plan;
+
+import io.ringstream.config.MemoryBudget;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What nodes do with the memory of the stages that they do not host. Both uses are caches, so a
+ * node gives them up as soon as a plan needs the room.
+ *
+ * @param standbys for the serving generation's stages, the keeper that holds each ready, if any
+ * @param sheetHosts the nodes with a sheet of the newest generation's atlas
+ */
+public record Rooms(Map<Integer, Integer> standbys, List<Integer> sheetHosts) {
+  /**
+   * Standbys leave a cut this share of the nodes. Without an atlas, a large one would take hours.
+   */
+  private static final int SHEETS_ONE_IN = 3;
+
+  public static Rooms of(Plan plan) {
+    var free = new TreeMap<Integer, Integer>();
+    plan.workers().forEach(node -> free.put(node, MemoryBudget.STAGES_PER_NODE));
+    for (Generation generation : plan.generations()) {
+      generation
+          .posts()
+          .forEach(post -> free.computeIfPresent(post.host(), (_, rooms) -> rooms - 1));
+    }
+    long unused = free.values().stream().filter(rooms -> rooms > 0).count();
+    long reserved = plan.building() == null ? 0 : free.size() / SHEETS_ONE_IN;
+    var standbys = new TreeMap<Integer, Integer>();
+    List<Post> posts = plan.serving().posts();
+    for (int stage = 0; stage < posts.size(); stage++) {
+      int needed = unused > reserved ? 1 : 2;
+      Optional<Integer> keeper =
+          posts.get(stage).keepers().stream()
+              .filter(node -> free.getOrDefault(node, 0) >= needed)
+              .min(Comparator.comparing(standbys::containsValue));
+      if (keeper.isPresent()) {
+        standbys.put(stage, keeper.get());
+        unused -= free.merge(keeper.get(), -1, Integer::sum) == 0 ? 1 : 0;
+      }
+    }
+    // A head has enough to do.
+    plan.generations().forEach(generation -> free.remove(generation.head()));
+    free.values().removeIf(rooms -> rooms <= 0);
+    return new Rooms(standbys, List.copyOf(free.keySet()));
+  }
+}
