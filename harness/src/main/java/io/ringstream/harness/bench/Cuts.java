@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders cuts one after another, and measures each. */
 record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
-  private static final String ENTERED = "ringstream_links_entered_total";
   private static final Duration LONGEST_PURGE = Duration.ofHours(1);
 
   enum Kind {
@@ -52,8 +51,7 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
 
   /** False if the cut failed. */
   private boolean measure(Instruction cut, Map<String, Object> figures) {
-    Tally enteredBefore = Tally.read(cluster, ENTERED);
-    Flows.Mark flowsBefore = Flows.Mark.read(cluster);
+    Flows.Mark before = Flows.Mark.read(cluster);
     long cpuNanosBefore = cpuNanos();
     long startNanos = System.nanoTime();
     recorder.order(cut);
@@ -68,9 +66,9 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
     if (local != null) {
       figures.put("core_seconds", Result.ratio(cpuNanos, 1_000_000_000));
     }
-    Flows.between(flowsBefore, Flows.Mark.read(cluster))
-        .addFigures(stored * 1_000 / millis, figures);
-    addRingLoad(Tally.read(cluster, ENTERED).since(enteredBefore), stored, figures);
+    Flows.Mark after = Flows.Mark.read(cluster);
+    Flows.between(before, after).addFigures(stored * 1_000 / millis, figures);
+    addRingLoad(after.entered().since(before.entered()), stored, figures);
     return order.state() == Order.State.DONE;
   }
 

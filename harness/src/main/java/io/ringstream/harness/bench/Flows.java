@@ -28,12 +28,15 @@ record Flows(List<Flow> all) {
   }
 
   /** Where the counters stood. */
-  record Mark(long nanos, Tally sent, Tally received) {
+  record Mark(long nanos, Tally sent, Tally received, Tally entered) {
     static Mark read(Client cluster) {
+      long nanos = System.nanoTime();
+      List<String> scrapes = Tally.scrapeAll(cluster);
       return new Mark(
-          System.nanoTime(),
-          Tally.read(cluster, "ringstream_peer_sent_bytes_total"),
-          Tally.read(cluster, "ringstream_peer_received_bytes_total"));
+          nanos,
+          Tally.of("ringstream_peer_sent_bytes_total", scrapes),
+          Tally.of("ringstream_peer_received_bytes_total", scrapes),
+          Tally.of("ringstream_links_entered_total", scrapes));
     }
   }
 

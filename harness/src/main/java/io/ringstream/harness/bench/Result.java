@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import io.ringstream.api.Status;
 import io.ringstream.harness.bench.Trial.Moment;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.oracle.Oracle;
 import io.ringstream.harness.oracle.Verdict;
@@ -56,7 +57,9 @@ final class Result {
     this.meters = meters;
     this.findings = findings;
     this.warmNanos = run.startNanos() + SECONDS.toNanos(load.warmUpSeconds);
-    this.whole = Experience.of(run.history(), run.startNanos(), System.nanoTime());
+    long lastNanos =
+        run.history().exchanges().mapToLong(Exchange::receivedNanos).max().orElseThrow();
+    this.whole = Experience.of(run.history(), run.startNanos(), lastNanos + 1);
     this.endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
     this.measured = whole.during(warmNanos, endNanos);
     this.verdict = Oracle.judge(offer.workload(), run.history());

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /** One counter of {@code /metrics} at one moment, in all its series on all nodes that answered. */
 record Tally(Map<Series, Long> counts) {
@@ -21,15 +20,18 @@ record Tally(Map<Series, Long> counts) {
   /** {@code labels} are as Prometheus writes them. */
   record Series(int node, String labels) {}
 
-  static Tally read(Client cluster, String metric) {
-    List<Endpoint> nodes = cluster.nodes();
+  /** The text of each node's metrics, all asked for at once. */
+  static List<String> scrapeAll(Client cluster) {
+    return cluster.nodes().stream()
+        .gather(Gatherers.mapConcurrent(cluster.nodes().size(), node -> scrape(node).body()))
+        .toList();
+  }
+
+  static Tally of(String metric, List<String> scrapes) {
     var counts = new HashMap<Series, Long>();
-    IntStream.range(0, nodes.size())
-        .boxed()
-        .gather(
-            Gatherers.mapConcurrent(
-                nodes.size(), node -> parse(node, scrape(nodes.get(node)).body(), metric)))
-        .forEach(counts::putAll);
+    for (int node = 0; node < scrapes.size(); node++) {
+      counts.putAll(parse(node, scrapes.get(node), metric));
+    }
     return new Tally(counts);
   }
 
