@@ -120,6 +120,10 @@ final class Blocks implements AutoCloseable {
     for (int hope = 0; hope < hopes; hope++) {
       sum += high(found[hopeful[hope]]) + word(found[hopeful[hope]]);
     }
+    // Whoever finds a block wants its root next, which is mostly its parent.
+    for (int hope = 0; hope < hopes; hope++) {
+      sum += word((int) word(found[hopeful[hope]]) & NUMBER_MASK);
+    }
     warmed = sum;
     for (int hope = 0; hope < hopes; hope++) {
       int i = hopeful[hope];

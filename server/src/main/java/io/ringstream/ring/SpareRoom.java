@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory of a stage that this node does not host. It holds a sheet of the atlas meanwhile. */
 final class SpareRoom {
-  private static final long IDLE_MILLIS = 10_000;
+  private static final long IDLE_MILLIS = 60_000;
+  private static final long MIN_SHEET_BYTES = 64 << 20;
+
+  /** A sheet cannot grow. One that is this much too small starts again. */
+  private static final int OUTGROWN = 4;
 
   private final Site site;
   private @Nullable LayoutId layout;
   private @Nullable Sheet sheet;
+  private long sheetBytes;
   private long usedMillis;
 
   SpareRoom(Site site) {
@@ -27,9 +32,13 @@ final class SpareRoom {
     if (!request.layout().equals(layout)) {
       throw PeerFailure.declined("this node has no sheet for that layout");
     }
-    if (sheet == null) {
-
-      sheet = new Sheet(Math.min(request.sheetBytes(), Stage.bytesOf(site.stageCapacity())));
+    long wantedBytes =
+        Math.min(
+            Math.max(MIN_SHEET_BYTES, request.sheetBytes()), Stage.bytesOf(site.stageCapacity()));
+    if (sheet == null || wantedBytes >= OUTGROWN * sheetBytes) {
+      clear();
+      sheet = new Sheet(wantedBytes);
+      sheetBytes = wantedBytes;
     }
     usedMillis = site.loop().nowMillis();
     sheet.note(request.notes());

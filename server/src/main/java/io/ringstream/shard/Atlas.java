@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * What all shards together have told a ring so far, as one shard's feed sees it. A sieve knows only
  * its own shard's links, so without this each shard would teach the ring the same habits again.
  *
+ * <p>Only long runs are worth the messages: those of a cut, and those that pile up when a head
+ * falls behind.
+ *
  * <p>The sheets are on nodes with room for another stage. They are a cache: one that is slow, gone
  * or full only lets redundant links through.
  */
@@ -31,14 +34,22 @@ final class Atlas {
   /** Room for an entity for every five links. Where there are more, too few recur to matter. */
   private static final int BYTES_PER_LINK = 4;
 
+  /** With fewer for each sheet, the messages would cost more than the head could save. */
+  private static final int MIN_LABELS_A_SHEET = 256;
+
+  /** After so many runs that it hardly thinned, as in a scan, only one in so many is tried. */
+  private static final int FUTILE_RUNS = 32;
+
   private static final byte[] NOTHING = {};
 
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final LongSupplier storedLinks;
+  private final int runLabels;
   private Binding lastBinding = new Binding(List.of());
 
   private @Nullable Told last;
+  private long futileRuns;
 
   /** What some links add to the atlas, once that layout's ring has them. */
   private record Told(Anchoring anchoring, LayoutId layout, long reached) {
@@ -49,7 +60,8 @@ final class Atlas {
   }
 
   /** {@code storedLinks} are those of this shard, by which the sheets are sized. */
-  Atlas(Endpoint endpoint, Briefing briefing, LongSupplier storedLinks) {
+  Atlas(Endpoint endpoint, Briefing briefing, LongSupplier storedLinks, int runLabels) {
+    this.runLabels = runLabels;
     this.storedLinks = storedLinks;
     this.endpoint = endpoint;
     this.briefing = briefing;
@@ -57,10 +69,16 @@ final class Atlas {
 
   /** Thins the stretches that answer the request, and tells the sheets of the ones before. */
   CompletableFuture<Void> thin(Feed request, List<Stretch> run) {
+    int labels = Stretch.labels(run);
+    if (labels < runLabels / 8) {
+      return completedFuture(null);
+    }
     Plan plan = briefing.plan();
     List<Integer> nodes =
         plan.sheetHosts(request.layout()).stream().filter(briefing.ready()::contains).toList();
-    if (nodes.isEmpty()) {
+    if (nodes.isEmpty()
+        || labels < Math.min(runLabels / 2, MIN_LABELS_A_SHEET * nodes.size())
+        || sitsOut()) {
       return completedFuture(null);
     }
     Binding binding = nodes.equals(lastBinding.nodes()) ? lastBinding : new Binding(nodes);
@@ -86,10 +104,18 @@ final class Atlas {
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenRunAsync(
             () -> {
+              int before = Stretch.bundled(run);
               anchoring.thin(binding, answers.stream().map(CompletableFuture::join).toList());
+              futileRuns = Stretch.bundled(run) > before - before / 8 ? futileRuns + 1 : 0;
               last = new Told(anchoring, request.layout(), run.getLast().reached());
             },
             endpoint.loop());
+  }
+
+  private boolean sitsOut() {
+    boolean sitsOut = futileRuns > FUTILE_RUNS && futileRuns % FUTILE_RUNS != 0;
+    futileRuns += sitsOut ? 1 : 0;
+    return sitsOut;
   }
 
   private CompletableFuture<byte[]> consult(int node, Consult request) {

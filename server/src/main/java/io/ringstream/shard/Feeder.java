@@ -1,7 +1,5 @@
 package io.ringstream.shard;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.ringstream.api.Link;
 import io.ringstream.config.MemoryBudget;
 import io.ringstream.forest.Address;
@@ -18,7 +16,6 @@ import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.shard.ShardMessages.Borrow;
 import io.ringstream.shard.ShardMessages.CountNames;
 import io.ringstream.shard.ShardMessages.Export;
-import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import io.ringstream.shard.ShardMessages.Fetch;
 import io.ringstream.shard.ShardMessages.Fetched;
@@ -32,7 +29,6 @@ import io.ringstream.store.Span;
 import io.ringstream.store.StoredChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,13 +47,10 @@ final class Feeder {
 
   private final Briefing briefing;
   private final Sieves sieves;
-  private final Endpoint scan;
+  private final Loop clock;
   private final int runLabels;
-  private final Map<ReelKey, Reel> reels = new HashMap<>();
   private final IntFunction<ShardMachine> copies;
   private final Map<RulesKey, Rules> rulesCache = new ConcurrentHashMap<>();
-
-  private record ReelKey(int shard, long generation) {}
 
   private record RulesKey(int shard, int ordersThrough, int purgedThrough) {}
 
@@ -72,26 +65,18 @@ final class Feeder {
       MemoryBudget budget) {
     this.sieves = new Sieves(budget.sieveBytes());
     this.runLabels = budget.runLabels();
-    this.scan = scan;
+    this.clock = feed.loop();
     this.briefing = briefing;
     this.copies = copies;
-    feed.peers()
-        .serve(
-            Feed.class,
-            request ->
-                request.live()
-                    ? feed.loop()
-                        .submit(() -> completedFuture(Stretch.fed(List.of(stretch(request)))))
-                    : scan.loop().submit(() -> unreel(request)));
+    var live = new Reels(feed, briefing, copies, this::stretch, runLabels);
+    var history = new Reels(scan, briefing, copies, this::stretch, runLabels);
+    feed.peers().serve(Feed.class, request -> (request.live() ? live : history).feed(request));
     feed.answer(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
     scan.answer(Export.class, new Exporter(briefing, copies)::export);
     scan.serve(Survey.class, request -> survey(scan.loop(), request));
     scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
-    briefing.watch(
-        scan.loop(),
-        plan -> reels.keySet().removeIf(key -> plan.generation(key.generation()).isEmpty()));
   }
 
   static List<StoredChunk> read(LinkStore store, Span span, int maxLinks) {
@@ -102,21 +87,6 @@ final class Feeder {
     }
   }
 
-  private CompletableFuture<Fed> unreel(Feed request) {
-    var key = new ReelKey(request.shard(), request.layout().generation());
-    Reel last = reels.get(key);
-    Reel reel =
-        last == null ? newReel(request.shard()) : last.expects(request) ? last : last.replacement();
-    reels.put(key, reel);
-    return reel.feed(request);
-  }
-
-  private Reel newReel(int shard) {
-    var atlas = new Atlas(scan, briefing, () -> copies.apply(shard).store().end());
-    return new Reel(scan.loop(), atlas, this::stretch, runLabels);
-  }
-
-  /** Its bundle lasts until this thread reads the next. */
   private Stretch stretch(Feed request) {
     long generation = request.layout().generation();
     Plan plan = briefing.plan();
@@ -124,11 +94,7 @@ final class Feeder {
     Rules rules = rules(plan, request.shard(), generation(plan, generation).ordersThrough(), copy);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span = new Span(request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
-    List<StoredChunk> chunks =
-        read(
-            copy.store(),
-            span,
-            request.live() ? Feed.MAX_LINKS : Math.min(Feed.MAX_LINKS, runLabels / 2));
+    List<StoredChunk> chunks = read(copy.store(), span, Math.min(Feed.MAX_LINKS, runLabels / 2));
     // A later cut is purged only after this generation has left the plan; so it was not, just now.
     generation(briefing.plan(), generation);
     Bundler bundler =
@@ -150,8 +116,8 @@ final class Feeder {
     }
     Bundle bundle = bundler.bundle();
     long reached = Math.min(span.to(), chunks.getLast().to());
-    sieves.thin(bundle, plan, request, reached, scan.loop().nowMillis());
-    return new Stretch(reached, links, dropped, bundle);
+    sieves.thin(bundle, plan, request, reached, clock.nowMillis());
+    return new Stretch(reached, links, dropped, bundle.copy());
   }
 
   private Fetched fetch(Fetch request) {

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds one shard's history to one layout. It reads a long run of stretches, has the {@link Atlas}
- * thin them all at once, and hands them out as the head asks; meanwhile it reads the next run.
+ * Feeds one shard's links to one layout. It reads a run of stretches, has the {@link Atlas} thin
+ * them all at once, and hands them out as the head asks; meanwhile it reads the next run.
  *
  * <p>Only speed depends on it. A request that does not follow on from the last gets a new reel.
  */
@@ -59,7 +59,7 @@ final class Reel {
               long reached = run.getLast().reached();
               ahead = reached < request.to() ? readRun(request.startingAt(reached)) : null;
               ready.addAll(run);
-              return labels(run) < runLabels / 8 ? completedFuture(null) : atlas.thin(request, run);
+              return atlas.thin(request, run);
             })
         .thenApply(_ -> handOut(request));
   }
@@ -72,7 +72,7 @@ final class Reel {
 
   private Fed handOut(Feed request) {
     var stretches = new ArrayList<Stretch>();
-    while (!ready.isEmpty() && labels(stretches) < Math.min(REPLY_LABELS, runLabels / 4)) {
+    while (!ready.isEmpty() && Stretch.labels(stretches) < Math.min(REPLY_LABELS, runLabels / 4)) {
       stretches.add(ready.remove());
     }
     expected = request.startingAt(stretches.getLast().reached());
@@ -92,19 +92,15 @@ final class Reel {
             throw PeerFailure.declined("a later request has taken its place");
           }
           Stretch next = reader.apply(request);
-          run.add(new Stretch(next.reached(), next.links(), next.dropped(), next.bundle().copy()));
+          run.add(next);
           boolean enough =
               next.reached() == request.to()
-                  || labels(run) >= runLabels
+                  || Stretch.labels(run) >= runLabels
                   || run.size() == MAX_RUN_STRETCHES
                   || loop.nowMillis() >= untilMillis;
           return enough
               ? completedFuture(run)
               : extend(run, request.startingAt(next.reached()), untilMillis);
         });
-  }
-
-  private static int labels(List<Stretch> stretches) {
-    return stretches.stream().mapToInt(stretch -> stretch.bundle().labels()).sum();
   }
 }

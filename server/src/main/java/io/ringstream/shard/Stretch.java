@@ -12,15 +12,25 @@ import java.util.List;
  * @param dropped those that only the generation's last order removes
  */
 record Stretch(long reached, long links, long dropped, Bundle bundle) {
+  static int labels(List<Stretch> stretches) {
+    return stretches.stream().mapToInt(stretch -> stretch.bundle().labels()).sum();
+  }
+
+  static int bundled(List<Stretch> stretches) {
+    return stretches.stream().mapToInt(stretch -> stretch.bundle().links()).sum();
+  }
+
   /** Those must follow on from each other. */
   static Fed fed(List<Stretch> stretches) {
-    List<Bundle> bundles =
-        stretches.stream().map(Stretch::bundle).filter(bundle -> bundle.links() > 0).toList();
     return new Fed(
         stretches.getLast().reached(),
         stretches.stream().mapToLong(Stretch::links).sum(),
         stretches.stream().mapToLong(Stretch::dropped).sum(),
-        bundles.stream().mapToInt(Bundle::links).sum(),
-        bundles.stream().map(Bundle::encode).toList());
+        bundled(stretches),
+        stretches.stream()
+            .map(Stretch::bundle)
+            .filter(bundle -> bundle.links() > 0)
+            .map(Bundle::encode)
+            .toList());
   }
 }
