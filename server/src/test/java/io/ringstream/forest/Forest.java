@@ -19,12 +19,14 @@ import java.util.stream.LongStream;
 final class Forest implements AutoCloseable {
   static final Label KEY = new Label(7, 11);
 
+  private static final ThreadLocal<ChunkBuilder> BUILDER =
+      ThreadLocal.withInitial(ChunkBuilder::new);
+
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   private final int capacity;
   private final List<Stage> stages = new ArrayList<>();
   private final List<Journal> journals = new ArrayList<>();
   private final List<Link> stored = new ArrayList<>();
-  private final ChunkBuilder builder = new ChunkBuilder();
 
   Forest(int capacity) {
     this.capacity = capacity;
@@ -33,6 +35,18 @@ final class Forest implements AutoCloseable {
 
   static Link link(int src, int dst) {
     return new Link(name(src), name(dst), Instant.EPOCH, "", List.of());
+  }
+
+  /** Of links that are stored one after another. */
+  static Bundle bundle(long firstAddress, List<Link> links) {
+    links.forEach(BUILDER.get()::add);
+    var rows = new BitSet();
+    rows.set(0, links.size());
+    long first = Address.position(firstAddress);
+    Bundler bundler = new Bundler(links.size()).begin(KEY, firstAddress, links.size());
+    bundler.add(
+        BUILDER.get().take(), rows, LongStream.range(first, first + links.size()).toArray());
+    return bundler.bundle();
   }
 
   static String name(int entity) {
@@ -53,16 +67,8 @@ final class Forest implements AutoCloseable {
 
   /** Sends the links round as one bundle, encoded between stages as it is on the wire. */
   void add(List<Link> links) {
-    links.forEach(builder::add);
-    var rows = new BitSet();
-    rows.set(0, links.size());
-    var bundler = new Bundler(links.size()).begin(KEY, Address.of(3, stored.size()), links.size());
-    bundler.add(
-        builder.take(),
-        rows,
-        LongStream.range(stored.size(), stored.size() + links.size()).toArray());
+    Bundle bundle = bundle(Address.of(3, stored.size()), links);
     stored.addAll(links);
-    Bundle bundle = bundler.bundle();
     for (int index = 0; bundle.links() > 0; index++) {
       if (index == stages.size()) {
         open();

@@ -3,16 +3,9 @@ package io.ringstream.forest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
-import io.ringstream.link.ChunkBuilder;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,17 +22,17 @@ class SieveTest {
       @ForAll @IntRange(min = 1, max = 16) int kilobytes,
       @ForAll @IntRange(min = 2, max = 400) int entities) {
     var random = new SplittableRandom(seed);
-    var all = new HashMap<String, String>();
-    var passed = new HashMap<String, String>();
+    var all = new Groups();
+    var passed = new Groups();
     try (var sieve = new Sieve(kilobytes * 1024L)) {
       for (int bundle = 0; bundle < 40; bundle++) {
         List<Link> links =
             Stream.generate(() -> Forest.link(random.nextInt(entities), random.nextInt(entities)))
                 .limit(BUNDLE_LINKS)
                 .toList();
-        links.forEach(link -> join(all, link));
-        through(sieve, links).forEach(link -> join(passed, link));
-        assertThat(groups(passed)).isEqualTo(groups(all));
+        links.forEach(all::add);
+        through(sieve, links).forEach(passed::add);
+        assertThat(passed.all()).isEqualTo(all.all());
       }
     }
   }
@@ -56,29 +49,10 @@ class SieveTest {
   }
 
   private static List<Link> through(Sieve sieve, List<Link> links) {
-    var builder = new ChunkBuilder();
-    links.forEach(builder::add);
-    var rows = new BitSet();
-    rows.set(0, links.size());
-    var bundler = new Bundler(links.size()).begin(Forest.KEY, 0, links.size());
-    bundler.add(builder.take(), rows, LongStream.range(0, links.size()).toArray());
-    Bundle bundle = bundler.bundle();
+    Bundle bundle = Forest.bundle(0, links);
     sieve.thin(bundle);
     return IntStream.range(0, bundle.links())
         .mapToObj(link -> links.get(bundle.offsets[link]))
         .toList();
-  }
-
-  private static void join(Map<String, String> groupOf, Link link) {
-    String one = groupOf.computeIfAbsent(link.src(), name -> name);
-    String other = groupOf.computeIfAbsent(link.dst(), name -> name);
-    groupOf.replaceAll((_, group) -> group.equals(other) ? one : group);
-  }
-
-  private static Set<Set<String>> groups(Map<String, String> groupOf) {
-    return Set.copyOf(
-        groupOf.keySet().stream()
-            .collect(Collectors.groupingBy(groupOf::get, Collectors.toSet()))
-            .values());
   }
 }

@@ -2,9 +2,11 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
+import io.ringstream.control.ControlMessages.Heartbeat;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.net.Request;
 import io.ringstream.plan.LayoutId;
+import io.ringstream.shard.ShardMessages.Consult;
 import io.ringstream.simulation.Census.Event;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ final class Network {
   private final Set<Integer> unpowered = new HashSet<>();
   private final List<Barrier> barriers = new ArrayList<>();
   private final Set<LayoutId> layoutsSeen = new HashSet<>();
+  private final Set<List<?>> standbysSeen = new HashSet<>();
   private List<Integer> headAndLeader = List.of();
 
   /** What any of {@code from} sends to any of {@code to} does not arrive. */
@@ -93,6 +96,16 @@ final class Network {
     }
     if (request instanceof Poll poll && poll.fresh()) {
       headAndLeader = List.of(from, to);
+    }
+    if (request instanceof Consult consult && consult.notes().length > 0) {
+      world.happened(Event.ATLAS_TAUGHT, from);
+    }
+    if (request instanceof Heartbeat beat) {
+      beat.vitals().journals().stream()
+          .filter(
+              kept ->
+                  kept.standsBy() && standbysSeen.add(List.of(from, kept.layout(), kept.stage())))
+          .forEach(_ -> world.happened(Event.STANDBY_READY, from));
     }
     switch (name) {
       case "Extend" -> world.happened(Event.SEAL, from);
