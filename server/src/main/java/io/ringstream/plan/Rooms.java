@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What nodes do with the memory of the stages that they do not host. Both uses are caches, so a
@@ -28,24 +29,30 @@ public record Rooms(Map<Integer, Integer> standbys, List<Integer> sheetHosts) {
           .posts()
           .forEach(post -> free.computeIfPresent(post.host(), (_, rooms) -> rooms - 1));
     }
-    long unused = free.values().stream().filter(rooms -> rooms > 0).count();
-    long reserved = plan.building() == null ? 0 : free.size() / SHEETS_ONE_IN;
+    var sheetHosts = new TreeSet<>(free.keySet());
+    sheetHosts.removeIf(node -> free.getOrDefault(node, 0) <= 0);
+    // A head has enough to do.
+    plan.generations().forEach(generation -> sheetHosts.remove(generation.head()));
+    int reserved = plan.building() == null ? 0 : free.size() / SHEETS_ONE_IN;
+
     var standbys = new TreeMap<Integer, Integer>();
     List<Post> posts = plan.serving().posts();
     for (int stage = 0; stage < posts.size(); stage++) {
-      int needed = unused > reserved ? 1 : 2;
+      boolean sheetsAreScarce = sheetHosts.size() <= reserved;
       Optional<Integer> keeper =
           posts.get(stage).keepers().stream()
-              .filter(node -> free.getOrDefault(node, 0) >= needed)
+              .filter(
+                  node ->
+                      free.getOrDefault(node, 0)
+                          > (sheetsAreScarce && sheetHosts.contains(node) ? 1 : 0))
               .min(Comparator.comparing(standbys::containsValue));
       if (keeper.isPresent()) {
         standbys.put(stage, keeper.get());
-        unused -= free.merge(keeper.get(), -1, Integer::sum) == 0 ? 1 : 0;
+        if (free.merge(keeper.get(), -1, Integer::sum) == 0) {
+          sheetHosts.remove(keeper.get());
+        }
       }
     }
-    // A head has enough to do.
-    plan.generations().forEach(generation -> free.remove(generation.head()));
-    free.values().removeIf(rooms -> rooms <= 0);
-    return new Rooms(standbys, List.copyOf(free.keySet()));
+    return new Rooms(standbys, List.copyOf(sheetHosts));
   }
 }

@@ -27,8 +27,7 @@ class RoomsTest {
 
   @Test
   void standbysLeaveACutRoomForItsAtlas() {
-    assertThat(Rooms.of(plan(NODES - 1, 1)).sheetHosts())
-        .hasSizeGreaterThanOrEqualTo(NODES / 3 - 1);
+    assertThat(Rooms.of(plan(NODES - 1, 1)).sheetHosts()).hasSize(NODES / 3);
   }
 
   @Test
