@@ -14,14 +14,15 @@ failed, and the wrong guesses. Where an option was only reasoned about, the entr
 **Failures**
 
 - [A member that comes back with an old disk](old-disks.md)
-- [Repairing the ring, and filling it](ring-repair.md)
+- [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
 - [The oracle](oracle.md), [the fault suite](faults.md) and [the seeded simulation](simulation.md)
 
 **Speed**
 
 - [Where a node's one core goes](cost-of-a-link.md)
 - [Measuring losses, swarms and billions of links](measuring.md)
-- [The sieve](sieve.md)
+- [Keeping up with a scan](scans.md)
+- [The sieve](sieve.md) and [the atlas](atlas.md)
 - [Admitting requests at the gateway](admission.md)
 
 **Sensors, analysts and operators**

@@ -1,0 +1,56 @@
+# The atlas: what all shards have told the ring
+
+## The problem
+
+On 64 machines the head's core was 96% busy while others idled. Ingest stopped at 2 million links a second and a
+cut at 2.9 million, so 93 billion links would have taken nine hours. A producer's batches go round all the
+shards, so every [sieve](sieve.md) sees every entity, and has to learn for itself what 63 others have already fed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Sieves alone, `9f2359b` | 2.0 to 2.4 times the tree links enter a cut on 8 nodes, and more with every shard added |
+| Send each link to the sieve that owns one of its ends | Not built. It was the plan, until it was worked through: the other end is still a stranger to that sieve, so it removes only repeats of the same pair, and needs memory for every distinct pair. A link could also be dropped for one that is still on its way, so checkpoints would need barriers. |
+| A stored spanning forest for each segment | Not built. It is of no use to a predicate on names, and entities recur across segments far more than within one. |
+| **Look both ends up in a shared table**, `fcff7b0` | Chosen. 1.09 times the tree links enter. |
+
+## The design
+
+The atlas maps an entity to an *anchor*: the address of a link in the ring to which it is known to be joined. It
+is split by label into sheets, in the memory of stages that nodes do not host. A shard reads a run of links, asks
+the sheets for the anchors of its labels, and drops the links whose ends come out in one set. Where two anchors
+meet, the older wins, so a group's members come to agree without anyone being told of a merger.
+
+What makes it simple is *when* a shard tells the sheets what its links add: only after the head has asked for later
+links, which proves that the ring has them. So every entry is a fact about what is already in the ring, whoever reads
+it and however late. There is no barrier, nothing to repair, and no sheet to wait for. A new layout starts a new atlas.
+
+## Measured
+
+A cut on names that drops nothing, of 120 million `office` links with 11.2 million tree links, on eight idle pinned
+nodes. Cuts followed each other from a cold start, so the last is the warmest. Single runs.
+
+| | Seconds | Core-seconds of the last | Links that entered |
+|---|---|--:|--:|
+| The atlas, `fcff7b0` | 15.6, 13.0 | 58 | 12.2 million |
+| And the head reads no history, `c2e5e86` | 15.0, 9.4, 8.6 | 48 | 12.2 million |
+| The same without the sieves (one line, not committed) | …, 13.1, 10.3 | 51 | 12.1 million |
+
+- **The head's own shard was the straggler.** Its scan gave way to the ring and ended seconds after all others. The
+  two other copies now take turns with it.
+- **The sieves stay.** They change nothing in what enters, but a hot link dropped at home costs less than a lookup.
+
+## Live links
+
+On 16 nodes, offered 3.6 million links a second, the head's ring thread took 46% of its core and the cluster
+stopped at 2.5 million. Live feeds now use the atlas too, once a run is long enough to be worth a message to every
+sheet. That happens by itself when the head falls behind, and never at everyday rates. The same run then took all 3.6
+million, and over 5 million while catching up, with the ring thread at 13 to 20% (`0668fa4`). In a scan the atlas knows nothing,
+so after 32 runs that it has hardly thinned, a shard tries only one in 32.
+
+## What it costs
+
+About 21 bytes an entity, a tenth of the cluster's CPU during a cut, and 24 bytes on the network for each label
+looked up and as many for each one noted. Only the newest generation has an atlas, so during a cut the serving
+head is on its own again.

@@ -1,0 +1,61 @@
+# Keeping up with a scan
+
+## The problem
+
+Eight nodes took only 780,000 to 880,000 links a second of a scan, while their cores were half idle on
+average. Nine links in ten bring a new entity, so no sieve helps: each one visits every sealed stage and
+ends in the builder's journal.
+
+Time by thread showed that the average hid it. Nodes without a stage were 45 to 65% busy. The builder's
+was full, and its ring thread got only 16 to 33% of the core, because the kernel shared it evenly with the
+parser, the HTTP thread, Ratis and two compilers. Much of their work was waste: a batch was parsed, sent
+to its shard, refused because the ring was behind, and parsed again a second later.
+
+## What was built
+
+One stage of 20.6 million blocks, on one core, fed scan-like bundles of 8,000 links. Each figure is a first
+and a second pass in one JVM. On this machine a cache miss that waits costs 180 to 270 ns, and one among many
+costs 12 to 16.
+
+| | Building, ns a link | Passing a sealed stage | Loading, s | Journal, bytes a link |
+|---|--:|--:|--:|--:|
+| Before, `9f2359b` | 483, 559 | 277, 284 | 5.7, 5.4 | 48.1 |
+| An ordered index, entries made a bundle at a time, and short records | 438, 368 | 268, 175 | 5.9, 5.0 | 22.6 |
+| And only likely blocks fetched, in a loop of their own, `cc84844` | 279, 252 | 154, 100 | 4.7, 3.8 | 22.6 |
+
+- **An ordered index.** At 80% full, linear probing needs thirteen slots to learn that a label is absent,
+  and the prefetch covered only the first cache line. Keeping each run sorted ends the search after
+  three. It needs no more memory and no stored home slot. A Bloom filter in front of each sealed stage was
+  the plan; it would take a 32nd byte a block, and the smallest forests would then hold too few entities.
+  It was not built.
+- **Short records.** A journal's fields now hold the step from the record before. Only the label stays
+  16 bytes. That halves what the builder writes, checksums and sends twice.
+- **Giving way.** The parser and the thread that reads history run at niceness 5 (`net.Deference`). They
+  have the same, on purpose: if history gave way further, a cut under full load would read links more slowly
+  than the parser adds them, and never end.
+
+These were not timed one by one on a cluster. Together, on eight pinned nodes, a scan that had been
+20 s behind and not gaining went to about 1.25 million links a second while it caught up, and then held
+900,000. [The measurements](../docs/performance.md) have the alternating runs.
+
+## The compiler
+
+A minute after the start, the optimising compiler still took a quarter to a third of each core. Four sets of
+options ran side by side on three pinned nodes each, at 340,000 links a second, three times with the cores
+rotated. CPU is for the 60 s after a warm-up of 45.
+
+| | CPU, ns a link | Furthest behind while cold, s |
+|---|---|---|
+| As it was | 6,532; 6,591; 5,803 | 18; 18; 41 |
+| Compile only what is eight times hotter | 6,833; 7,385; 6,138 | 28; 24; 29 |
+| **Inline less** | 5,236; 5,966; 5,012 | 9; 41; 41 |
+| Both | 6,487; 6,786; 5,839 | 10; 23; 46 |
+
+Inlining less won each round, by 9 to 20%, and was kept. Nothing here helped the cold start, which varies
+more between runs than between options.
+
+## Wrong guesses
+
+- That the ring was waiting, on a window or a sync, since the cores were not busy. One core was, and that is enough.
+- That loading a stage would take 100 ns a block once it fetched ahead. It takes 190 to 230, a sixth of it the
+  kernel clearing pages. That is why there are [standbys](standby.md).
