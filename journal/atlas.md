@@ -46,8 +46,18 @@ nodes. Cuts followed each other from a cold start, so the last is the warmest. S
 On 16 nodes, offered 3.6 million links a second, the head's ring thread took 46% of its core and the cluster
 stopped at 2.5 million. Live feeds now use the atlas too, once a run is long enough to be worth a message to every
 sheet. That happens by itself when the head falls behind, and never at everyday rates. The same run then took all 3.6
-million, and over 5 million while catching up, with the ring thread at 13 to 20% (`0668fa4`). In a scan the atlas knows nothing,
-so after 32 runs that it has hardly thinned, a shard tries only one in 32.
+million, and over 5 million while catching up, with the ring thread at 13 to 20% (`0668fa4`).
+
+## What failed on 64 machines
+
+That version loaded 64 machines at only 0.7 million links a second, with 87% of them entering the ring. Two guards
+that had looked thrifty on 16 nodes had switched the atlas off:
+
+- **A run had to have 256 labels for each sheet.** But the throttle keeps the ring within a second of the shards, and
+  a second of a slow ring, over 64 shards, was just less. So the ring was slow because it had no help, and had no help
+  because it was slow. The threshold is now fixed, and the throttle always allows a lag four times as long.
+- **After 32 runs that it had hardly thinned, a shard tried only one in 32,** to spare scans the cost. But every large
+  history begins like a scan, and an atlas that is told a thirty-second stays useless. That rule is gone.
 
 ## What it costs
 

@@ -65,7 +65,7 @@ final class Reign implements Rounds.Listener {
   private final Rounds rounds;
   private final Roster roster;
   private final RingWatch watch;
-  private final Throttle throttle = new Throttle();
+  private final Throttle throttle;
   private final RingSteward ring;
   private final CopySteward copies;
   private final OrderSteward orders;
@@ -96,6 +96,7 @@ final class Reign implements Rounds.Listener {
     int shards = requireNonNull(machine.state()).plan().shards().size();
     this.self = endpoint.self();
     this.loop = endpoint.loop();
+    this.throttle = new Throttle(shards);
     this.roster = new Roster(loop::nowMillis);
     this.watch = new RingWatch(loop::nowMillis);
     this.ring = new RingSteward(roster, watch);

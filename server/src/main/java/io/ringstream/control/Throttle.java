@@ -10,15 +10,24 @@ package io.ringstream.control;
 final class Throttle {
   static final long UNLIMITED = Long.MAX_VALUE;
   private static final long MIN_LAG_LINKS = 250_000;
+
+  /** Enough for a run that the atlas will thin. With less, a slow ring would never get its help. */
+  private static final long MIN_LAG_LINKS_A_SHARD = 32_000;
+
   private static final long LAG_MILLIS = 1_000;
   private static final double SHARE_WHILE_BEHIND = 0.25;
 
+  private final long minLagLinks;
   private long lastFed = -1;
   private long lastSaved;
   private long lastMillis;
   private double recentLinks;
   private double allowance;
   private long credit = UNLIMITED;
+
+  Throttle(int shards) {
+    this.minLagLinks = Math.max(MIN_LAG_LINKS, MIN_LAG_LINKS_A_SHARD * shards);
+  }
 
   /** For all shards together. */
   long credit() {
@@ -36,7 +45,7 @@ final class Throttle {
     recentLinks =
         recentLinks * Math.exp(-(double) Math.max(0, nowMillis - lastMillis) / LAG_MILLIS)
             + progress;
-    long limit = Math.max(MIN_LAG_LINKS, (long) recentLinks);
+    long limit = Math.max(minLagLinks, (long) recentLinks);
     long headroom = limit - (saved - fed);
     allowance =
         headroom > 0

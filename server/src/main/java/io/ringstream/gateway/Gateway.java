@@ -46,7 +46,7 @@ public final class Gateway implements AutoCloseable {
   private final ConsoleFiles console = new ConsoleFiles();
 
   private Gateway(Cluster cluster, Limits limits, @Nullable Tls tls, Counters counters) {
-    ParseQueue<Runnable> parseQueue = new ParseQueue<>();
+    ParseQueue<Ingest.Job> parseQueue = new ParseQueue<>();
     this.limits = limits;
     this.door = new Door(cluster.tokens());
     this.admission = new Admission(limits, parseQueue);

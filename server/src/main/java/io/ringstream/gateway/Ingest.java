@@ -2,7 +2,9 @@ package io.ringstream.gateway;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
 import io.ringstream.fair.Sender;
 import io.ringstream.format.Body;
 import io.ringstream.format.BodyReader;
@@ -10,13 +12,17 @@ import io.ringstream.format.Format;
 import io.ringstream.format.Reading;
 import io.ringstream.link.Batch;
 import io.ringstream.net.Deference;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
 import io.ringstream.service.Cluster;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/links}: queues each body for the parser's thread, and saves its batch. */
@@ -26,24 +32,43 @@ final class Ingest implements AutoCloseable {
   /** The queue only estimates. After such a wait, a clear 429 beats a 503 that leaves doubt. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
 
+  /**
+   * While the shards are turning batches away, a body is not even parsed after waiting this long.
+   */
+  private static final long MAX_HELD_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Such a body costs little, and may be a quiet producer's: the shard decides whose turn it is.
+   */
+  private static final int NEVER_HELD_BYTES = 32 << 10;
+
+  private static final long REVIEW_EVERY_MILLIS = 50;
+
   private final Cluster cluster;
-  private final ParseQueue<Runnable> queue;
+  private final ParseQueue<Job> queue;
+  private final Outflow outflow = new Outflow();
   private final BodyReader reader = new BodyReader();
 
-  /** It holds one task for each body in the queue, so the queue's bound is its bound too. */
-  private final ExecutorService parser =
-      Executors.newSingleThreadExecutor(
+  /** It holds at most one call to work, and one review. */
+  private final ScheduledExecutorService parser =
+      Executors.newSingleThreadScheduledExecutor(
           Deference.threads(Thread.ofPlatform().name("parser").daemon()));
 
-  Ingest(Cluster cluster, ParseQueue<Runnable> queue) {
+  private final AtomicBoolean called = new AtomicBoolean();
+  private boolean reviewing;
+
+  Ingest(Cluster cluster, ParseQueue<Job> queue) {
     this.cluster = cluster;
     this.queue = queue;
   }
 
   CompletableFuture<Receipt> save(Call call) {
     Job job = new Job(call);
-    return CompletableFuture.supplyAsync(job::parse, parse -> enqueue(job, parse))
-        .thenCompose(job::save);
+    queue.add(job.sender, job.rawBytes, job);
+    if (!called.getAndSet(true)) {
+      parser.execute(this::answerCall);
+    }
+    return job.receipt;
   }
 
   @Override
@@ -51,9 +76,26 @@ final class Ingest implements AutoCloseable {
     parser.shutdownNow();
   }
 
-  private void enqueue(Job job, Runnable parse) {
-    queue.add(job.sender, job.raw.heldBytes(), parse);
-    parser.execute(() -> queue.next().run());
+  private void answerCall() {
+    called.set(false);
+    work();
+  }
+
+  private void work() {
+    while (outflow.isOpen() && !queue.isEmpty()) {
+      queue.next().start();
+    }
+    if (!queue.isEmpty() && !reviewing) {
+      reviewing = true;
+      parser.schedule(this::review, REVIEW_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void review() {
+    reviewing = false;
+    queue.takeWhile(job -> job.waitedNanos() > MAX_HELD_NANOS).forEach(Job::turnAway);
+    queue.takeWhile(job -> job.rawBytes <= NEVER_HELD_BYTES).forEach(Job::start);
+    work();
   }
 
   private static Reading reading(Call call) {
@@ -80,7 +122,8 @@ final class Ingest implements AutoCloseable {
   }
 
   /** All that the parser's thread needs of a request, taken from it on the event loop. */
-  private final class Job {
+  final class Job {
+    private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     private final long queuedNanos = System.nanoTime();
     private final Sender sender;
     private final @Nullable String producer;
@@ -88,6 +131,7 @@ final class Ingest implements AutoCloseable {
     private final @Nullable String encoding;
     private final Reading reading;
     private final RawBody raw;
+    private final int rawBytes;
     private final Admission.Claim claim;
     private long packedBytes;
 
@@ -98,15 +142,30 @@ final class Ingest implements AutoCloseable {
       encoding = call.header("Content-Encoding");
       reading = reading(call);
       raw = call.body();
+      rawBytes = raw.heldBytes();
       claim = call.claim();
     }
 
-    Body parse() {
-      long startNanos = System.nanoTime();
-      if (startNanos - queuedNanos > MAX_WAIT_NANOS) {
-        throw ParseQueue.tooSlow();
+    private long waitedNanos() {
+      return System.nanoTime() - queuedNanos;
+    }
+
+    private void turnAway() {
+      receipt.completeExceptionally(ParseQueue.tooSlow());
+    }
+
+    private void start() {
+      if (waitedNanos() > MAX_WAIT_NANOS) {
+        turnAway();
+      } else {
+        Loop.relay(
+            CompletableFuture.supplyAsync(this::parse, Runnable::run).thenCompose(this::save),
+            receipt);
       }
-      int rawBytes = raw.heldBytes();
+    }
+
+    private Body parse() {
+      long startNanos = System.nanoTime();
       try (raw) {
         return reader.read(raw, encoding, reading, this::countPacked);
       } finally {
@@ -121,14 +180,22 @@ final class Ingest implements AutoCloseable {
       claim.growTo(raw.heldBytes() + packedBytes);
     }
 
-    CompletableFuture<Receipt> save(Body body) {
+    private CompletableFuture<Receipt> save(Body body) {
       Batch.Origin origin =
           producer == null
               ? null
               : Batch.Origin.of(sender.token(), producer, sequence, body.hash());
-      return cluster
-          .links()
-          .save(new Batch(origin, sender, body.chunks()))
+      CompletableFuture<Long> saved =
+          cluster.links().save(new Batch(origin, sender, body.chunks()));
+      outflow.sent(rawBytes);
+      return saved
+          .whenComplete(
+              (_, failure) ->
+                  outflow.ended(
+                      rawBytes,
+                      failure != null
+                          && PeerFailure.cause(failure) instanceof Refusal refusal
+                          && refusal.code() == Code.BACKPRESSURE))
           .thenApply(
               watermark ->
                   new Receipt(watermark, body.links(), body.skipped(), body.firstProblems()));

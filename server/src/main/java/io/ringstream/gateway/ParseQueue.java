@@ -5,6 +5,8 @@ import io.ringstream.api.Refusal;
 import io.ringstream.fair.FairShare;
 import io.ringstream.fair.Sender;
 import io.ringstream.fair.Turns;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Bodies that wait for the parser: about a second's work at most, shared fairly, and served one
@@ -48,6 +50,17 @@ final class ParseQueue<T> {
     Waiting<T> waiting = turns.takeNext();
     time.add(waiting.sender(), -waiting.weight());
     return waiting.body();
+  }
+
+  synchronized boolean isEmpty() {
+    return turns.isEmpty();
+  }
+
+  /** Takes each sender's oldest bodies, for as long as they are due. */
+  synchronized List<T> takeWhile(Predicate<T> isDue) {
+    List<Waiting<T>> due = turns.takeWhile(waiting -> isDue.test(waiting.body()));
+    due.forEach(waiting -> time.add(waiting.sender(), -waiting.weight()));
+    return due.stream().map(Waiting::body).toList();
   }
 
   /** {@code nanos} is by the wall clock, since the parser shares its core with the whole node. */

@@ -34,12 +34,6 @@ final class Atlas {
   /** Room for an entity for every five links. Where there are more, too few recur to matter. */
   private static final int BYTES_PER_LINK = 4;
 
-  /** With fewer for each sheet, the messages would cost more than the head could save. */
-  private static final int MIN_LABELS_A_SHEET = 256;
-
-  /** After so many runs that it hardly thinned, as in a scan, only one in so many is tried. */
-  private static final int FUTILE_RUNS = 32;
-
   private static final byte[] NOTHING = {};
 
   private final Endpoint endpoint;
@@ -49,7 +43,6 @@ final class Atlas {
   private Binding lastBinding = new Binding(List.of());
 
   private @Nullable Told last;
-  private long futileRuns;
 
   /** What some links add to the atlas, once that layout's ring has them. */
   private record Told(Anchoring anchoring, LayoutId layout, long reached) {
@@ -69,16 +62,13 @@ final class Atlas {
 
   /** Thins the stretches that answer the request, and tells the sheets of the ones before. */
   CompletableFuture<Void> thin(Feed request, List<Stretch> run) {
-    int labels = Stretch.labels(run);
-    if (labels < runLabels / 8) {
+    if (Stretch.labels(run) < runLabels / 8) {
       return completedFuture(null);
     }
     Plan plan = briefing.plan();
     List<Integer> nodes =
         plan.sheetHosts(request.layout()).stream().filter(briefing.ready()::contains).toList();
-    if (nodes.isEmpty()
-        || labels < Math.min(runLabels / 2, MIN_LABELS_A_SHEET * nodes.size())
-        || sitsOut()) {
+    if (nodes.isEmpty()) {
       return completedFuture(null);
     }
     Binding binding = nodes.equals(lastBinding.nodes()) ? lastBinding : new Binding(nodes);
@@ -104,18 +94,11 @@ final class Atlas {
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenRunAsync(
             () -> {
-              int before = Stretch.bundled(run);
               anchoring.thin(binding, answers.stream().map(CompletableFuture::join).toList());
-              futileRuns = Stretch.bundled(run) > before - before / 8 ? futileRuns + 1 : 0;
+
               last = new Told(anchoring, request.layout(), run.getLast().reached());
             },
             endpoint.loop());
-  }
-
-  private boolean sitsOut() {
-    boolean sitsOut = futileRuns > FUTILE_RUNS && futileRuns % FUTILE_RUNS != 0;
-    futileRuns += sitsOut ? 1 : 0;
-    return sitsOut;
   }
 
   private CompletableFuture<byte[]> consult(int node, Consult request) {

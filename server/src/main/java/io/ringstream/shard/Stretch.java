@@ -16,17 +16,13 @@ record Stretch(long reached, long links, long dropped, Bundle bundle) {
     return stretches.stream().mapToInt(stretch -> stretch.bundle().labels()).sum();
   }
 
-  static int bundled(List<Stretch> stretches) {
-    return stretches.stream().mapToInt(stretch -> stretch.bundle().links()).sum();
-  }
-
   /** Those must follow on from each other. */
   static Fed fed(List<Stretch> stretches) {
     return new Fed(
         stretches.getLast().reached(),
         stretches.stream().mapToLong(Stretch::links).sum(),
         stretches.stream().mapToLong(Stretch::dropped).sum(),
-        bundled(stretches),
+        stretches.stream().mapToInt(stretch -> stretch.bundle().links()).sum(),
         stretches.stream()
             .map(Stretch::bundle)
             .filter(bundle -> bundle.links() > 0)

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class ThrottleTest {
   private static final long ROUND_MILLIS = 20;
 
-  private final Throttle throttle = new Throttle();
+  private final Throttle throttle = new Throttle(8);
   private long saved;
   private long fed;
   private long nowMillis;

@@ -50,7 +50,8 @@ public final class Authority {
   /** The longest that Apple's systems accept of a server, and the console must open there. */
   private static final Duration NODE_LIFE = Duration.ofDays(824);
 
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+  /** A node whose clock is further behind than this would be cut off from the others. */
+  private static final Duration CLOCK_SKEW = Duration.ofDays(60);
 
   private final X509CertificateHolder certificate;
   private final PrivateKey key;
