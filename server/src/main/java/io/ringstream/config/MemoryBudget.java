@@ -70,7 +70,9 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return List.of(
         "-Xms" + heapBytes,
         "-Xmx" + heapBytes,
-        "-Xmn" + heapBytes / 4,
+        "-Xmn" + heapBytes * 2 / 5,
+        // What outlives two collections is a log's cache, and would be copied thirteen times more.
+        "-XX:MaxTenuringThreshold=2",
         "-Xss512k",
         "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
         "-XX:ReservedCodeCacheSize=64m",

@@ -3,6 +3,7 @@ package io.ringstream.forest;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 
@@ -87,22 +88,35 @@ public final class Bundle {
 
   /** Throws {@link IllegalArgumentException} if the bytes are no bundle. */
   public static Bundle decode(byte[] bytes) {
+    return decode(bytes, new Bundle(0, 0, 0));
+  }
+
+  /** The same, into {@code spent} if that has room: its memory is in the processor's cache. */
+  public static Bundle decode(byte[] bytes, Bundle spent) {
     try {
-      return read(bytes);
+      return read(bytes, spent);
     } catch (IndexOutOfBoundsException | BufferUnderflowException malformed) {
       throw new IllegalArgumentException("no bundle", malformed);
     }
   }
 
-  private static Bundle read(byte[] bytes) {
+  private static Bundle read(byte[] bytes, Bundle spent) {
     var in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int labelCount = Objects.checkIndex(in.getInt(), MAX_LABELS + 1);
     int linkCount = Objects.checkIndex(in.getInt(), bytes.length / 8);
-    var bundle = new Bundle(labelCount, linkCount, in.getLong());
+    Bundle bundle =
+        labelCount <= spent.sizes.length && linkCount <= spent.offsets.length
+            ? spent
+            : new Bundle(
+                Math.max(labelCount, spent.sizes.length),
+                Math.max(linkCount, spent.offsets.length),
+                0);
+    bundle.firstAddress = in.getLong();
+    Arrays.fill(bundle.sizes, 0, labelCount, 0);
     bundle.labelCount = labelCount;
     bundle.linkCount = linkCount;
     boolean sized = in.get() != 0;
-    take(in, 16 * labelCount).asLongBuffer().get(bundle.labels);
+    take(in, 16 * labelCount).asLongBuffer().get(bundle.labels, 0, 2 * labelCount);
     for (int label = 0; sized && label < labelCount; label++) {
       byte part = -1;
       for (int shift = 0; part < 0; shift += 7) {
@@ -110,10 +124,10 @@ public final class Bundle {
         bundle.sizes[label] |= (part & 0x7fL) << shift;
       }
     }
-    take(in, 4 * linkCount).asCharBuffer().get(bundle.ends);
-    take(in, 4 * linkCount).asIntBuffer().get(bundle.offsets);
-    for (char end : bundle.ends) {
-      Objects.checkIndex(end, labelCount);
+    take(in, 4 * linkCount).asCharBuffer().get(bundle.ends, 0, 2 * linkCount);
+    take(in, 4 * linkCount).asIntBuffer().get(bundle.offsets, 0, linkCount);
+    for (int end = 0; end < 2 * linkCount; end++) {
+      Objects.checkIndex(bundle.ends[end], labelCount);
     }
     return bundle;
   }

@@ -29,6 +29,9 @@ public final class Journal implements AutoCloseable {
   private static final int FORMAT = 0x52534a02; // RSJ, version 2
   private static final int BUFFER_BYTES = 128 * 1024;
 
+  private static final ThreadLocal<ByteBuffer> SCRATCH =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
+
   private final Path file;
   private final FileChannel channel;
   private @Nullable ByteBuffer unwritten;
@@ -88,15 +91,18 @@ public final class Journal implements AutoCloseable {
         Math.min(
             Math.min(limit, writtenBytes) - from.bytes(),
             maxBytes + MAX_CONTENTS_BYTES + FRAME_OVERHEAD);
-    byte[] bytes = readAt(from.bytes(), (int) Math.max(0, wanted)).array();
-    Extent sound = soundEnd(bytes, from);
-    int length = (int) (sound.bytes() - from.bytes());
-    return new Frames(length == bytes.length ? bytes : Arrays.copyOf(bytes, length), sound);
+    int length = (int) Math.max(0, wanted);
+    if (SCRATCH.get().capacity() < length) {
+      SCRATCH.set(ByteBuffer.allocate(length));
+    }
+    ByteBuffer read = readAt(from.bytes(), SCRATCH.get().slice(0, length));
+    Extent sound = soundEnd(read.array(), read.position(), from);
+    return new Frames(Arrays.copyOf(read.array(), (int) (sound.bytes() - from.bytes())), sound);
   }
 
   /** Appends frames read from another copy. False, with nothing changed, unless they follow on. */
   public boolean appendCopied(Frames frames) {
-    if (!soundEnd(frames.bytes(), end).equals(frames.end())) {
+    if (!soundEnd(frames.bytes(), frames.bytes().length, end).equals(frames.end())) {
       return false;
     }
     write(ByteBuffer.wrap(frames.bytes()));
@@ -181,13 +187,13 @@ public final class Journal implements AutoCloseable {
     return contents.limit() + FRAME_OVERHEAD;
   }
 
-  private static Extent soundEnd(byte[] bytes, Extent from) {
+  private static Extent soundEnd(byte[] bytes, int length, Extent from) {
     var in = ByteBuffer.wrap(bytes);
     int at = 0;
     int previous = from.checksum();
-    while (at + FRAME_OVERHEAD <= bytes.length) {
+    while (at + FRAME_OVERHEAD <= length) {
       int covered = Character.BYTES + in.getChar(at);
-      if (at + covered + Integer.BYTES > bytes.length
+      if (at + covered + Integer.BYTES > length
           || in.getInt(at + covered) != checksum(previous, bytes, at, covered)) {
         break;
       }
@@ -205,12 +211,12 @@ public final class Journal implements AutoCloseable {
   }
 
   private int checksumAt(long frameEnd) {
-    return readAt(frameEnd - Integer.BYTES, Integer.BYTES).getInt(0);
+    return readAt(frameEnd - Integer.BYTES, ByteBuffer.allocate(Integer.BYTES)).getInt(0);
   }
 
-  /** What lies beyond the end of a file that was cut short reads as zeros, which is no frame. */
-  private ByteBuffer readAt(long offset, int length) {
-    var buffer = ByteBuffer.allocate(length);
+  /** Fills the buffer, or as much of it as a file that was cut short has. */
+  private ByteBuffer readAt(long offset, ByteBuffer buffer) {
+    int length = buffer.capacity();
     try {
       for (int read = 0; read >= 0 && buffer.position() < length; ) {
         read =
@@ -221,7 +227,7 @@ public final class Journal implements AutoCloseable {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return buffer.clear();
+    return buffer;
   }
 
   private void write(ByteBuffer bytes) {

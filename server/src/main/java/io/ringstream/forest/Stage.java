@@ -215,7 +215,11 @@ public final class Stage implements AutoCloseable {
    */
   private int[] relabel(Bundle bundle, int[] found) {
     int[] sameAs = new int[bundle.labelCount];
-    int[] slots = new int[Integer.highestOneBit(bundle.labelCount) * 4];
+    int known = 0;
+    for (int block : found) {
+      known += block == Blocks.NONE ? 0 : 1;
+    }
+    int[] slots = new int[Integer.highestOneBit(known | 1) * 4];
     int mask = slots.length - 1;
     for (int label = 0; label < bundle.labelCount; label++) {
       sameAs[label] = label;

@@ -38,7 +38,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   abstract void closed();
 
   final void send(Frame frame) {
-    ByteBuf bytes = Unpooled.wrappedBuffer(frame.encode());
+    ByteBuf bytes = Unpooled.wrappedBuffer(Integer.MAX_VALUE, frame.encode());
     unsent.add(bytes);
     unsentBytes += bytes.readableBytes();
     drain();

@@ -3,11 +3,14 @@ package io.ringstream.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One message on a connection between nodes.
+ * One message on a connection between nodes. Each of its loads goes before it, laid out alike.
  *
  * <pre>
  * kind u8 | call i64 | name length u8 | body length i32 | name | body | CRC32C of name and body
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the type of a request, and otherwise empty
  */
-record Frame(Kind kind, long call, String name, byte[] body) {
+record Frame(Kind kind, long call, String name, Message message) {
   static final int HEADER_BYTES = 14;
   static final int MAX_BODY_BYTES = 16 << 20;
   static final Frame PING = new Frame(Kind.PING, 0, "", new byte[0]);
@@ -23,6 +26,7 @@ record Frame(Kind kind, long call, String name, byte[] body) {
 
   enum Kind {
     HELLO('H'),
+    LOAD('L'),
     REQUEST('Q'),
     REPLY('R'),
     FAILURE('F'),
@@ -45,7 +49,24 @@ record Frame(Kind kind, long call, String name, byte[] body) {
     }
   }
 
+  Frame(Kind kind, long call, String name, byte[] body) {
+    this(kind, call, name, Message.of(body));
+  }
+
+  byte[] body() {
+    return message.record();
+  }
+
   ByteBuffer[] encode() {
+    return Stream.concat(
+            message.loads().stream().map(load -> new Frame(Kind.LOAD, call, "", load)),
+            Stream.of(this))
+        .flatMap(Frame::encodeAlone)
+        .toArray(ByteBuffer[]::new);
+  }
+
+  private Stream<ByteBuffer> encodeAlone() {
+    byte[] body = body();
     byte[] nameBytes = name.getBytes(UTF_8);
     var head = ByteBuffer.allocate(HEADER_BYTES + nameBytes.length);
     head.put(kind.code)
@@ -54,7 +75,7 @@ record Frame(Kind kind, long call, String name, byte[] body) {
         .putInt(body.length)
         .put(nameBytes);
     var tail = ByteBuffer.allocate(Integer.BYTES).putInt(checksum(nameBytes, body));
-    return new ByteBuffer[] {head.flip(), ByteBuffer.wrap(body), tail.flip()};
+    return Stream.of(head.flip(), ByteBuffer.wrap(body), tail.flip());
   }
 
   private static int checksum(byte[] name, byte[] body) {
@@ -70,6 +91,8 @@ record Frame(Kind kind, long call, String name, byte[] body) {
     private final ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES);
     private ByteBuffer name = ByteBuffer.allocate(0);
     private ByteBuffer body = ByteBuffer.allocate(0);
+    private final List<byte[]> loads = new ArrayList<>();
+    private int loadedBytes;
     private int maxBodyBytes = 1024;
 
     /** Until the other side has introduced itself, it cannot make us set memory aside. */
@@ -79,12 +102,27 @@ record Frame(Kind kind, long call, String name, byte[] body) {
 
     /** The next frame, or null once {@code in} is used up. */
     @Nullable Frame read(ByteBuffer in) {
+      Frame frame = readAlone(in);
+      for (; frame != null && frame.kind() == Kind.LOAD; frame = readAlone(in)) {
+        loads.add(frame.body());
+        loadedBytes += HEADER_BYTES + frame.body().length;
+      }
+      if (frame == null || loads.isEmpty()) {
+        return frame;
+      }
+      var message = new Message(frame.body(), List.copyOf(loads));
+      loads.clear();
+      loadedBytes = 0;
+      return new Frame(frame.kind(), frame.call(), frame.name(), message);
+    }
+
+    private @Nullable Frame readAlone(ByteBuffer in) {
       if (header.hasRemaining()) {
         if (!fill(header, in)) {
           return null;
         }
         int bodyBytes = header.getInt(10);
-        if (bodyBytes < 0 || bodyBytes > maxBodyBytes) {
+        if (bodyBytes < 0 || bodyBytes > maxBodyBytes - loadedBytes) {
           throw new IllegalArgumentException("a frame of " + bodyBytes + " bytes");
         }
         name = ByteBuffer.allocate(header.get(9) & 0xff);

@@ -13,13 +13,14 @@ final class Inbound extends Connection {
 
   private final Hello hello;
   private final Executor network;
-  private final BiFunction<String, byte[], CompletableFuture<?>> handler;
+  private final BiFunction<String, Message, CompletableFuture<?>> handler;
   private long lastSentNanos = System.nanoTime();
   private int ticksUngreeted;
   private boolean greeted;
   private boolean open = true;
 
-  Inbound(Hello hello, Executor network, BiFunction<String, byte[], CompletableFuture<?>> handler) {
+  Inbound(
+      Hello hello, Executor network, BiFunction<String, Message, CompletableFuture<?>> handler) {
     this.hello = hello;
     this.network = network;
     this.handler = handler;
@@ -54,8 +55,8 @@ final class Inbound extends Connection {
     } else if (frame.kind() == Frame.Kind.REQUEST) {
       long call = frame.call();
       handler
-          .apply(frame.name(), frame.body())
-          .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", Wire.encode(reply)))
+          .apply(frame.name(), frame.message())
+          .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", Message.encode(reply)))
           .exceptionally(
               failure -> new Frame(Frame.Kind.FAILURE, call, "", Wire.encode(Failure.of(failure))))
           .thenAcceptAsync(this::reply, network);

@@ -19,7 +19,9 @@ final class Outbound extends Connection {
   // Counted in ticks rather than by the clock, so that our own pause is not held against the peer.
   private static final int PING_AFTER_TICKS = 2;
   private static final int GIVE_UP_AFTER_TICKS = 10;
-  private static final long MAX_UNSENT_BYTES = 32 << 20;
+
+  /** More than the windows of two rings, since a parcel that is refused costs a new layout. */
+  private static final long MAX_UNSENT_BYTES = 96 << 20;
 
   private final Hello hello;
   private final Runnable onClosed;
@@ -29,7 +31,7 @@ final class Outbound extends Connection {
   private long lastCall;
   private int silentTicks;
 
-  private record Call(CompletableFuture<byte[]> reply, long deadlineNanos) {}
+  private record Call(CompletableFuture<Message> reply, long deadlineNanos) {}
 
   Outbound(Hello hello, Runnable onClosed) {
     this.hello = hello;
@@ -37,7 +39,7 @@ final class Outbound extends Connection {
     send(hello.frame());
   }
 
-  void call(String name, byte[] body, long timeoutMillis, CompletableFuture<byte[]> reply) {
+  void call(String name, Message body, long timeoutMillis, CompletableFuture<Message> reply) {
     if (unsentBytes() > MAX_UNSENT_BYTES) {
       reply.completeExceptionally(PeerFailure.declined("the connection is congested"));
       return;
@@ -92,7 +94,7 @@ final class Outbound extends Connection {
       return;
     }
     if (frame.kind() == Frame.Kind.REPLY) {
-      call.reply().complete(frame.body());
+      call.reply().complete(frame.message());
     } else {
       call.reply().completeExceptionally(Wire.decode(frame.body(), Failure.class).toException());
     }

@@ -124,16 +124,16 @@ public final class TcpPeers implements Peers, AutoCloseable {
     if (node == self) {
       return (CompletableFuture<R>) callSelf(name, request, timeoutMillis);
     }
-    byte[] body = Wire.encode(request);
-    int sentBytes = body.length;
-    var reply = new CompletableFuture<byte[]>();
+    Message body = Message.encode(request);
+    int sentBytes = body.bytes();
+    var reply = new CompletableFuture<Message>();
     network.execute(() -> send(new Lane(node, request.bulk()), name, body, timeoutMillis, reply));
     return reply.thenApply(
-        bytes -> {
+        message -> {
           // A request that brought no reply may never have left, so only these are counted.
           counters.add(Metric.PEER_SENT_BYTES_TOTAL, sentBytes, name, node);
-          counters.add(Metric.PEER_RECEIVED_BYTES_TOTAL, bytes.length, name, node);
-          return (R) Wire.decode(bytes, REPLY_TYPES.get(request.getClass()));
+          counters.add(Metric.PEER_RECEIVED_BYTES_TOTAL, message.bytes(), name, node);
+          return (R) message.decode(REPLY_TYPES.get(request.getClass()));
         });
   }
 
@@ -161,9 +161,9 @@ public final class TcpPeers implements Peers, AutoCloseable {
                         : Failure.of(failure).toException()));
   }
 
-  private CompletableFuture<?> handle(String name, byte[] body) {
+  private CompletableFuture<?> handle(String name, Message body) {
     Handler<?> handler = handlers.get(name);
-    return handler == null ? notServed(name) : handler.handle(Wire.decode(body, handler.type()));
+    return handler == null ? notServed(name) : handler.handle(body.decode(handler.type()));
   }
 
   private static CompletableFuture<?> notServed(String name) {
@@ -171,7 +171,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
   }
 
   private void send(
-      Lane lane, String name, byte[] body, long timeoutMillis, CompletableFuture<byte[]> reply) {
+      Lane lane, String name, Message body, long timeoutMillis, CompletableFuture<Message> reply) {
     Member member = members.get(lane.node());
     Outbound known = connections.get(lane);
     if (member == null) {

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -22,29 +24,40 @@ import org.jspecify.annotations.Nullable;
  * ones are ignored, so a newer node may add some. A member of a sealed interface carries its name.
  */
 public final class Wire {
-  private static final ObjectMapper MAPPER =
-      CBORMapper.builder()
-          .addModule(new JavaTimeModule())
-          .annotationIntrospector(new SealedTypes())
-          .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .build();
+  private static final ObjectMapper MAPPER = newMapper();
 
   private Wire() {}
 
   public static byte[] encode(Object value) {
+    return encode(value, MAPPER.writer());
+  }
+
+  /** Throws {@link IllegalArgumentException} if the bytes are no such record. */
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    return decode(bytes, type, MAPPER.readerFor(type));
+  }
+
+  static ObjectMapper newMapper() {
+    return CBORMapper.builder()
+        .addModule(new JavaTimeModule())
+        .annotationIntrospector(new SealedTypes())
+        .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+        .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .build();
+  }
+
+  static byte[] encode(Object value, ObjectWriter writer) {
     try {
-      return MAPPER.writeValueAsBytes(value);
+      return writer.writeValueAsBytes(value);
     } catch (IOException notPlainData) {
       throw new IllegalArgumentException(notPlainData);
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if the bytes are no such record. */
-  public static <T> T decode(byte[] bytes, Class<T> type) {
+  static <T> T decode(byte[] bytes, Class<T> type, ObjectReader reader) {
     try {
-      T value = MAPPER.readValue(bytes, type);
+      T value = reader.readValue(bytes);
       if (value == null) {
         throw new IllegalArgumentException("no " + type.getSimpleName());
       }

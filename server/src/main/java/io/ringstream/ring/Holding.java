@@ -23,13 +23,14 @@ import org.slf4j.LoggerFactory;
  * and scrubs the file.
  */
 final class Holding {
-  static final int SLICE_BYTES = 512 * 1024;
+  static final int SLICE_BYTES = 256 * 1024;
+
   private static final Logger LOG = LoggerFactory.getLogger(Holding.class);
   private static final long TICK_MILLIS = 250;
   private static final long FOLLOW_MILLIS = 20_000;
 
   /** Between a standby's steps. It has all the time in the world, and the ring has not. */
-  private static final long STANDBY_REST_MILLIS = 4;
+  private static final long STANDBY_REST_MILLIS = 2;
 
   private final Site site;
   private final int index;
@@ -328,7 +329,7 @@ final class Holding {
     if (scrubbed == null) {
       return;
     }
-    Journal.Frames frames = journal.read(scrubbed, journal.end().bytes(), 2 * SLICE_BYTES);
+    Journal.Frames frames = journal.read(scrubbed, journal.end().bytes(), 4 * SLICE_BYTES);
     scrubbed = frames.bytes().length > 0 ? frames.end() : null;
     if (scrubbed == null && !frames.end().equals(journal.end())) {
       if (station != null) {

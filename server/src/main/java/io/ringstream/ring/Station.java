@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class Station {
   private final Stage stage;
   private final TreeMap<Long, Parcel> inbox = new TreeMap<>();
   private final Deque<Parcel> outbox = new ArrayDeque<>();
+  private @Nullable Bundle spent;
   private long nextTurn;
   private long forwarded;
   private boolean loaded;
@@ -127,7 +129,8 @@ final class Station {
     nextTurn++;
     var onward = new ArrayList<byte[]>();
     for (byte[] bytes : parcel.bundles()) {
-      Bundle bundle = Bundle.decode(bytes);
+      Bundle bundle = spent == null ? Bundle.decode(bytes) : Bundle.decode(bytes, spent);
+      spent = bundle;
       stage.pass(bundle);
       if (bundle.links() > 0) {
         onward.add(bundle.encode());
