@@ -4,6 +4,8 @@ import io.ringstream.config.MemoryBudget;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
+import io.ringstream.plan.Rooms;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +24,7 @@ final class Posts {
   static Optional<Post> host(Plan plan, Roster roster, Generation generation, int stage) {
     Post old = stage < generation.posts().size() ? generation.posts().get(stage) : null;
     List<Integer> holders = old == null ? List.of() : old.holders();
+    Collection<Integer> standbys = Rooms.of(plan).standbys().values();
     Comparator<Integer> preference =
         Comparator.<Integer, Boolean>comparing(roster::isSuspect)
             .thenComparing(
@@ -34,6 +37,7 @@ final class Posts {
             .thenComparing(node -> !holders.contains(node))
             .thenComparingLong(node -> hosted(List.of(generation), node, old))
             .thenComparingLong(node -> hosted(plan.generations(), node, old))
+            .thenComparing(standbys::contains)
             .thenComparing(node -> plan.control().target().contains(node));
     return plan.workers().stream()
         .filter(
@@ -54,7 +58,10 @@ final class Posts {
             });
   }
 
-  /** Tops a stage's keepers up from the living nodes that hold the fewest journals. */
+  /**
+   * Tops a stage's keepers up from the living nodes that hold the fewest journals. A keeper may
+   * become the host, so control's members come last.
+   */
   static Post withAllKeepers(Plan plan, Roster roster, Post post) {
     if (post.holders().size() >= Plan.COPIES) {
       return post;
@@ -63,11 +70,12 @@ final class Posts {
         plan.workers().stream()
             .filter(node -> roster.isUp(node) && !post.holders().contains(node))
             .sorted(
-                Comparator.comparingLong(
-                    node ->
-                        posts(plan.generations())
-                            .filter(other -> other.holders().contains(node))
-                            .count()))
+                Comparator.<Integer>comparingLong(
+                        node ->
+                            posts(plan.generations())
+                                .filter(other -> other.holders().contains(node))
+                                .count())
+                    .thenComparing(node -> plan.control().target().contains(node)))
             .limit(Plan.COPIES - post.holders().size());
     return new Post(
         post.host(), post.incarnation(), Stream.concat(post.keepers().stream(), more).toList());

@@ -12,12 +12,15 @@ final class Throttle {
   private static final long MIN_LAG_LINKS = 250_000;
 
   /** Enough for a run that the atlas will thin. With less, a slow ring would never get its help. */
-  private static final long MIN_LAG_LINKS_A_SHARD = 32_000;
+  private static final long RUN_LINKS = 32_000;
+
+  /** But not so long that questions would give up waiting. */
+  private static final double MAX_RUN_SECONDS = 1.5;
 
   private static final long LAG_MILLIS = 1_000;
   private static final double SHARE_WHILE_BEHIND = 0.25;
 
-  private final long minLagLinks;
+  private final int shards;
   private long lastFed = -1;
   private long lastSaved;
   private long lastMillis;
@@ -26,7 +29,7 @@ final class Throttle {
   private long credit = UNLIMITED;
 
   Throttle(int shards) {
-    this.minLagLinks = Math.max(MIN_LAG_LINKS, MIN_LAG_LINKS_A_SHARD * shards);
+    this.shards = shards;
   }
 
   /** For all shards together. */
@@ -45,7 +48,8 @@ final class Throttle {
     recentLinks =
         recentLinks * Math.exp(-(double) Math.max(0, nowMillis - lastMillis) / LAG_MILLIS)
             + progress;
-    long limit = Math.max(minLagLinks, (long) recentLinks);
+    long runs = Math.min(RUN_LINKS * shards, (long) (MAX_RUN_SECONDS * recentLinks));
+    long limit = Math.max(MIN_LAG_LINKS, Math.max(runs, (long) recentLinks));
     long headroom = limit - (saved - fed);
     allowance =
         headroom > 0

@@ -45,7 +45,11 @@ public record Checkpoint(
   }
 
   public long groups() {
-    return entities() - stages.stream().mapToLong(Tally::joins).sum();
+    return entities() - joins();
+  }
+
+  public long joins() {
+    return stages.stream().mapToLong(Tally::joins).sum();
   }
 
   public long largest() {

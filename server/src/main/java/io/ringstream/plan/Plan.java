@@ -106,11 +106,12 @@ public record Plan(
     return Math.max(1, workers().size() - 1);
   }
 
-  /** The nodes that have a sheet of that layout's atlas. Only the newest generation has one. */
+  /** The nodes that have a sheet of that layout's atlas. */
   public List<Integer> sheetHosts(LayoutId layout) {
-    return generations().getLast().layoutId().equals(layout)
-        ? Rooms.of(this).sheetHosts()
-        : List.of();
+    return Rooms.of(this).sheets().entrySet().stream()
+        .filter(sheet -> sheet.getValue().equals(layout))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public List<Generation> generations() {

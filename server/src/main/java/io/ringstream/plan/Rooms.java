@@ -13,13 +13,18 @@ import java.util.TreeSet;
  * node gives them up as soon as a plan needs the room.
  *
  * @param standbys for the serving generation's stages, the keeper that holds each ready, if any
- * @param sheetHosts the nodes with a sheet of the newest generation's atlas
+ * @param sheets for each node with a sheet, whose atlas it belongs to
  */
-public record Rooms(Map<Integer, Integer> standbys, List<Integer> sheetHosts) {
+public record Rooms(Map<Integer, Integer> standbys, Map<Integer, LayoutId> sheets) {
   /**
    * Standbys leave a cut this share of the nodes. Without an atlas, a large one would take hours.
    */
   private static final int SHEETS_ONE_IN = 3;
+
+  /** During a cut, the serving head keeps the sheets of this share of a large cluster's nodes. */
+  private static final int SERVING_ONE_IN = 5;
+
+  private static final int LARGE_CLUSTER_NODES = 16;
 
   public static Rooms of(Plan plan) {
     var free = new TreeMap<Integer, Integer>();
@@ -53,6 +58,11 @@ public record Rooms(Map<Integer, Integer> standbys, List<Integer> sheetHosts) {
         }
       }
     }
-    return new Rooms(standbys, List.copyOf(sheetHosts));
+    var sheets = new TreeMap<Integer, LayoutId>();
+    for (int node : sheetHosts) {
+      boolean staysServing = free.size() >= LARGE_CLUSTER_NODES && node % SERVING_ONE_IN == 0;
+      sheets.put(node, (staysServing ? plan.serving() : plan.generations().getLast()).layoutId());
+    }
+    return new Rooms(standbys, sheets);
   }
 }

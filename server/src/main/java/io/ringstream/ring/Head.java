@@ -34,9 +34,13 @@ import org.jspecify.annotations.Nullable;
  * and questions, and it alone knows which point in the stream each parcel stands for.
  */
 final class Head {
-  private static final long WINDOW_BYTES = 12 << 20;
+  // What may be on its way at once. A longer ring holds more, and more shards are asked at once.
+  private static final long WINDOW_BYTES = 10 << 20;
+  private static final long WINDOW_BYTES_A_STAGE = 1 << 20;
+  private static final long WINDOW_BYTES_A_SHARD = 1 << 18;
+  private static final long MAX_WINDOW_BYTES = 44 << 20;
 
-  private static final int WINDOW_PARCELS = 128;
+  private static final int WINDOW_PARCELS = 256;
   private static final long FULL_PARCEL_BYTES = 256 * 1024;
   private static final long POLL_PATIENCE_MILLIS = 2_000;
   private static final long TICK_MILLIS = 100;
@@ -47,6 +51,7 @@ final class Head {
   private final LayoutId layout;
   private final List<String> mutes;
   private final Consumer<Parcel> firstStage;
+  private final Redundancy redundancy;
   private final Pump pump;
   private final Questions questions;
   private final List<Tracing> tracings = new ArrayList<>();
@@ -66,7 +71,7 @@ final class Head {
   private record Tracing(List<Sighting> sightings, CompletableFuture<Traced> reply) {}
 
   private record Underway(
-      Checkpoint point, long bytes, List<Question> questions, List<Tracing> tracings) {}
+      Checkpoint point, long links, long bytes, List<Question> questions, List<Tracing> tracings) {}
 
   Head(Site site, Plan plan, Generation generation, Consumer<Parcel> firstStage) {
     this.site = site;
@@ -75,7 +80,8 @@ final class Head {
     this.mutes =
         plan.mutes(generation.ordersThrough()).stream().map(mute -> mute.terms().id()).toList();
     this.firstStage = firstStage;
-    this.pump = new Pump(site, generation, this::proceed);
+    this.redundancy = new Redundancy(generation.base());
+    this.pump = new Pump(site, generation, redundancy, this::proceed);
     this.questions = new Questions(generation);
     this.lastExact = generation.base();
     this.lastSent = generation.base();
@@ -111,6 +117,7 @@ final class Head {
     underwayBytes -= sent.bytes();
     lastMovementMillis = site.loop().nowMillis();
     Checkpoint point = sent.point().withStages(parcel.tallies());
+    redundancy.returned(sent.links(), point);
     if (parcel.sequence() > lastReturned) {
       lastReturned = parcel.sequence();
       progress = point;
@@ -164,11 +171,19 @@ final class Head {
           && !generation.isFull()) {
         pump.aimAt(newest);
       } else {
-        pump.pull(WINDOW_BYTES - underwayBytes, newest != null && newest.role() == Role.SERVING);
+        pump.pull(windowBytes() - underwayBytes, newest != null && newest.role() == Role.SERVING);
         questions.expire(now);
         return;
       }
     }
+  }
+
+  private long windowBytes() {
+    int stages = progress == null ? 0 : progress.stages().size();
+    int shards = lastSent.positions().length;
+    return Math.min(
+        MAX_WINDOW_BYTES,
+        WINDOW_BYTES + stages * WINDOW_BYTES_A_STAGE + shards * WINDOW_BYTES_A_SHARD);
   }
 
   private void send(List<Question> boarding) {
@@ -185,7 +200,8 @@ final class Head {
       lastMovementMillis = site.loop().nowMillis();
     }
     lastSent = load.point();
-    underway.put(nextSequence, new Underway(load.point(), load.bytes(), boarding, traced));
+    underway.put(
+        nextSequence, new Underway(load.point(), load.links(), load.bytes(), boarding, traced));
     underwayBytes += load.bytes();
     Census census =
         boarding.stream().anyMatch(question -> question.ask.wantsShape()) ? Census.blank() : null;

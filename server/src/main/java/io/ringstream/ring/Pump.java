@@ -25,11 +25,15 @@ final class Pump {
   /** A shard that is further ahead than this is read as history, even for the serving ring. */
   private static final long MAX_LIVE_LINKS = 4_000_000;
 
+  /** So many links are a backlog, which any copy has had time to store. */
+  private static final long BACKLOG_LINKS = 16_384;
+
   private static final long SHARE_LINKS = 2_000_000;
 
   private final Site site;
   private final LayoutId layout;
   private final Runnable onProgress;
+  private final Redundancy redundancy;
   private final long[] positions;
   private final boolean[] busy;
   private final int[] failures;
@@ -38,15 +42,17 @@ final class Pump {
   private long watermark;
   private long links;
   private long dropped;
+  private long heldLinks;
   private long heldBytes;
   private long expectedBytes;
   private int nextShard;
   private boolean closed;
 
   /** Bundles, and the point that the ring will have reached once it has taken them in. */
-  record Load(List<byte[]> bundles, long bytes, Checkpoint point) {}
+  record Load(List<byte[]> bundles, long links, long bytes, Checkpoint point) {}
 
-  Pump(Site site, Generation generation, Runnable onProgress) {
+  Pump(Site site, Generation generation, Redundancy redundancy, Runnable onProgress) {
+    this.redundancy = redundancy;
     Checkpoint base = generation.base();
     this.site = site;
     this.layout = generation.layoutId();
@@ -100,9 +106,11 @@ final class Pump {
     var load =
         new Load(
             bundles,
+            heldLinks,
             heldBytes,
             new Checkpoint(watermark, positions.clone(), links, dropped, List.of()));
     bundles = new ArrayList<>();
+    heldLinks = 0;
     heldBytes = 0;
     return load;
   }
@@ -121,25 +129,25 @@ final class Pump {
     List<Integer> holders = plan.placement(shard).holders();
     long from = positions[shard];
     boolean live = serving && end - from <= MAX_LIVE_LINKS;
-    List<Integer> idle =
-        live ? holders : holders.stream().filter(node -> !isAtAnEnd(plan, node)).toList();
+    boolean viaAtlas = !live || redundancy.isWorthThinning();
+    List<Integer> idle = holders.stream().filter(node -> !isAtAnEnd(plan, node)).toList();
     if (idle.isEmpty()
         || idle.contains(leader)
         || failures[shard] > 0
-        || end - from < SHARE_LINKS / 16) {
+        || end - from < BACKLOG_LINKS) {
       int turn = Math.max(0, holders.indexOf(leader)) + failures[shard];
-      feed(holders.get(turn % holders.size()), new Feed(shard, from, end, layout, live));
+      feed(holders.get(turn % holders.size()), new Feed(shard, from, end, layout, live, viaAtlas));
     } else {
       long share = from / SHARE_LINKS;
+      long to = Math.min(end, (share + 1) * SHARE_LINKS);
       feed(
-          idle.get((int) (share % idle.size())),
-          new Feed(shard, from, Math.min(end, (share + 1) * SHARE_LINKS), layout, false));
+          idle.get((int) (share % idle.size())), new Feed(shard, from, to, layout, live, viaAtlas));
     }
   }
 
   private static boolean isAtAnEnd(Plan plan, int node) {
-    return plan.generations().getLast().head() == node
-        || plan.generations().getLast().builder() == node;
+    return plan.generations().stream()
+        .anyMatch(ring -> ring.head() == node || ring.builder() == node);
   }
 
   private void feed(int source, Feed request) {
@@ -170,6 +178,7 @@ final class Pump {
     links += fed.links();
     dropped += fed.dropped();
     bundles.addAll(fed.bundles());
+    heldLinks += fed.bundled();
     heldBytes += fed.bundles().stream().mapToLong(bundle -> bundle.length).sum();
     site.counters().add(Metric.LINKS_ENTERED_TOTAL, fed.bundled());
     noteArrival();

@@ -158,7 +158,7 @@ public final class Ring {
     int self = site.endpoint().self();
     var held = new LinkedHashMap<StageId, Holding>();
     var hosted = new ArrayList<Holding>();
-    Map<Integer, Integer> standbys = Rooms.of(plan).standbys();
+    Rooms rooms = Rooms.of(plan);
     for (Generation generation : plan.generations()) {
       for (int index = 0; index < generation.posts().size(); index++) {
         Post post = generation.posts().get(index);
@@ -170,7 +170,8 @@ public final class Ring {
                   ? holding
                   : new Holding(site, folder.resolve(id.fileName()), generation, index, scrubEvery);
           boolean standsBy =
-              generation.id() == plan.serving().id() && Objects.equals(standbys.get(index), self);
+              generation.id() == plan.serving().id()
+                  && Objects.equals(rooms.standbys().get(index), self);
           holding.release(
               generation,
               hosts(post)
@@ -187,7 +188,7 @@ public final class Ring {
     holdings.clear();
     holdings.putAll(held);
     deleteOtherJournals();
-    spare.arrange(plan);
+    spare.arrange(rooms);
     hosted.forEach(Holding::host);
     arrangeHeads(plan);
     arrangedVersion = plan.version();

@@ -4,7 +4,7 @@ import io.ringstream.forest.Sheet;
 import io.ringstream.forest.Stage;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.LayoutId;
-import io.ringstream.plan.Plan;
+import io.ringstream.plan.Rooms;
 import io.ringstream.shard.ShardMessages.Consult;
 import io.ringstream.shard.ShardMessages.Consulted;
 import java.util.Objects;
@@ -46,9 +46,8 @@ final class SpareRoom {
   }
 
   /** Comes before the plan's stages are opened, since one of them may need the room. */
-  void arrange(Plan plan) {
-    LayoutId newest = plan.generations().getLast().layoutId();
-    LayoutId next = plan.sheetHosts(newest).contains(site.endpoint().self()) ? newest : null;
+  void arrange(Rooms rooms) {
+    LayoutId next = rooms.sheets().get(site.endpoint().self());
     if (!Objects.equals(layout, next)) {
       clear();
     }

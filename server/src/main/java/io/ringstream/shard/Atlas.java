@@ -62,7 +62,7 @@ final class Atlas {
 
   /** Thins the stretches that answer the request, and tells the sheets of the ones before. */
   CompletableFuture<Void> thin(Feed request, List<Stretch> run) {
-    if (Stretch.labels(run) < runLabels / 8) {
+    if (!request.viaAtlas() || Stretch.labels(run) < runLabels / 16) {
       return completedFuture(null);
     }
     Plan plan = briefing.plan();

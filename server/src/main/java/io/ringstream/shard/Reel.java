@@ -1,6 +1,7 @@
 package io.ringstream.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
@@ -87,20 +88,26 @@ final class Reel {
   private CompletableFuture<List<Stretch>> extend(
       List<Stretch> run, Feed request, long untilMillis) {
     return loop.submit(
-        () -> {
-          if (closed) {
-            throw PeerFailure.declined("a later request has taken its place");
-          }
-          Stretch next = reader.apply(request);
-          run.add(next);
-          boolean enough =
-              next.reached() == request.to()
-                  || Stretch.labels(run) >= runLabels
-                  || run.size() == MAX_RUN_STRETCHES
-                  || loop.nowMillis() >= untilMillis;
-          return enough
-              ? completedFuture(run)
-              : extend(run, request.startingAt(next.reached()), untilMillis);
-        });
+            () -> {
+              if (closed) {
+                throw PeerFailure.declined("a later request has taken its place");
+              }
+              Stretch next = reader.apply(request);
+              run.add(next);
+              boolean enough =
+                  next.reached() == request.to()
+                      || Stretch.labels(run) >= runLabels
+                      || run.size() == MAX_RUN_STRETCHES
+                      || loop.nowMillis() >= untilMillis;
+              return enough
+                  ? completedFuture(run)
+                  : extend(run, request.startingAt(next.reached()), untilMillis);
+            })
+        // A copy that is behind, or has a gap, hands over what it has.
+        .exceptionallyCompose(
+            failure ->
+                !run.isEmpty() && PeerFailure.cause(failure) instanceof PeerFailure
+                    ? completedFuture(run)
+                    : failedFuture(failure));
   }
 }

@@ -29,13 +29,14 @@ public final class ShardMessages {
    * before that position is in its ring.
    *
    * @param live answers wait for these links; otherwise they are history, and give way
+   * @param viaAtlas it is worth while to consult the atlas about a long run
    */
-  public record Feed(int shard, long from, long to, LayoutId layout, boolean live)
+  public record Feed(int shard, long from, long to, LayoutId layout, boolean live, boolean viaAtlas)
       implements Request<Fed> {
     public static final int MAX_LINKS = 16_384;
 
     Feed startingAt(long position) {
-      return new Feed(shard, position, to, layout, live);
+      return new Feed(shard, position, to, layout, live, viaAtlas);
     }
 
     @Override

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class ThrottleTest {
   private static final long ROUND_MILLIS = 20;
 
-  private final Throttle throttle = new Throttle(8);
+  private Throttle throttle = new Throttle(8);
   private long saved;
   private long fed;
   private long nowMillis;
@@ -23,6 +23,14 @@ class ThrottleTest {
     run(60, 5_000_000, 1_000_000);
     assertThat(saved - fed).isBetween(500_000L, 1_100_000L);
     assertThat(fed).isGreaterThan(55_000_000);
+  }
+
+  @Test
+  void manyShardsMayBeFurtherAheadButNotSoFarThatQuestionsGiveUp() {
+    throttle = new Throttle(64);
+    run(60, 5_000_000, 400_000);
+
+    assertThat(saved - fed).isBetween(500_000L, 700_000L);
   }
 
   @Test

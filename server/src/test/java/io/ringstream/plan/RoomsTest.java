@@ -27,7 +27,7 @@ class RoomsTest {
 
   @Test
   void standbysLeaveACutRoomForItsAtlas() {
-    assertThat(Rooms.of(plan(NODES - 1, 1)).sheetHosts()).hasSize(NODES / 3);
+    assertThat(Rooms.of(plan(NODES - 1, 1)).sheets()).hasSize(NODES / 3);
   }
 
   @Test
@@ -42,7 +42,8 @@ class RoomsTest {
                 .map(Post::host);
 
         assertThat(
-                Stream.of(hosts, rooms.standbys().values().stream(), rooms.sheetHosts().stream())
+                Stream.of(
+                        hosts, rooms.standbys().values().stream(), rooms.sheets().keySet().stream())
                     .flatMap(nodes -> nodes)
                     .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
                     .values())
