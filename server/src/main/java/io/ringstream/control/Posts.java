@@ -38,7 +38,9 @@ final class Posts {
             .thenComparingLong(node -> hosted(List.of(generation), node, old))
             .thenComparingLong(node -> hosted(plan.generations(), node, old))
             .thenComparing(standbys::contains)
-            .thenComparing(node -> plan.control().target().contains(node));
+            .thenComparing(node -> plan.control().target().contains(node))
+            // Neighbours share shards, so the two generations begin at opposite ends.
+            .thenComparingInt(node -> generation.id() % 2 == 0 ? -node : node);
     return plan.workers().stream()
         .filter(
             node ->

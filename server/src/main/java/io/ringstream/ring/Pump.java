@@ -131,7 +131,8 @@ final class Pump {
     boolean live = serving && end - from <= MAX_LIVE_LINKS;
     boolean viaAtlas = !live || redundancy.isWorthThinning();
     List<Integer> idle = holders.stream().filter(node -> !isAtAnEnd(plan, node)).toList();
-    if (idle.isEmpty()
+    // One copy alone would have twice its share, and hold everything up in its turn.
+    if (idle.size() < 2
         || idle.contains(leader)
         || failures[shard] > 0
         || end - from < BACKLOG_LINKS) {
