@@ -77,3 +77,18 @@ The limit on connections was kept by the event loop, but Vert.x accepts sockets 
 thread ran ahead until the process had used all its 20,000 descriptors. The next look at the disk
 failed, and the node stopped. `gateway.Turnstile` now counts sockets where they are accepted, and leaves
 callers in the kernel's queue while there are too many.
+
+## Parsing in vain
+
+The shards decide whether there is room, and they see a batch only once it is parsed. On 64 machines behind a slow
+ring, a gateway parsed 24 batches that were refused for each one that was taken. That was a fifth of every core,
+the head's too, so the overload made itself worse.
+
+| Option | Verdict |
+|---|---|
+| Refuse at random before parsing, in proportion to recent refusals | Not built: it would turn a quiet producer away as often as a flood |
+| Refuse only senders that were lately refused | Not built: with 40,000 senders who retry at another node, it would seldom know one |
+| **A window on parsed bodies, which each refusal narrows** (`gateway.Outflow`), `08d9d49` | 2 refusals for each batch taken, on the same machines. The rest wait unparsed, in the fair queue. |
+
+Its first version set the window to what was under way at a refusal. Refusals come last, a second after the batches
+that were taken, so a unit test saw it collapse to its minimum while the shards had room for twice that.

@@ -55,12 +55,18 @@ that had looked thrifty on 16 nodes had switched the atlas off:
 
 - **A run had to have 256 labels for each sheet.** But the throttle keeps the ring within a second of the shards, and
   a second of a slow ring, over 64 shards, was just less. So the ring was slow because it had no help, and had no help
-  because it was slow. The threshold is now fixed, and the throttle always allows a lag four times as long.
+  because it was slow. The threshold is now fixed, and the throttle allows more lag when there are many shards.
 - **After 32 runs that it had hardly thinned, a shard tried only one in 32,** to spare scans the cost. But every large
-  history begins like a scan, and an atlas that is told a thirty-second stays useless. That rule is gone.
+  history begins like a scan, and an atlas that is told a thirty-second stays useless. That rule is gone; the head,
+  which sees how many links join nothing, now decides.
+
+The first cure went too far. A lag of 32,000 links a shard was five seconds of a slow ring, longer than a question
+waits, and after the head's machine was destroyed in a cut there was no fresh answer for 32 s (`08d9d49`). The lag is
+now held to a second and a half of the ring's pace. That run also showed the serving head at its limit during a cut,
+having lost its atlas to the new generation; in a cluster of 16 or more it now keeps a fifth of the sheets.
 
 ## What it costs
 
 About 21 bytes an entity, a tenth of the cluster's CPU during a cut, and 24 bytes on the network for each label
-looked up and as many for each one noted. Only the newest generation has an atlas, so during a cut the serving
-head is on its own again.
+looked up and as many for each one noted. It does nothing for tree links, which all pass the head and
+every sealed stage: they are now what limits a cut.

@@ -59,3 +59,20 @@ more between runs than between options.
 - That the ring was waiting, on a window or a sync, since the cores were not busy. One core was, and that is enough.
 - That loading a stage would take 100 ns a block once it fetched ahead. It takes 190 to 230, a sixth of it the
   kernel clearing pages. That is why there are [standbys](standby.md).
+
+## The second round
+
+With [standbys](standby.md) and [the atlas](atlas.md) at work too, a scan at 900,000 links/s filled the builder's core
+again (`08d9d49`): its ring thread had 38 to 42%, and the rest went to the node's eighth of the ingest. So, in `2ce2eaf`:
+
+- **Its shard's backlog is read by the other two copies.** That took its feed thread from 8% to 1 or 2.
+- **The head switches the atlas off** while four in five links that enter are tree links (`ring.Redundancy`). Unlike a
+  shard, it knows, and it switches it on again by the same measure.
+- **Bundles and journals are no longer copied to be sent.** A head allocated 256 MB/s at 700,000 links/s, and a node
+  without a stage 51. Most of the difference was copies made by the encoder and by reading the journal (`net.Message`).
+
+Single runs of these steps could not be told apart: the same code took 47 and 74 core-seconds for one cut, an hour
+apart, on the shared machine. Only the alternating runs count.
+
+Not built: moving a shard's leadership off the builder, which would change hands every 23 s in a scan; and keepers that
+copy from each other, which would halve what the builder sends.

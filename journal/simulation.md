@@ -49,6 +49,9 @@ Each was planted in a copy of the source, and seeds were run from 1 upwards. The
 | The head's read of control needs no commit | 163 | an answer below the watermark that it had to reach |
 | A retry is not looked up when it is applied | 2 | two watermarks for one batch |
 | A purge rewrites nothing | 1 | a wrong `dropped` in a later cut |
+| A sheet of the atlas outlives its layout | 35 | |
+| The atlas is told of links before the ring has them | 22 | |
+| A full ring keeps a builder that is ahead of its checkpoint | 6 | |
 
 The missing read went unnoticed for several minutes of seeds at first. It needs the head and a deposed leader on the same side of a partition,
 for long enough that the other side moves on. So there is now a fault that cuts off exactly those two, and a deposed leader may hold on for 12 s.

@@ -20,3 +20,9 @@ warming up. So only the difference means something, and it is rough.
 That is 7% more CPU. BoringSSL was not tried: it would add a native library, and memory that the
 budget cannot count. An idle TLS connection holds 8.6 KB of heap (measured with 1,000 of them). Each
 is allowed 40 KB, for records that have half arrived; a first guess of 48 left a 2 GB node short of 2,500.
+
+## Clocks
+
+The first run of the whole fault suite with TLS failed in one test of clocks. Certificates were dated a day back, so
+a node set 30 or 200 hours behind took them all for not yet valid. Its old connections went on working, and the cluster
+stopped only when new ones were needed after a kill. They are now dated 60 days back.
