@@ -40,6 +40,15 @@ public record Generation(
     return isFull() && base.watermark() < floor;
   }
 
+  /**
+   * Whether a stage may keep what it did after the base, in that earlier layout. The builder may:
+   * all of that is below the floor and came through the same sealed stages, so the same links will
+   * only find their work done. But a full ring answers at its base, and must stand exactly there.
+   */
+  public boolean mayBeAhead(int stage, long earlierLayout) {
+    return stage == base.stages().size() - 1 && layout == earlierLayout + 1 && !isFull();
+  }
+
   public int head() {
     return posts.isEmpty() ? PeerFailure.NOBODY : posts.getFirst().host();
   }

@@ -155,7 +155,9 @@ final class Head {
 
   /** Does all that can be done now: sends what is ready, and asks for more. */
   private void proceed() {
-    while (!stopped && underway.size() < WINDOW_PARCELS) {
+    // What was asked for before the window filled must not pile up into one huge parcel.
+    while (!stopped
+        && (underway.size() < WINDOW_PARCELS || pump.heldBytes() >= FULL_PARCEL_BYTES)) {
       long now = site.loop().nowMillis();
       List<Question> boarding =
           pump.isAtRest() ? questions.board(pump.watermark(), now) : List.of();

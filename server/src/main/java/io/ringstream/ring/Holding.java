@@ -174,18 +174,9 @@ final class Holding {
     journal.close();
   }
 
-  /**
-   * The builder may be ahead of the base. All that it has joined since is below the layout's floor
-   * and came through the same sealed stages, so the same links will only find their work done. But
-   * a full ring answers at its base, and must stand exactly there.
-   */
   private boolean mayStartAt(Extent end, long reachedInLayout) {
     Extent base = generation.base().extent(index);
-    boolean mayBeAhead =
-        index == generation.base().stages().size() - 1
-            && generation.layout() == reachedInLayout + 1
-            && !generation.isFull();
-    return mayBeAhead ? journal.holds(base) : end.equals(base);
+    return generation.mayBeAhead(index, reachedInLayout) ? journal.holds(base) : end.equals(base);
   }
 
   private Standby newStandby() {

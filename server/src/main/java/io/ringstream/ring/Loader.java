@@ -1,9 +1,12 @@
 package io.ringstream.ring;
 
+import io.ringstream.control.ControlMessages.Broken;
 import io.ringstream.control.ControlMessages.Lost;
 import io.ringstream.forest.Extent;
 import io.ringstream.forest.Journal;
 import io.ringstream.forest.Stage;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Request;
 import io.ringstream.plan.Generation;
 import io.ringstream.ring.RingMessages.Copied;
 import io.ringstream.ring.RingMessages.Recover;
@@ -130,6 +133,11 @@ final class Loader {
 
   private void lost(String why) {
     LOG.warn("Stage {} of generation {} cannot be loaded: {}", index, generation.id(), why);
-    site.insist(new Lost(generation.layoutId()), () -> !station.isClosed(), _ -> {});
+    // What a standby had beyond the base is not needed: the next layout loads only the base.
+    Request<Request.Done> report =
+        target.equals(generation.base().extent(index))
+            ? new Lost(generation.layoutId())
+            : new Broken(generation.layoutId(), PeerFailure.NOBODY);
+    site.insist(report, () -> !station.isClosed(), _ -> {});
   }
 }

@@ -36,6 +36,7 @@ final class Reel {
   /** The request that would follow on from the last reply; none while one is being served. */
   private @Nullable Feed expected;
 
+  private long usedMillis;
   private boolean closed;
 
   Reel(Loop loop, Atlas atlas, Function<Feed, Stretch> reader, int runLabels) {
@@ -49,7 +50,12 @@ final class Reel {
     return request.equals(expected);
   }
 
+  long idleMillis() {
+    return loop.nowMillis() - usedMillis;
+  }
+
   CompletableFuture<Fed> feed(Feed request) {
+    usedMillis = loop.nowMillis();
     expected = null;
     if (!ready.isEmpty()) {
       return completedFuture(handOut(request));
@@ -66,14 +72,14 @@ final class Reel {
   }
 
   /** Ends this one, and begins again with what it had yet to tell the atlas. */
-  Reel replacement() {
+  Reel replacement(int nextRunLabels) {
     closed = true;
-    return new Reel(loop, atlas, reader, runLabels);
+    return new Reel(loop, atlas, reader, nextRunLabels);
   }
 
   private Fed handOut(Feed request) {
     var stretches = new ArrayList<Stretch>();
-    while (!ready.isEmpty() && Stretch.labels(stretches) < Math.min(REPLY_LABELS, runLabels / 4)) {
+    while (!ready.isEmpty() && Stretch.labels(stretches) <= Math.min(REPLY_LABELS, runLabels / 4)) {
       stretches.add(ready.remove());
     }
     expected = request.startingAt(stretches.getLast().reached());

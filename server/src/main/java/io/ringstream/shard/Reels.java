@@ -2,6 +2,7 @@ package io.ringstream.shard;
 
 import io.ringstream.net.Endpoint;
 import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import java.util.HashMap;
@@ -12,6 +13,9 @@ import java.util.function.IntFunction;
 
 /** One loop's reels: one for each shard and generation that it has been asked to feed. */
 final class Reels {
+  /** A reel holds some megabytes, and one that is not asked has done, or has been passed over. */
+  private static final long IDLE_MILLIS = 10_000;
+
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final IntFunction<ShardMachine> copies;
@@ -32,9 +36,11 @@ final class Reels {
     this.copies = copies;
     this.reader = reader;
     this.runLabels = runLabels;
-    briefing.watch(
-        endpoint.loop(),
-        plan -> reels.keySet().removeIf(key -> plan.generation(key.generation()).isEmpty()));
+    endpoint
+        .loop()
+        .every(
+            IDLE_MILLIS / 2,
+            () -> reels.values().removeIf(reel -> reel.idleMillis() > IDLE_MILLIS));
   }
 
   /** Any thread may call. */
@@ -43,16 +49,18 @@ final class Reels {
   }
 
   private Reel reelFor(Feed request) {
+    // A node that feeds more shards than usual has no more memory for them.
+    int labels = runLabels * Plan.COPIES / Math.max(Plan.COPIES, reels.size());
     return reels.compute(
         new Key(request.shard(), request.layout().generation()),
         (key, last) ->
             last == null
-                ? newReel(key.shard())
-                : last.expects(request) ? last : last.replacement());
+                ? newReel(key.shard(), labels)
+                : last.expects(request) ? last : last.replacement(labels));
   }
 
-  private Reel newReel(int shard) {
+  private Reel newReel(int shard, int labels) {
     var atlas = new Atlas(endpoint, briefing, () -> copies.apply(shard).store().end(), runLabels);
-    return new Reel(endpoint.loop(), atlas, reader, runLabels);
+    return new Reel(endpoint.loop(), atlas, reader, labels);
   }
 }
