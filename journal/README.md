@@ -24,6 +24,7 @@ failed, and the wrong guesses. Where an option was only reasoned about, the entr
 - [Keeping up with a scan](scans.md)
 - [The sieve](sieve.md) and [the atlas](atlas.md)
 - [Admitting requests at the gateway](admission.md)
+- [Forty thousand small senders](swarm.md), which is not solved
 
 **Sensors, analysts and operators**
 

@@ -70,3 +70,11 @@ having lost its atlas to the new generation; in a cluster of 16 or more it now k
 About 21 bytes an entity, a tenth of the cluster's CPU during a cut, and 24 bytes on the network for each label
 looked up and as many for each one noted. It does nothing for tree links, which all pass the head and
 every sealed stage: they are now what limits a cut.
+
+## What is left
+
+On 64 machines a cut of 1.2 billion links fell from 499 s to 234 (`08d9d49`), and the head is no longer busy with
+repeats: 1.2 to 1.6 links enter for each tree link. But those histories have an entity for every eleven links, and
+each new entity crosses the head and every sealed stage, at 0.4 to 0.7 million a second on such machines. Sending a
+link to the builder directly, when it is known that no sealed stage has its new end, would end that. It needs
+sheets that never forget, and has not been built.
