@@ -11,6 +11,7 @@ import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Rule;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -27,22 +28,39 @@ class FailingDiskIT {
     try (var drill = new Drill(clusters, spec, grind)) {
       drill.recorder.hireAnalysts(4);
       drill.recorder.sendUpTo(1, Pace.of(60_000).withoutProbes());
-      Status full =
-          drill.awaitStatus(
-              "a full disk", status -> status.warnings().toString().contains("is full, so"));
+      Status full = drill.awaitStatus("a full disk", FailingDiskIT::hasFullDisk);
       drill.watch(Drill.VIGIL.dividedBy(2), () -> drill.recorder.audit(Freshness.FRESH));
 
-      Instruction cut =
-          Instruction.cut("room", Rule.seenBy(3).negate().and(Rule.seenBy(4).negate()));
-      drill.carryOut(cut);
-      drill.awaitPurged(cut);
+      makeRoom(drill, "room");
       drill.awaitStatus("room for more", status -> status.linksSaved() > full.linksSaved() * 5 / 4);
+      // Batches fell due all the while, and after a slow cut there are enough to fill the disks
+      // again.
+      CompletableFuture<Void> sent = CompletableFuture.runAsync(drill.recorder::stopSending);
+      for (int round = 2; !sent.isDone(); round++) {
+        drill.awaitStatus(
+            "the last batch, or a full disk", status -> sent.isDone() || hasFullDisk(status));
+        if (!sent.isDone()) {
+          makeRoom(drill, "room-" + round);
+        }
+      }
+      sent.join();
+
       History history = drill.finish();
       assertThat(history.exchanges())
           .anyMatch(
               exchange ->
                   exchange.reply().status() == 429 && exchange.reply().code().equals("disk_full"));
     }
+  }
+
+  private static boolean hasFullDisk(Status status) {
+    return status.warnings().toString().contains("is full, so");
+  }
+
+  private static void makeRoom(Drill drill, String id) {
+    Instruction cut = Instruction.cut(id, Rule.seenBy(3).negate().and(Rule.seenBy(4).negate()));
+    drill.carryOut(cut);
+    drill.awaitPurged(cut);
   }
 
   @Test
