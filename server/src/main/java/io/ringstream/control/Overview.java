@@ -104,11 +104,6 @@ record Overview(
     boolean running =
         watch.progress(generation).isPresent()
             && (!serving || watch.stoodAt(generation) >= generation.floor());
-    double fill =
-        Math.min(
-            1,
-            stages.stream().mapToLong(Status.Stage::blocks).sum()
-                / (double) roster.room(state.plan()));
     return new Status.Generation(
         generation.id(),
         serving,
@@ -117,8 +112,18 @@ record Overview(
             ? Status.RingState.FULL
             : running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
         Math.max(0, Math.max(watch.stoodAt(generation), generation.base().watermark())),
-        generation.isFull() ? 1 : fill,
+        generation.isFull() ? 1 : fill(stages),
         stages);
+  }
+
+  /** 0 until a new leader has heard how much room there is, since policies cut by this figure. */
+  private double fill(List<Status.Stage> stages) {
+    Plan plan = state.plan();
+    if (plan.workers().stream().allMatch(node -> roster.lastVitals(node).isEmpty())) {
+      return 0;
+    }
+    long blocks = stages.stream().mapToLong(Status.Stage::blocks).sum();
+    return Math.min(1, blocks / (double) roster.room(plan));
   }
 
   private Checkpoint reached(Generation generation) {
