@@ -33,6 +33,8 @@ class FailingDiskIT {
 
       makeRoom(drill, "room");
       drill.awaitStatus("room for more", status -> status.linksSaved() > full.linksSaved() * 5 / 4);
+      drill.awaitWhole();
+
       // Batches fell due all the while, and after a slow cut there are enough to fill the disks
       // again.
       CompletableFuture<Void> sent = CompletableFuture.runAsync(drill.recorder::stopSending);
