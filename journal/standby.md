@@ -40,3 +40,9 @@ node that has missed a layout cannot know what lies upstream. Both load as befor
 - A standby is a cache. A new generation's stages and a third of the nodes' [sheets](atlas.md) come first, so
   during a cut of a nearly full ring some stages have none, and losing one of those takes as long as it used to.
   So does a loss in the seconds after a cut's switch, before the new standbys have loaded.
+
+## With full stages
+
+In a scan at 900,000 links/s, with 62 million blocks in the forest (`2ce2eaf`, one run each), fresh answers were back
+after 1.9 s when the head was killed, 1.1 s for a sealed stage, and 4.8 s for a builder that also led control. In that
+last run one batch waited 6.9 s for its acknowledgement, against an aim of 5. Why has not been looked into.
