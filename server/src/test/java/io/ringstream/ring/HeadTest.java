@@ -1,0 +1,78 @@
+package io.ringstream.ring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Freshness;
+import io.ringstream.config.Configs;
+import io.ringstream.config.Member;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.control.ControlClient;
+import io.ringstream.control.ControlMessages.Horizon;
+import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.forest.Label;
+import io.ringstream.metrics.Counters;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.ManualLoop;
+import io.ringstream.net.ManualPeers;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
+import io.ringstream.ring.RingMessages.Ask;
+import io.ringstream.ring.RingMessages.Parcel;
+import io.ringstream.ring.RingMessages.Returned;
+import io.ringstream.ring.RingMessages.Sighted;
+import io.ringstream.ring.RingMessages.Vantage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The head of an empty ring, whose node hears of no plan after the first. */
+class HeadTest {
+  private final ManualLoop loop = new ManualLoop();
+  private final ManualPeers peers = new ManualPeers();
+  private Head head;
+
+  @BeforeEach
+  void start(@TempDir Path data) {
+    List<Member> members = List.of(new Member(0, "127.0.0.1", 1, 2));
+    NodeConfig config = Configs.of("c", 0, members, data, Duration.ZERO, Duration.ZERO);
+    Plan plan = Plan.founding(members, new Label(1, 2));
+    var briefing = new Briefing(data.resolve("plan"));
+    briefing.adopt(Revision.of(plan, 0));
+    var endpoint = new Endpoint(peers, loop);
+    var control = new ControlClient(config, endpoint, briefing);
+    var site = new Site(endpoint, loop, briefing, control, new Counters(), 4);
+    head = new Head(site, plan, plan.serving(), parcel -> loop.execute(() -> comeBack(parcel)));
+  }
+
+  /** A path's links are tagged by that plan, so an older one would leave a tagging out. */
+  @Test
+  void anAnswerNamesThePlanOfItsOwnWatermarkThoughItsQuestionWasReadBefore() {
+    CompletableFuture<Sighted> answer = head.ask(new Ask(List.of(), false, Freshness.FRESH, 1_000));
+    loop.runFor(0);
+
+    peers.reply(Poll.class, poll -> !poll.fresh(), horizon(7, 2));
+    loop.runFor(0);
+    peers.reply(Poll.class, Poll::fresh, horizon(6, 1));
+    loop.runFor(0);
+
+    assertThat(answer).isCompleted();
+    Vantage vantage = answer.join().vantage();
+    assertThat(vantage.watermark()).isEqualTo(7);
+    assertThat(vantage.planVersion()).isEqualTo(2);
+  }
+
+  private void comeBack(Parcel parcel) {
+    head.returned(
+        new Returned(parcel.layout(), parcel.sequence(), parcel.sightings(), null, List.of()));
+  }
+
+  private static Horizon horizon(long watermark, long planVersion) {
+    return new Horizon(watermark, new long[1], new int[1], Role.SERVING, 0, planVersion);
+  }
+}

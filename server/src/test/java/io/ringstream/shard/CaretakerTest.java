@@ -1,0 +1,149 @@
+package io.ringstream.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Order;
+import io.ringstream.config.Member;
+import io.ringstream.consensus.Machine;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.consensus.Seat;
+import io.ringstream.forest.Label;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.ManualLoop;
+import io.ringstream.net.ManualPeers;
+import io.ringstream.net.Request.Done;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
+import io.ringstream.plan.Terms;
+import io.ringstream.predicate.Formula;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A copy that has lost its log, and so has set aside links that the ring once took from it. */
+class CaretakerTest {
+  private static final long FED_LINKS = 100;
+
+  private final ManualLoop loop = new ManualLoop();
+  @TempDir private Path folder;
+  private Seat<List<Outcome>, ShardMachine> seat;
+  private ShardMachine machine;
+
+  @BeforeEach
+  void startWithoutASnapshot() throws IOException {
+    Files.createFile(Files.createDirectory(folder.resolve("links")).resolve("the-last-copy"));
+    machine = new ShardMachine(folder, 1, false);
+    seat = new Seat<>(0, folder, Long.MAX_VALUE, CaretakerTest::open, loop, () -> machine);
+    seat.take(List.of(0));
+    loop.runFor(0);
+  }
+
+  @AfterEach
+  void close() {
+    machine.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TAGGING", "MUTE"})
+  void whatWasSetAsideOutlastsAnOrderThatDeletesNothing(Order.Kind kind) {
+    purgeAfter(kind, FED_LINKS);
+
+    assertThat(folder.resolve(Seat.ASIDE)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void whatWasSetAsideGoesWithACutSinceItMayHoldDroppedLinks() {
+    machine.store().skip();
+    machine.store().commit();
+
+    purgeAfter(Order.Kind.CUT, 1);
+
+    assertThat(folder.resolve(Seat.ASIDE)).doesNotExist();
+  }
+
+  private void purgeAfter(Order.Kind kind, long scopeEnd) {
+    String tag = kind == Order.Kind.TAGGING ? "tag" : null;
+    var terms = new Terms(kind, "id", "true", new Formula.Constant(true), tag, "desk", 0);
+    var done = new Directive.Done(2, 0, 0, false);
+    Plan founding = Plan.founding(List.of(new Member(0, "127.0.0.1", 1, 2)), new Label(1, 2));
+    var fed = new Checkpoint(2, new long[] {FED_LINKS}, FED_LINKS, 0, List.of());
+    Plan plan =
+        founding
+            .with(founding.serving().restartedFrom(fed))
+            .with(new Directive(1, terms, 1, new long[] {scopeEnd}, done));
+    var briefing = new Briefing(folder.resolve("plan"));
+    briefing.adopt(Revision.of(plan, 0));
+    var upkeep = new Endpoint(new ManualPeers(), loop);
+
+    new Caretaker(
+        0, folder, upkeep, briefing, seat, seat.taken().orElseThrow(), Duration.ofDays(1));
+    loop.runFor(1_000);
+
+    assertThat(machine.purgedThrough()).as("orders purged").isEqualTo(1);
+  }
+
+  private static <R> ReplicatedLog<R> open(
+      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine) {
+    machine.open(null);
+    return new LoneLog<>(machine);
+  }
+
+  /** The log of a group of one, which keeps nothing. */
+  private record LoneLog<R>(Machine<R> machine) implements ReplicatedLog<R> {
+    @Override
+    public CompletableFuture<R> append(byte[] entry) {
+      return completedFuture(machine.apply(entry));
+    }
+
+    @Override
+    public CompletableFuture<Done> erase() {
+      machine.snapshot();
+      return completedFuture(Done.DONE);
+    }
+
+    @Override
+    public boolean isLeader() {
+      return true;
+    }
+
+    @Override
+    public int leader() {
+      return 0;
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+      return true;
+    }
+
+    @Override
+    public Set<Integer> members() {
+      return Set.of(0);
+    }
+
+    @Override
+    public void steer(List<Integer> wanted, boolean firstIsReady) {}
+
+    @Override
+    public boolean isAlive() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
