@@ -1,9 +1,6 @@
 package io.ringstream.net;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
+import io.ringstream.kernel.Linux;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -28,17 +25,8 @@ public final class Deference {
 
   /** Java's own priorities do nothing on Linux, and only there is niceness a thread's own. */
   private static void giveWay() {
-    if (System.getProperty("os.name").equals("Linux")) {
-      Linker linker = Linker.nativeLinker();
-      MethodHandle nice =
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("nice"),
-              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
-      try {
-        nice.invokeExact(NICENESS);
-      } catch (Throwable impossible) {
-        throw new LinkageError("a system call could not be made", impossible);
-      }
+    if (Linux.isHere()) {
+      Linux.nice(NICENESS);
     }
   }
 }
