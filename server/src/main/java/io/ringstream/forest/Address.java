@@ -32,6 +32,11 @@ public final class Address {
     return link | DST;
   }
 
+  /** Without the end. */
+  public static long linkOf(long address) {
+    return address & ~DST;
+  }
+
   public static boolean isDst(long address) {
     return (address & DST) != 0;
   }
@@ -43,7 +48,7 @@ public final class Address {
 
   /** With the end as its lowest bit, so that the entities of nearby links have nearby numbers. */
   static long endLast(long address) {
-    return (address & ~DST) << 1 | (isDst(address) ? 1 : 0);
+    return linkOf(address) << 1 | (isDst(address) ? 1 : 0);
   }
 
   static long ofEndLast(long number) {

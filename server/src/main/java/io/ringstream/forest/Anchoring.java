@@ -44,7 +44,15 @@ public final class Anchoring {
 
   /** One for each sheet. */
   public List<byte[]> questions(Binding binding) {
-    return deal(binding, false);
+    int[] counts = new int[binding.nodes().size()];
+    for (int label = 0; label < anchors.length; label++) {
+      counts[sheetOf(label, binding)]++;
+    }
+    ByteBuffer[] out = buffers(counts, Sheet.LABEL_BYTES);
+    for (int label = 0; label < anchors.length; label++) {
+      putLabel(label, out[sheetOf(label, binding)]);
+    }
+    return Stream.of(out).map(ByteBuffer::array).toList();
   }
 
   /** A sheet that did not answer has an empty answer, and its entities count as unknown. */
@@ -52,7 +60,7 @@ public final class Anchoring {
     ByteBuffer[] in = answers.stream().map(Sheet::wrap).toArray(ByteBuffer[]::new);
     int[] setOf = new int[anchors.length];
     for (int label = 0; label < anchors.length; label++) {
-      ByteBuffer answer = in[binding.sheetOf(labels[2 * label])];
+      ByteBuffer answer = in[sheetOf(label, binding)];
       anchors[label] = answer.hasRemaining() ? answer.getLong() : Sheet.UNKNOWN;
       setOf[label] = anchors[label] == Sheet.UNKNOWN ? NONE : setOf(anchors[label]);
     }
@@ -68,11 +76,22 @@ public final class Anchoring {
     }
   }
 
-  /** For each sheet. */
+  /** One for each sheet, of only the entities whose anchor is news to it. */
   public List<byte[]> notes(Binding binding) {
-    return deal(binding, true);
+    int[] counts = new int[binding.nodes().size()];
+    for (int label = 0; label < anchors.length; label++) {
+      counts[sheetOf(label, binding)] += anchors[label] != Sheet.UNKNOWN ? 1 : 0;
+    }
+    ByteBuffer[] out = buffers(counts, Sheet.NOTE_BYTES);
+    for (int label = 0; label < anchors.length; label++) {
+      if (anchors[label] != Sheet.UNKNOWN) {
+        putLabel(label, out[sheetOf(label, binding)]).putLong(anchors[label]);
+      }
+    }
+    return Stream.of(out).map(ByteBuffer::array).toList();
   }
 
+  /** As in {@link Sieve#thin}, but sets have anchors, and the atlas learns of them only later. */
   private BitSet redundant(Bundle bundle, int[] setOf, int first) {
     var redundant = new BitSet(bundle.linkCount);
     for (int link = 0; link < bundle.linkCount; link++) {
@@ -94,27 +113,18 @@ public final class Anchoring {
     return redundant;
   }
 
-  private List<byte[]> deal(Binding binding, boolean asNotes) {
-    int[] counts = new int[binding.nodes().size()];
-    for (int label = 0; label < anchors.length; label++) {
-      counts[binding.sheetOf(labels[2 * label])] +=
-          !asNotes || anchors[label] != Sheet.UNKNOWN ? 1 : 0;
-    }
-    int width = asNotes ? Sheet.NOTE_BYTES : Sheet.LABEL_BYTES;
-    ByteBuffer[] out =
-        Arrays.stream(counts)
-            .mapToObj(count -> Sheet.wrap(new byte[count * width]))
-            .toArray(ByteBuffer[]::new);
-    for (int label = 0; label < anchors.length; label++) {
-      if (!asNotes || anchors[label] != Sheet.UNKNOWN) {
-        ByteBuffer hand = out[binding.sheetOf(labels[2 * label])];
-        hand.putLong(labels[2 * label]).putLong(labels[2 * label + 1]);
-        if (asNotes) {
-          hand.putLong(anchors[label]);
-        }
-      }
-    }
-    return Stream.of(out).map(ByteBuffer::array).toList();
+  private int sheetOf(int label, Binding binding) {
+    return binding.sheetOf(labels[2 * label]);
+  }
+
+  private ByteBuffer putLabel(int label, ByteBuffer out) {
+    return out.putLong(labels[2 * label]).putLong(labels[2 * label + 1]);
+  }
+
+  private static ByteBuffer[] buffers(int[] counts, int bytesEach) {
+    return Arrays.stream(counts)
+        .mapToObj(count -> Sheet.wrap(new byte[count * bytesEach]))
+        .toArray(ByteBuffer[]::new);
   }
 
   private int setOf(long anchor) {

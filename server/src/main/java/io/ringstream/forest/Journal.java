@@ -1,5 +1,6 @@
 package io.ringstream.forest;
 
+import io.ringstream.disk.FileBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -216,14 +217,8 @@ public final class Journal implements AutoCloseable {
 
   /** Fills the buffer, or as much of it as a file that was cut short has. */
   private ByteBuffer readAt(long offset, ByteBuffer buffer) {
-    int length = buffer.capacity();
     try {
-      for (int read = 0; read >= 0 && buffer.position() < length; ) {
-        read =
-            channel.read(
-                buffer.limit(Math.min(length, buffer.position() + BUFFER_BYTES)),
-                offset + buffer.position());
-      }
+      FileBytes.read(channel, offset, buffer);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -232,11 +227,9 @@ public final class Journal implements AutoCloseable {
 
   private void write(ByteBuffer bytes) {
     try {
-      for (int limit = bytes.limit(); bytes.position() < limit; ) {
-        writtenBytes +=
-            channel.write(
-                bytes.limit(Math.min(limit, bytes.position() + BUFFER_BYTES)), writtenBytes);
-      }
+      int length = bytes.remaining();
+      FileBytes.write(channel.position(writtenBytes), bytes);
+      writtenBytes += length;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
