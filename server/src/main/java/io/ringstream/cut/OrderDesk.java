@@ -1,7 +1,6 @@
 package io.ringstream.cut;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Order;
@@ -10,6 +9,7 @@ import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Orders;
 import io.ringstream.control.ControlMessages.Place;
+import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Read;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.Withdraw;
@@ -28,17 +28,18 @@ import io.ringstream.shard.ShardMessages.Survey;
 import io.ringstream.shard.ShardMessages.Surveyed;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks orders, and puts them to control. Any thread may call. */
 public final class OrderDesk implements Cluster.Orders {
   private static final long PATIENCE_MILLIS = 3_000;
   private static final long SURVEY_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 300;
 
   private final Endpoint endpoint;
   private final Loop compiler;
@@ -127,44 +128,30 @@ public final class OrderDesk implements Cluster.Orders {
             formula ->
                 control
                     .call(new Read(), PATIENCE_MILLIS)
-                    .thenCompose(
-                        present -> {
-                          Plan plan = briefing.plan();
-                          List<CompletableFuture<Surveyed>> shards =
-                              IntStream.range(0, plan.shards().size())
-                                  .mapToObj(
-                                      shard ->
-                                          survey(
-                                              plan,
-                                              new Survey(
-                                                  shard,
-                                                  present.positions()[shard],
-                                                  present.planVersion(),
-                                                  formula,
-                                                  SURVEY_MILLIS),
-                                              1))
-                                  .toList();
-                          return CompletableFuture.allOf(shards.toArray(CompletableFuture[]::new))
-                              .thenApply(
-                                  _ ->
-                                      new Findings(
-                                          present.watermark(),
-                                          shards.stream().map(CompletableFuture::join).toList()));
-                        }));
+                    .thenCompose(present -> surveyAll(formula, present)));
+  }
+
+  private CompletableFuture<Findings> surveyAll(Formula formula, Present present) {
+    Plan plan = briefing.plan();
+    var shards = new ArrayList<CompletableFuture<Surveyed>>();
+    for (int shard = 0; shard < plan.shards().size(); shard++) {
+      long end = present.positions()[shard];
+      var request = new Survey(shard, end, present.planVersion(), formula, SURVEY_MILLIS);
+      shards.add(askCopies(plan, request).exceptionallyCompose(_ -> askAgain(plan, request)));
+    }
+    return CompletableFuture.allOf(shards.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> shards.stream().map(CompletableFuture::join).toList())
+        .thenApply(surveyed -> new Findings(present.watermark(), surveyed));
+  }
+
+  private CompletableFuture<Surveyed> askCopies(Plan plan, Survey request) {
+    List<Integer> copies = plan.placement(request.shard()).holders();
+    return endpoint.callAny(copies, request, SURVEY_MILLIS + 1_000);
   }
 
   /** A copy may be a moment behind control, so it is worth one more try. */
-  private CompletableFuture<Surveyed> survey(Plan plan, Survey request, int retries) {
-    return endpoint
-        .callAny(plan.placement(request.shard()).holders(), request, SURVEY_MILLIS + 1_000)
-        .exceptionallyCompose(
-            failure ->
-                retries == 0
-                    ? failedFuture(failure)
-                    : endpoint
-                        .loop()
-                        .pause(300)
-                        .thenCompose(_ -> survey(plan, request, retries - 1)));
+  private CompletableFuture<Surveyed> askAgain(Plan plan, Survey request) {
+    return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askCopies(plan, request));
   }
 
   private CompletableFuture<Formula> compile(String predicate, long nowMillis) {

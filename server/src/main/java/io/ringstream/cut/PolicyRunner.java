@@ -41,6 +41,9 @@ public final class PolicyRunner {
    */
   private static final double MIN_GROWTH = 0.1;
 
+  /** Each try keeps less than the last, so aging gives up before it has eaten everything. */
+  private static final int MAX_FAILURES = 4;
+
   private final Loop loop;
   private final Briefing briefing;
   private final OrderDesk desk;
@@ -156,7 +159,7 @@ public final class PolicyRunner {
     boolean diskFills =
         status.nodes().stream().anyMatch(node -> node.diskFill() >= aging.threshold());
     if (earlier.isEmpty() || failuresInARow(earlier) > 0) {
-      return (forestFills || diskFills) && failuresInARow(earlier) < 4;
+      return (forestFills || diskFills) && failuresInARow(earlier) < MAX_FAILURES;
     }
     Directive last = earlier.getLast();
     long kept = last.state() instanceof Directive.Done done ? done.kept() : 0;

@@ -105,7 +105,7 @@ record Canvass(
 
   private CompletableFuture<List<Portion.Entity>> entities(List<Portion.Run> blocks) {
     var entities = new HashMap<Portion, Portion.Entity>();
-    var visits = new ArrayList<CompletableFuture<?>>();
+    var visits = new ArrayList<CompletableFuture<Void>>();
     for (int stage : blocks.stream().map(Portion.Run::stage).distinct().toList()) {
       var here = List.<Portion>copyOf(blocks.stream().filter(run -> run.stage() == stage).toList());
       visits.add(

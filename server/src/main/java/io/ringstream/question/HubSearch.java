@@ -39,8 +39,7 @@ final class HubSearch {
                             Math.max(MIN_NAMES, MARGIN * limit),
                             SAMPLE_MILLIS)))
             .toList();
-    return Witnesses.all(shards)
-        .thenApply(_ -> merge(at, shards.stream().map(CompletableFuture::join).toList(), limit));
+    return Witnesses.all(shards).thenApply(counted -> merge(at, counted, limit));
   }
 
   private static Answer.Hubs merge(Vantage at, List<NamesCounted> shards, int limit) {

@@ -47,18 +47,7 @@ public final class Inquiry implements Cluster.Questions {
 
   @Override
   public CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness) {
-    return insist(
-        left ->
-            ask(List.of(a, b), Sighting::of, freshness, left)
-                .thenApply(
-                    seen -> {
-                      Vantage at = seen.vantage();
-                      return new Answer.Connected(
-                          at.watermark(),
-                          at.stale(),
-                          at.mutes(),
-                          seen.sightings().get(0).isConnectedTo(seen.sightings().get(1)));
-                    }));
+    return sight(List.of(a, b), freshness).thenApply(Inquiry::connected);
   }
 
   @Override
@@ -74,47 +63,12 @@ public final class Inquiry implements Cluster.Questions {
 
   @Override
   public CompletableFuture<Answer.Lookup> lookup(List<String> entities, Freshness freshness) {
-    return insist(
-        left ->
-            ask(entities, Sighting::of, freshness, left)
-                .thenApply(
-                    seen -> {
-                      List<Answer.Entity> found =
-                          IntStream.range(0, entities.size())
-                              .mapToObj(
-                                  i -> {
-                                    Sighting sighting = seen.sightings().get(i);
-                                    return new Answer.Entity(
-                                        entities.get(i),
-                                        sighting.isKnown() ? sighting.label().text() : null,
-                                        sighting.size());
-                                  })
-                              .toList();
-                      return new Answer.Lookup(
-                          seen.vantage().watermark(),
-                          seen.vantage().stale(),
-                          seen.vantage().mutes(),
-                          found);
-                    }));
+    return sight(entities, freshness).thenApply(seen -> lookup(entities, seen));
   }
 
   @Override
   public CompletableFuture<Answer.Summary> summary(Freshness freshness) {
-    return insist(
-        left ->
-            ask(List.of(), Sighting::of, freshness, left)
-                .thenApply(
-                    seen -> {
-                      Vantage at = seen.vantage();
-                      return new Answer.Summary(
-                          at.watermark(),
-                          at.stale(),
-                          at.mutes(),
-                          seen.links(),
-                          seen.entities(),
-                          seen.groups(),
-                          seen.largest());
-                    }));
+    return sight(List.of(), freshness).thenApply(Inquiry::summary);
   }
 
   @Override
@@ -208,6 +162,37 @@ public final class Inquiry implements Cluster.Questions {
                     }));
   }
 
+  private static Answer.Connected connected(Sighted seen) {
+    Vantage at = seen.vantage();
+    boolean connected = seen.sightings().get(0).isConnectedTo(seen.sightings().get(1));
+    return new Answer.Connected(at.watermark(), at.stale(), at.mutes(), connected);
+  }
+
+  private static Answer.Lookup lookup(List<String> entities, Sighted seen) {
+    List<Answer.Entity> found =
+        IntStream.range(0, entities.size())
+            .mapToObj(i -> entity(entities.get(i), seen.sightings().get(i)))
+            .toList();
+    Vantage at = seen.vantage();
+    return new Answer.Lookup(at.watermark(), at.stale(), at.mutes(), found);
+  }
+
+  private static Answer.Entity entity(String name, Sighting seen) {
+    return new Answer.Entity(name, seen.isKnown() ? seen.label().text() : null, seen.size());
+  }
+
+  private static Answer.Summary summary(Sighted seen) {
+    Vantage at = seen.vantage();
+    return new Answer.Summary(
+        at.watermark(),
+        at.stale(),
+        at.mutes(),
+        seen.links(),
+        seen.entities(),
+        seen.groups(),
+        seen.largest());
+  }
+
   private static Answer.Histogram histogram(Sighted seen) {
     long[] groups = shape(seen).census().groups();
     List<Answer.Bucket> buckets =
@@ -225,6 +210,11 @@ public final class Inquiry implements Cluster.Questions {
   private BooleanSupplier searchTime(long leftMillis) {
     long untilMillis = endpoint.loop().nowMillis() + leftMillis - NAMING_MILLIS;
     return () -> endpoint.loop().nowMillis() < untilMillis;
+  }
+
+  /** For the questions that one ride round the ring answers. */
+  private CompletableFuture<Sighted> sight(List<String> entities, Freshness freshness) {
+    return insist(left -> ask(entities, Sighting::of, freshness, left));
   }
 
   /** A later page needs only to know which ring serves now. */

@@ -61,7 +61,7 @@ final class PathFinder {
       }
     }
     return Witnesses.all(walks)
-        .thenCompose(_ -> splice(legs, walks.stream().map(CompletableFuture::join).toList()))
+        .thenCompose(hops -> splice(legs, hops))
         .thenCompose(
             longer -> {
               List<String> ends =

@@ -21,11 +21,12 @@ import io.ringstream.ring.RingMessages.Vantage;
 import io.ringstream.ring.RingMessages.Walk;
 import io.ringstream.ring.RingMessages.Walked;
 import io.ringstream.shard.ShardMessages.Fetch;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -75,39 +76,43 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
   /** With their tags as they stood at an earlier watermark of this ring. */
   CompletableFuture<List<Link>> links(List<Long> addresses, long watermark) {
     var positionsByShard = new TreeMap<Integer, TreeSet<Long>>();
-    addresses.forEach(
-        address ->
-            positionsByShard
-                .computeIfAbsent(Address.shard(address), _ -> new TreeSet<>())
-                .add(Address.position(address)));
-    var found = new HashMap<Long, Link>();
-    var fetches = new ArrayList<CompletableFuture<?>>();
-    positionsByShard.forEach(
-        (shard, wanted) -> {
-          long[] positions = wanted.stream().mapToLong(Long::longValue).toArray();
-          fetches.add(
-              askShard(shard, new Fetch(shard, positions, watermark, vantage.planVersion()))
-                  .thenAccept(
-                      fetched -> {
-                        for (int i = 0; i < positions.length; i++) {
-                          found.put(Address.of(shard, positions[i]), fetched.links().get(i));
-                        }
-                      }));
-        });
-    return all(fetches)
-        .thenApply(
-            _ ->
-                addresses.stream()
-                    .map(
-                        address ->
-                            requireNonNull(
-                                found.get(
-                                    Address.of(Address.shard(address), Address.position(address)))))
-                    .toList());
+    for (long address : addresses) {
+      positionsByShard
+          .computeIfAbsent(Address.shard(address), _ -> new TreeSet<>())
+          .add(Address.position(address));
+    }
+    List<CompletableFuture<Map<Long, Link>>> fetches =
+        positionsByShard.entrySet().stream()
+            .map(wanted -> fetch(wanted.getKey(), wanted.getValue(), watermark))
+            .toList();
+    return all(fetches).thenApply(shards -> inOrder(addresses, shards));
   }
 
-  static CompletableFuture<?> all(List<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
+  /** Their results, in the same order. */
+  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Some of one shard's links, by their addresses. */
+  private CompletableFuture<Map<Long, Link>> fetch(
+      int shard, SortedSet<Long> wanted, long watermark) {
+    long[] positions = wanted.stream().mapToLong(Long::longValue).toArray();
+    return askShard(shard, new Fetch(shard, positions, watermark, vantage.planVersion()))
+        .thenApply(
+            fetched -> {
+              var links = new HashMap<Long, Link>();
+              for (int i = 0; i < positions.length; i++) {
+                links.put(Address.of(shard, positions[i]), fetched.links().get(i));
+              }
+              return links;
+            });
+  }
+
+  private static List<Link> inOrder(List<Long> addresses, List<Map<Long, Link>> shards) {
+    var found = new HashMap<Long, Link>();
+    shards.forEach(found::putAll);
+    return addresses.stream().map(at -> requireNonNull(found.get(Address.linkOf(at)))).toList();
   }
 
   private int host(int stage) {
