@@ -43,7 +43,7 @@ final class Probation {
     this.nonce = nonce;
   }
 
-  /** For a member that is alone, or whose disk the operator vouches for. */
+  /** For a member whose disk the operator vouches for. */
   void waive() {
     floorTerm = 0;
     over = true;

@@ -34,8 +34,7 @@ public final class RatisLogs implements ReplicatedLog.Factory {
   private final boolean trustDisk;
   private final Map<Integer, RatisLog<?>> logs = new ConcurrentHashMap<>();
 
-  // Ratis blocks while it syncs. Each peer has one call a group under way, which bounds the
-  // threads.
+  // Ratis blocks while it syncs. Threads are bounded: a peer has one call a group under way.
   private final Executor blocking =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-", 0).factory());
 

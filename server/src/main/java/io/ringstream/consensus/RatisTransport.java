@@ -64,11 +64,12 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       Probation probation,
       Supplier<Probation.Standing> standing,
       BooleanSupplier snapshotIsSound) {
-    this.snapshotIsSound = snapshotIsSound;
+
     this.group = group;
     this.peers = peers;
     this.probation = probation;
     this.standing = standing;
+    this.snapshotIsSound = snapshotIsSound;
   }
 
   static RaftPeerId peerId(int node) {

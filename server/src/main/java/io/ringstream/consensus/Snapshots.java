@@ -37,11 +37,7 @@ final class Snapshots implements StateMachineStorage {
   byte @Nullable [] load() throws IOException {
     SingleFileSnapshotInfo newest =
         files().stream()
-            .filter(
-                file ->
-                    SimpleStateMachineStorage.SNAPSHOT_REGEX
-                        .matcher(file.getFileName().toString())
-                        .matches())
+            .filter(LogFiles::isSnapshot)
             .map(
                 file ->
                     describe(

@@ -8,6 +8,7 @@ import io.ringstream.disk.DamagedFile;
 import io.ringstream.disk.Durably;
 import io.ringstream.disk.NewerFormat;
 import io.ringstream.net.Loop;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -106,8 +107,8 @@ final class DataFolder {
   }
 
   /** Files come and go meanwhile, which this older interface takes in its stride. */
-  private static long usedBytes(java.io.File file) {
-    java.io.File[] children = file.listFiles();
+  private static long usedBytes(File file) {
+    File[] children = file.listFiles();
     return children == null
         ? file.length()
         : Stream.of(children).mapToLong(DataFolder::usedBytes).sum();

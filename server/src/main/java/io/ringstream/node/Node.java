@@ -49,8 +49,8 @@ public final class Node implements Cluster {
   private final Dispatch dispatch;
   private final Inquiry inquiry;
   private final OrderDesk desk;
-  private String lastAdvice = "";
   private final TokenDesk tokens;
+  private String lastAdvice = "";
 
   public Node(NodeConfig config, Surroundings world) {
     Loops loops = world.loops();

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * All that a node takes from the world, so that a simulation can hand in its own.
  *
  * @param random for the main loop alone; it must be fit to make secrets
- * @param calendar the time of day, which only dates orders
+ * @param calendar the time of day, which dates orders, tokens and the audit log, and times policies
  */
 public record Surroundings(
     Peers peers,

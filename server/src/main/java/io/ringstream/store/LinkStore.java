@@ -33,11 +33,6 @@ public final class LinkStore implements AutoCloseable {
     open = directory.startOpenSegment(end);
   }
 
-  /** Opens one of several copies. See {@link #open(Path, long, boolean)}. */
-  public static LinkStore open(Path directory, long end) {
-    return open(directory, end, false);
-  }
-
   /**
    * Opens or creates a store, reading only the segments' footers.
    *

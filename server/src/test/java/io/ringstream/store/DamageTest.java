@@ -26,7 +26,7 @@ class DamageTest {
 
   private final FileSystem memory = Stores.memory();
   private final Path directory = memory.getPath("/shard");
-  private final LinkStore store = LinkStore.open(directory, 0);
+  private final LinkStore store = LinkStore.open(directory, 0, false);
   private final Segment segment = saveSegment(store, 2, 1);
   private final Path file = segmentFiles(directory).getFirst();
 
@@ -126,14 +126,15 @@ class DamageTest {
     bytes.putInt(end - 8, 2).putInt(end - 4, FileBytes.checksum(bytes, end - 12, end - 4));
     Files.write(file, bytes.array());
 
-    assertThatThrownBy(() -> LinkStore.open(directory, ALL.to())).isInstanceOf(NewerFormat.class);
+    assertThatThrownBy(() -> LinkStore.open(directory, ALL.to(), false))
+        .isInstanceOf(NewerFormat.class);
     assertThat(file).exists();
   }
 
   private void assertBecomesGap(byte[] damaged) throws IOException {
     Files.write(file, damaged);
     assertThatThrownBy(() -> SegmentFile.check(file)).isInstanceOf(DamagedFile.class);
-    try (LinkStore reopened = LinkStore.open(directory, ALL.to())) {
+    try (LinkStore reopened = LinkStore.open(directory, ALL.to(), false)) {
       assertThatThrownBy(() -> linksIn(reopened, ALL)).isInstanceOf(MissingLinks.class);
       assertThat(reopened.gaps()).containsExactly(ALL);
       assertThat(file).doesNotExist();

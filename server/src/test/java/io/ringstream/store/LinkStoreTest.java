@@ -35,7 +35,7 @@ class LinkStoreTest {
 
   @BeforeEach
   void open() {
-    store = LinkStore.open(directory, 0);
+    store = LinkStore.open(directory, 0, false);
   }
 
   @AfterEach
@@ -93,7 +93,7 @@ class LinkStoreTest {
     assertThat(store.compactOnce()).isTrue();
 
     store.close();
-    store = LinkStore.open(directory, 10);
+    store = LinkStore.open(directory, 10, false);
 
     assertThat(linksIn(store, new Span(0, 10))).hasSize(10);
     assertThat(linksOnDisk()).hasSize(10);
