@@ -1333,7 +1333,9 @@ components:
     Aging:
       description: |
         When the forest or a disk is fuller than `threshold`, drops the oldest links so that about
-        the share `keep` is left. Links with any of `except_tags` stay.
+        the share `keep` is left. Links with any of `except_tags` stay. If a cut fails because what is
+        left would not fit, the next keeps that share of it again. After four such failures the policy
+        orders nothing more, until it is changed, or removed and set again.
       type: object
       required: [kind, threshold, keep]
       additionalProperties: false

@@ -141,14 +141,16 @@ public final class PolicyRunner {
             ? desk.place(Order.Kind.CUT, id, schedule.drop(), null, by)
             : completedFuture(false);
       }
-      case Policy.Aging aging ->
-          status
-              .get()
-              .thenCompose(
-                  now ->
-                      isDue(aging, earlier, now)
-                          ? age(aging, earlier, id, by)
-                          : completedFuture(false));
+      case Policy.Aging aging -> {
+        int failures = failuresInARow(earlier, standing);
+        yield status
+            .get()
+            .thenCompose(
+                now ->
+                    failures < MAX_FAILURES && isDue(aging, earlier, now)
+                        ? age(aging, failures, id, by)
+                        : completedFuture(false));
+      }
     };
   }
 
@@ -158,8 +160,8 @@ public final class PolicyRunner {
             && status.generations().getFirst().fill() >= aging.threshold();
     boolean diskFills =
         status.nodes().stream().anyMatch(node -> node.diskFill() >= aging.threshold());
-    if (earlier.isEmpty() || failuresInARow(earlier) > 0) {
-      return (forestFills || diskFills) && failuresInARow(earlier) < MAX_FAILURES;
+    if (earlier.isEmpty() || earlier.getLast().state() instanceof Directive.Failed) {
+      return forestFills || diskFills;
     }
     Directive last = earlier.getLast();
     long kept = last.state() instanceof Directive.Done done ? done.kept() : 0;
@@ -169,9 +171,8 @@ public final class PolicyRunner {
   }
 
   /** If what was left did not fit, the next try keeps that share of it again. */
-  private CompletableFuture<Boolean> age(
-      Policy.Aging aging, List<Directive> earlier, String id, String by) {
-    double keep = Math.pow(aging.keep(), 1 + failuresInARow(earlier));
+  private CompletableFuture<Boolean> age(Policy.Aging aging, int failures, String id, String by) {
+    double keep = Math.pow(aging.keep(), 1 + failures);
     return desk.survey(unspared(aging))
         .thenCompose(
             findings -> {
@@ -191,9 +192,13 @@ public final class PolicyRunner {
             });
   }
 
-  private static int failuresInARow(List<Directive> cuts) {
+  /** A policy that is set anew starts afresh: the old one may have failed for what it spared. */
+  private static int failuresInARow(List<Directive> cuts, StandingPolicy standing) {
     return (int)
-        cuts.reversed().stream().takeWhile(cut -> cut.state() instanceof Directive.Failed).count();
+        cuts.reversed().stream()
+            .takeWhile(cut -> cut.state() instanceof Directive.Failed)
+            .filter(cut -> cut.terms().atMillis() >= standing.sinceMillis())
+            .count();
   }
 
   private static String freeId(Plan plan, String name, int count) {

@@ -14,6 +14,11 @@ public final class ManualPeers implements Peers {
 
   private final List<Call> waiting = new ArrayList<>();
 
+  /** The requests of that type that have had no reply, oldest first. */
+  public <Q> List<Q> waiting(Class<Q> type) {
+    return waiting.stream().map(Call::request).filter(type::isInstance).map(type::cast).toList();
+  }
+
   /** Replies to the oldest such request. There must be one. */
   public <R, Q extends Request<R>> void reply(Class<Q> type, Predicate<Q> which, R reply) {
     Call call =

@@ -1,0 +1,110 @@
+package io.ringstream.cut;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.config.Configs;
+import io.ringstream.config.Member;
+import io.ringstream.config.NodeConfig;
+import io.ringstream.control.ControlClient;
+import io.ringstream.control.ControlMessages.Place;
+import io.ringstream.control.ControlMessages.Present;
+import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.forest.Label;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.ManualLoop;
+import io.ringstream.net.ManualPeers;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Directive;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
+import io.ringstream.plan.StandingPolicy;
+import io.ringstream.plan.Terms;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.ShardMessages.Survey;
+import io.ringstream.shard.ShardMessages.Surveyed;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full forest of 100 links, with the times 1 to 100, under a policy that keeps half. */
+class PolicyRunnerTest {
+  private static final List<Member> MEMBERS = List.of(new Member(0, "127.0.0.1", 1, 2));
+  private static final long FAILED_AT_MILLIS = 2_000;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final ManualPeers peers = new ManualPeers();
+  @TempDir private Path data;
+
+  @Test
+  void afterACutThatLeftTooMuchTheNextKeepsHalfOfThat() {
+    run(1, FAILED_AT_MILLIS - 1);
+
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(75).toString());
+  }
+
+  @Test
+  void afterFourFailuresItGivesUp() {
+    run(4, FAILED_AT_MILLIS - 1);
+
+    assertThat(peers.waiting(Read.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aPolicyThatIsSetAnewIsNotHeldToTheFailuresOfTheOldOne(int failures) {
+    run(failures, FAILED_AT_MILLIS + 1);
+
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
+  }
+
+  private void run(int failures, long sinceMillis) {
+    var policy = new StandingPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", sinceMillis);
+    Plan plan = Plan.founding(MEMBERS, new Label(1, 2)).withPolicies(Map.of("aging", policy));
+    for (int number = 1; number <= failures; number++) {
+      plan = plan.with(failedCut(number));
+    }
+    var briefing = new Briefing(data.resolve("plan"));
+    briefing.adopt(Revision.of(plan, 0));
+    NodeConfig config = Configs.of("c", 0, MEMBERS, data, Duration.ZERO, Duration.ZERO);
+    var endpoint = new Endpoint(peers, loop);
+    var control = new ControlClient(config, endpoint, briefing);
+    InstantSource calendar = InstantSource.fixed(Instant.ofEpochMilli(2 * FAILED_AT_MILLIS));
+    var desk = new OrderDesk(endpoint, loop, briefing, control, calendar);
+    new PolicyRunner(loop, briefing, desk, () -> completedFuture(full()), calendar, () -> true);
+    loop.runFor(0);
+  }
+
+  private String nextCut() {
+    peers.reply(Read.class, _ -> true, new Present(9, new long[] {100}, 1));
+    loop.runFor(0);
+    long[] times = LongStream.rangeClosed(1, 100).toArray();
+    peers.reply(Survey.class, _ -> true, new Surveyed(100, 0, true, times));
+    loop.runFor(0);
+    return peers.waiting(Place.class).getFirst().terms().predicate();
+  }
+
+  private static Directive failedCut(int number) {
+    var all = new Formula.Constant(true);
+    var terms =
+        new Terms(
+            Order.Kind.CUT, "aging." + number, "true", all, null, "policy aging", FAILED_AT_MILLIS);
+    return new Directive(number, terms, number, new long[] {100}, new Directive.Failed("too much"));
+  }
+
+  private static Status full() {
+    var ring = new Status.Generation(1, true, 1, Status.RingState.FULL, 9, 1, List.of());
+    return new Status(true, 0, 0, 9, 100, 0, false, List.of(), List.of(), List.of(), List.of(ring));
+  }
+}
