@@ -20,7 +20,6 @@ import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -142,16 +141,8 @@ class AccessIT {
     }
     Await.until(
         "the refusal to be logged",
-        AccessIT::log,
+        () -> cluster.log(0),
         text -> text.contains("Empty client certificate chain"));
-  }
-
-  private static String log() {
-    try {
-      return Files.readString(cluster.dir().resolve("node-0/node.log"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static Reply send(Endpoint node, String secret, Request request) {

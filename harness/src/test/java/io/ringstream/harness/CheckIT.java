@@ -8,10 +8,10 @@ import io.ringstream.api.Order;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Client;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,11 +162,7 @@ class CheckIT {
   }
 
   private static String text(Path file) {
-    try {
-      return Files.readString(file, ISO_8859_1);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return Io.get(() -> Files.readString(file, ISO_8859_1));
   }
 
   private static byte[] flip(byte[] bytes) {

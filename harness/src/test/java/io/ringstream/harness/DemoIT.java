@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.cli.local.Manifest;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.http.Await;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,10 +62,6 @@ class DemoIT {
   }
 
   private static String read(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Io.get(() -> Files.readString(file));
   }
 }

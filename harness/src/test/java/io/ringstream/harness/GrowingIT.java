@@ -11,6 +11,7 @@ import io.ringstream.config.Member;
 import io.ringstream.config.Setting;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Await;
@@ -227,7 +228,7 @@ class GrowingIT {
   private static void awaitText(Path log, String text) {
     Await.until(
         log + " to say " + text,
-        () -> Script.shell("cat '" + log + "'").output(),
+        () -> Io.get(() -> Files.readString(log)),
         said -> said.contains(text));
   }
 

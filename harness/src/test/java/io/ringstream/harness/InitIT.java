@@ -3,8 +3,8 @@ package io.ringstream.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Secrets;
-import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.http.Await;
 import java.io.IOException;
@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class InitIT {
   @TempDir Path dir;
 
-  private final PortBlock ports = PortBlock.claim();
+  @AutoClose final PortBlock ports = PortBlock.claim();
   private final List<Process> nodes = new ArrayList<>();
 
   @AfterEach
@@ -30,7 +31,6 @@ class InitIT {
     for (Process node : nodes) {
       node.destroyForcibly().waitFor();
     }
-    ports.close();
   }
 
   @Test
@@ -58,7 +58,7 @@ class InitIT {
     assertThat(asAdmin("audit").output()).contains("node.added", "token.created");
     Await.until(
         "the stranger to be refused",
-        () -> Script.shell("cat " + dir + "/node-0/log").output(),
+        () -> Io.get(() -> Files.readString(dir.resolve("node-0/log"))),
         log -> log.contains("SSLHandshakeException"));
     assertThat(asAdmin("nodes").output()).contains(host(2)).doesNotContain(host(4));
   }
@@ -81,12 +81,7 @@ class InitIT {
 
   private void launch(int id) throws IOException {
     Path folder = dir.resolve("node-" + id);
-    String launcher = ClusterSpec.ofNodes(1).launcher().toString();
-    nodes.add(
-        new ProcessBuilder(launcher, "node", "--config", folder + "/node.conf")
-            .redirectErrorStream(true)
-            .redirectOutput(folder.resolve("log").toFile())
-            .start());
+    nodes.add(Script.start(folder.resolve("log"), "node", "--config", folder.resolve("node.conf")));
   }
 
   private Command asAdmin(String words) {

@@ -10,7 +10,7 @@ public final class Ring {
 
   private Ring() {}
 
-  /** A ring with one stage fewer than it has nodes. */
+  /** A ring that is full at one stage fewer than it has nodes. */
   public static ClusterSpec withTinyStages(int nodes) {
     return ClusterSpec.ofNodes(nodes).withForestMemory("4m");
   }

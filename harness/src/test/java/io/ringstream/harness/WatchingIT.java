@@ -80,8 +80,8 @@ class WatchingIT {
     return Integer.parseInt(said.replaceAll("\\D", "")) / 100.0;
   }
 
-  private static List<String> quietLog(LocalCluster cluster, int node) throws IOException {
-    List<String> lines = Files.readAllLines(cluster.dir().resolve("node-" + node + "/node.log"));
+  private static List<String> quietLog(LocalCluster cluster, int node) {
+    List<String> lines = cluster.log(node).lines().toList();
     assertThat(lines).hasSizeLessThan(10).allMatch(line -> line.contains(" INFO "));
     return lines;
   }

@@ -3,7 +3,6 @@ package io.ringstream.harness.cluster;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,16 +13,12 @@ public record Command(List<String> words, int exitCode, String output) {
   private static final int LIMIT_MINUTES = 5;
 
   public static Command run(List<String> words) {
+    // A file, since a pipe would stay open for as long as the nodes that inherit it.
+    Path output = Io.get(() -> Files.createTempFile("ringstream-command", ".txt"));
     try {
-      // A file, since a pipe would stay open for as long as the nodes that inherit it.
-      Path output = Files.createTempFile("ringstream-command", ".txt");
-      try {
-        return new Command(words, exitCodeOf(words, output), Files.readString(output));
-      } finally {
-        Files.delete(output);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return Io.get(() -> new Command(words, exitCodeOf(words, output), Files.readString(output)));
+    } finally {
+      Io.run(() -> Files.delete(output));
     }
   }
 

@@ -38,11 +38,7 @@ public final class Folders {
             throw e;
           }
         };
-    try {
-      Files.walkFileTree(root, visitor);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Io.run(() -> Files.walkFileTree(root, visitor));
     return files;
   }
 

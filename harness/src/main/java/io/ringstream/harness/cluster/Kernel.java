@@ -14,11 +14,7 @@ public final class Kernel {
 
   /** Every byte sent over loopback by anyone on this machine, packet headers included. */
   public static long loopbackBytes() {
-    try {
-      return number(field(Files.readAllLines(Path.of("/proc/net/dev")), "lo"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return number(field(Io.get(() -> Files.readAllLines(Path.of("/proc/net/dev"))), "lo"));
   }
 
   public static long residentBytes(long pid) {
@@ -62,7 +58,7 @@ public final class Kernel {
         .orElse(0L);
   }
 
-  static void signal(long pid, String signal) {
+  public static void signal(long pid, String signal) {
     Command.run(List.of("sh", "-c", "kill -" + signal + " " + pid)).requireSuccess();
   }
 

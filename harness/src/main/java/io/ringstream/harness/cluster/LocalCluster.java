@@ -7,8 +7,6 @@ import io.ringstream.api.Trust;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,13 +59,7 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(reaper);
     try {
       launchAll();
-      Listing listing = listing();
-      this.client =
-          new Client(
-              listing.nodes().stream()
-                  .map(
-                      node -> new Endpoint(URI.create(node.url()), listing.token(), trust(listing)))
-                  .toList());
+      this.client = new Client(listing().nodes().stream().map(this::reach).toList());
       client.awaitWhole();
     } catch (RuntimeException e) {
       close();
@@ -82,12 +74,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The same on these ports, which it gives up when it is closed. */
   public static LocalCluster start(ClusterSpec spec, Path parent, PortBlock ports) {
-    try {
-      Path dir = Files.createTempDirectory(Files.createDirectories(parent), "cluster-");
-      return new LocalCluster(spec, dir.toAbsolutePath(), ports);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Path dir = Io.get(() -> Files.createTempDirectory(Files.createDirectories(parent), "cluster-"));
+    return new LocalCluster(spec, dir.toAbsolutePath(), ports);
   }
 
   public ClusterSpec spec() {
@@ -118,6 +106,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path data(int node) {
     return Path.of(listing().nodes().get(node).data());
+  }
+
+  /** All that a node has logged so far, over all its runs. */
+  public String log(int node) {
+    return Io.get(() -> Files.readString(data(node).resolveSibling("node.log")));
   }
 
   public long pid(int node) {
@@ -159,10 +152,8 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts and adds one more node, which {@link #client} knows from now on. Returns its id. */
   public int add() {
     launch("add", List.of());
-    Listing listing = listing();
     var nodes = new ArrayList<>(client.nodes());
-    nodes.add(
-        new Endpoint(URI.create(listing.nodes().getLast().url()), listing.token(), trust(listing)));
+    nodes.add(reach(listing().nodes().getLast()));
     client = new Client(nodes);
     return nodes.size() - 1;
   }
@@ -239,12 +230,9 @@ public final class LocalCluster implements AutoCloseable {
     Command.run(words).requireSuccess();
   }
 
-  private static @Nullable SSLContext trust(Listing listing) {
-    try {
-      return listing.ca() == null ? null : Trust.in(Path.of(listing.ca()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private Endpoint reach(Node node) {
+    SSLContext trust = authority().map(file -> Io.get(() -> Trust.in(Path.of(file)))).orElse(null);
+    return new Endpoint(URI.create(node.url()), listing().token(), trust);
   }
 
   private List<Long> pids() {
@@ -253,12 +241,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private Listing listing() {
     Path file = dir.resolve("cluster.json");
-    try {
-      return Files.exists(file)
-          ? Json.MAPPER.readValue(file.toFile(), Listing.class)
-          : new Listing(null, null, List.of());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Files.exists(file)
+        ? Io.get(() -> Json.MAPPER.readValue(file.toFile(), Listing.class))
+        : new Listing(null, null, List.of());
   }
 }

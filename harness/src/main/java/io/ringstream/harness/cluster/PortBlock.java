@@ -1,7 +1,6 @@
 package io.ringstream.harness.cluster;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Optional;
@@ -65,10 +64,6 @@ public final class PortBlock implements AutoCloseable {
   }
 
   private static void release(ServerSocket socket) {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Io.run(socket::close);
   }
 }

@@ -1,5 +1,6 @@
 package io.ringstream.harness.faults;
 
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.http.Await;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,6 +2,7 @@ package io.ringstream.harness.faults;
 
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;

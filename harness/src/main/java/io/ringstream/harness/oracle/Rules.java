@@ -3,6 +3,7 @@ package io.ringstream.harness.oracle;
 import io.ringstream.api.Order.Kind;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.workload.Batch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,7 +28,7 @@ final class Rules {
   }
 
   List<String> muteIds() {
-    return List.of(mutes).stream().map(Instruction::id).sorted().toList();
+    return Arrays.stream(mutes).map(Instruction::id).sorted().toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.ringstream.harness.faults;
 
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Io;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;

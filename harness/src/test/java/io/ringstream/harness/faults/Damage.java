@@ -1,5 +1,6 @@
 package io.ringstream.harness.faults;
 
+import io.ringstream.harness.cluster.Io;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

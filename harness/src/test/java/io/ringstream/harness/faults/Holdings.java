@@ -3,6 +3,7 @@ package io.ringstream.harness.faults;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 
+import io.ringstream.harness.cluster.Io;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

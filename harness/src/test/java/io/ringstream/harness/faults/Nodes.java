@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ final class Nodes {
   }
 
   String log(int node) {
-    return Io.get(() -> Files.readString(folder(node).resolve("node.log")));
+    return cluster.log(node);
   }
 
   /** How many lines of all the nodes' logs have these words. */

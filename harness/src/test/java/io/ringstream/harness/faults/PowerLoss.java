@@ -1,6 +1,7 @@
 package io.ringstream.harness.faults;
 
 import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.Io;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

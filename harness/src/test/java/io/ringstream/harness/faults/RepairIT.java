@@ -7,6 +7,7 @@ import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.oracle.Oracle;

@@ -1,9 +1,9 @@
 package io.ringstream.harness.shippers;
 
-import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
+import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.http.Await;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Background implements AutoCloseable {
   }
 
   void signal(String name) {
-    Command.run(List.of("bash", "-c", "kill -" + name + " " + process.pid())).requireSuccess();
+    Kernel.signal(process.pid(), name);
   }
 
   int awaitExit() {
@@ -32,11 +32,7 @@ final class Background implements AutoCloseable {
   }
 
   String output() {
-    try {
-      return Files.readString(log);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Io.get(() -> Files.readString(log));
   }
 
   void kill() {

@@ -1,21 +1,21 @@
-package io.ringstream.harness.faults;
+package io.ringstream.harness.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** A file or socket that fails the test itself simply ends it. */
-final class Io {
+public final class Io {
   private Io() {}
 
-  interface Action {
+  public interface Action {
     void run() throws IOException;
   }
 
-  interface Source<T> {
+  public interface Source<T> {
     T get() throws IOException;
   }
 
-  static void run(Action action) {
+  public static void run(Action action) {
     try {
       action.run();
     } catch (IOException e) {
@@ -23,7 +23,7 @@ final class Io {
     }
   }
 
-  static <T> T get(Source<T> source) {
+  public static <T> T get(Source<T> source) {
     try {
       return source.get();
     } catch (IOException e) {
