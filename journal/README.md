@@ -2,6 +2,7 @@
 
 One file for each decision that shaped Ringstream: the problem, the options and their numbers, what
 failed, and the wrong guesses. Where an option was only reasoned about, the entry says so.
+A hash beside a failure or a design that lost is a commit that has it; one beside a cure is the commit that made it.
 
 **The shape of the system**
 
@@ -31,4 +32,4 @@ failed, and the wrong guesses. Where an option was only reasoned about, the entr
 - [Reading what sensors send](formats.md), [sending files](sending-files.md), [Kafka and the shippers](shippers.md)
 - [The shape of the graph](shape.md) and [the console](console.md)
 - [Tokens and the audit log](tokens.md), [TLS](tls.md) and [metrics](metrics.md)
-- [Starting and stopping nodes](launcher.md)
+- [Starting and stopping nodes](launcher.md), and [changing the members, and backups](growing.md)

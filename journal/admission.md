@@ -30,8 +30,8 @@ room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
 A fixed minimum rate lets a client send 15 MB at once and then hold it with a trickle. So in every
 five seconds a body must grow by a sixteenth of what it holds (`ArrivalRate`). Patience is counted in ticks
 of the event loop, so that a node that was paused does not refuse its clients as slow. The
-first version still did: its timer ran at a fixed rate, and the ticks missed in a cold start came in a
-burst. It also refused with 408, which the contract does not tell clients to send again; now it is 429.
+first version still did (`f7803cc`): its timer ran at a fixed rate, and the ticks missed in a cold start came in a
+burst. It also refused with 408, which the contract does not tell clients to send again; now it is 429 (`c854d27`).
 
 Heads are not in the budget, yet an unfinished one pins a read buffer in direct memory. At most 128
 connections may have a head that is unfinished, or long and waiting for its body.
@@ -57,18 +57,18 @@ The process never held more than 451 MB.
 
 - Refusing a flood is not free. Its bodies must be read to keep its connections, and that took about
   a third of the core above.
-- A sender is its producer's name, so a client that invents names gets a share for each.
-- The places for questions are capped, but not shared out by client.
+- A sender is its producer's name, so a client that invents names gets a share for each, though only
+  within [its token's](tokens.md).
 
 ## Taking turns was not enough
 
 With the ring slowed to 22,000 links a second and eight producers flooding, a quiet one got as many 429s
 a batch as they did (2.75 against 3.33, and 3.69 against 3.32). A round of turns took two seconds, a batch
-waits one, and each retry joined at the back. Newcomers now go first (`Rota`), as new flows do in FQ-CoDel.
+waits one, and each retry joined at the back. Newcomers now go first (`Rota`, `6b90990`), as new flows do in FQ-CoDel.
 
 That still left the case of few, large batches. On a starved machine, one flood batch of 100,000 links
 used up a shard's credit for seconds, and 13 of the 14 refusals that a producer of single links got were for
-that. Small batches may now overdraw the credit (`Overdraft`), by a sixteenth of what has gone in.
+that. Small batches may now overdraw the credit (`Overdraft`, `8b78a9d`), by a sixteenth of what has gone in.
 
 ## A storm of reconnections
 
@@ -76,7 +76,7 @@ The limit on connections was kept by the event loop, but Vert.x accepts sockets 
 16,000 clients called one busy node of 1 GB, each calling again as soon as it was hung up on, that
 thread ran ahead until the process had used all its 20,000 descriptors. The next look at the disk
 failed, and the node stopped. `gateway.Turnstile` now counts sockets where they are accepted, and leaves
-callers in the kernel's queue while there are too many.
+callers in the kernel's queue while there are too many (`f9cf2f4`).
 
 ## Parsing in vain
 

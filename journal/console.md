@@ -4,11 +4,11 @@
 
 Groups have thousands to millions of members, and an analyst needs to read names.
 
-**A force layout failed.** Cytoscape's `cose`, given the 70 links nearest to an entity of the demo and
+**A force layout failed** (`bb17e19`). Cytoscape's `cose`, given the 70 links nearest to an entity of the demo and
 naming only the junctions, made a tall blob that used about a quarter of the panel's width at
 1440 × 860. No name could be read, and it is drawn differently each time.
 
-What the cluster returns is a spanning tree, so it is now drawn as one: a column for each depth, a
+What the cluster returns is a spanning tree, so it is now drawn as one (`87df21a`): a column for each depth, a
 row for each leaf, at most 20 rows and four links deep. That showed 26 to 50 links of the same group,
 with every name legible. A hub keeps five branches, or more if rows are left, and says how many it hides.
 
@@ -28,7 +28,7 @@ if an element with its id exists.
 Hidden characters are spelled `‹U+202E›` and not `\u202e` as in the terminal, because the spelling has
 to be typed back into a field, and Windows accounts have backslashes. `‹` is itself spelled out, so
 two names never share a spelling. A screenshot showed what the first rules missed: sixty combining
-accents on one letter looked like a single accent, and had no width to underline.
+accents on one letter looked like a single accent, and had no width to underline. They are spelled out since `8a938a0`.
 
 ## Serving it
 

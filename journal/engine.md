@@ -42,18 +42,18 @@ follower is left with a gap, and one piece of code fills gaps. The copy is not `
 
 - Group id zero is reserved, which shard 0 found out at the first start.
 - Ratis deletes only closed log files, and closes one only when it is full. A purge must get dropped
-  links out of the log, so it overfills the file with zeros. The first version sent fillers of 1 MB
+  links out of the log, so it overfills the file with zeros. The first version (`e272000`) sent fillers of 1 MB
   until the file rolled, and the last of them stayed behind: a test's cluster grew from 15 MB to 31 MB
   by being purged. Now one filler larger than a file is followed by a one-byte entry, which rolls it.
 - It never syncs a folder. `RatisMachine.syncLogFolder` does, before anything is acknowledged.
 - Its snapshot storage prefers any snapshot with an MD5 file to a newer one without. A copy that had
   once been sent a snapshot went back to it at its next start, found that its log no longer reached that
-  far, and spun for ever. It took a wipe and then a restart of everything to show. Hence `Snapshots`.
+  far, and spun for ever. It took a wipe and then a restart of everything to show. Hence `Snapshots` (`a4f580c`).
 - An unknown setting is ignored. We misspelt the one that stops it logging each commit index, and found
   out from a hex dump.
 - Two appends that overlap on a follower fail, and it chains every later append to the failed one. After
   a partition healed, one copy refused everything for good while its heartbeats said that all was well.
-  Calls are now taken one at a time, and a copy that stays behind its leader is not counted as complete.
+  Calls are now taken one at a time, and a copy that stays behind its leader is not counted as complete (`d44ab55`).
 - A leader that commits its own removal closes its server under a lock that its workers need. The main
   loop waited on that too, and the node hung while still leading control. A leader now hands over first,
   the main loop never calls Ratis where it can block, and a watchdog stops a node that hangs regardless.

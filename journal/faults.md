@@ -28,7 +28,8 @@ hold, with no switch in the product, and so that a green run means something.
 | By hand, then tested | Two wiped copies stopped a shard for good, though the third had everything. |
 | All nodes restarted | On a starved machine, batches got 408, which the contract does not tell a client to retry. |
 
-None was a wrong answer.
+None was a wrong answer. The cures are `d44ab55` for the first two, `75fe4f7` for the next three, and
+`c854d27` for the last.
 
 ## Wrong guesses
 
@@ -36,7 +37,7 @@ None was a wrong answer.
   empty log. An older disk did. The test of the empty disk failed only once both guards were out.
   (Shards have since given up that second guard, to come back from one copy.)
 - The oracle knew a mute's lifting by its predicate, which is a lambda and equals no other. It
-  reported 1,861 wrong answers that were right.
-- The oracle let a cut go back from `done`, and the recorder never looked at one twice.
+  reported 1,861 wrong answers that were right, until `506e4ec`.
+- The oracle let a cut go back from `done`, and the recorder never looked at one twice, until `f560fdd`.
 - A bit flipped in the middle of Ratis's vote file lands in a comment. The test now hits the term.
 - A shard that has lost two members does not come back with one of them. That is probation's price.

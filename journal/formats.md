@@ -15,7 +15,7 @@ on which it begins, and a place to carry on from, inside an array too. The plain
 The price is a second pass. In a profile of the `links` format at 1.7 million links a second,
 finding and checking records took about 25% of the samples, and zstd 20%. Jackson alone, doing
 nothing with its tokens, reads the same body at 5.8 to 7.0 million a second. A faster parser for the
-common case can be put in front of Jackson, record by record, without touching the rest.
+common case has [since](cost-of-a-link.md) been put in front of Jackson; the figures here are from before it.
 
 `FormatBenchmark`, pinned to one core of a shared machine with a 320 MB heap; the median of five
 rounds, from bytes to packed chunks:
@@ -43,7 +43,7 @@ million, which is why reading stops after 50,000.
 
 Refusing in time is not enough, though. On a busy machine, 16.8 million four-byte rows of CSV got 503
 after 4.5 s, both times that they were sent, and a shipper obeys a 503 for ever. So a body now gets
-413 past 4,194,304 rows or links: all that 16 MiB can hold uncompressed, and more than the 3.2
+413 past 4,194,304 rows or links (`cbd68fe`): all that 16 MiB can hold uncompressed, and more than the 3.2
 million that 64 MiB of the `links` format can.
 
 - The JDK's `GZIPInputStream` (25) overflows the stack on 100,000 empty members, and returns only the

@@ -20,7 +20,7 @@ drained when the plan places nothing on it. So every command can be interrupted 
   a leader whose address it might not know.
 
 **Found by the first test.** Adding a fourth node hung a whole node within seconds: a shard's leader
-committed its own removal, and Ratis deadlocked while closing. See `engine.md`.
+committed its own removal, and Ratis deadlocked while closing. See [engine.md](engine.md).
 
 **Not done.** The number of shards stays that of the founders, so a cluster founded with one node
 ingests through one leader for good. A backup restored into a new cluster is the way out.
@@ -49,6 +49,6 @@ The tests on one machine had passed over all of these.
   takes about one. The tests start a node and only then ask. A node's own `status` is whole only once
   control has heard from this very process, so the guide now asks the restarted node.
 - **A node with an empty disk waited in silence,** when all the others in its `members` had been removed.
-  Its `status`, like a founder's, spoke of `trust-disk`, which is the wrong remedy and a dangerous one.
+  Its `status`, like a founder's, spoke of `trust-disk`, which is the wrong remedy and a dangerous one. Mended in `6d74c62`.
 - **Disks that `df` had as 56% full were 91% full to the nodes,** which counted the blocks that the file
-  system holds back as used. An aging policy acts on that figure, and would have cut too early.
+  system holds back as used. An aging policy acts on that figure, and would have cut too early. Mended in `d0a00e8`.

@@ -35,7 +35,7 @@ One such run stopped a node: see [the storm of reconnections](admission.md).
 
 **A wrong guess.** `--narrow` first took the busiest of all the ring's flows, which was a journal's copy.
 Slowed to 0.3 of its need for 20 s, it throttled nobody, since no link waits for a keeper. It now takes
-the busiest that feeds the head or carries parcels, and the keepers' is reported beside it.
+the busiest that feeds the head or carries parcels (`49f1308`), and the keepers' is reported beside it.
 
 **The soak.** A restart forgives a leak, so two of its five nodes are only ever paused and cut off, and
 only they are judged for memory, threads and files. Their live heap is a histogram's total less its

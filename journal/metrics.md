@@ -6,7 +6,7 @@
 once, on JDK 25, three runs: 114 to 134 ms of CPU before the first count, 14 to 16 ms for the first
 scrape, 294 classes, and 15 MB more resident. Its jars are 3.4 MB.
 
-**Chosen.** No library. Seven of the metrics are counters; all the others are read off the status at
+**Chosen.** No library. Eight of the metrics are counters; all the others are read off the status at
 the moment of a scrape, and must vanish when the node is out of touch, which a registry of long-lived
 gauges does badly. What was left for Micrometer to do was the text format, which is 40 lines, and
 `promtool check metrics` judges those in a test.

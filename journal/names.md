@@ -33,3 +33,6 @@ between two blocks. It needs no memory at all. It was dropped on paper: in a cha
 the *first* link of the path is found only after visiting every join, with a disk read for each. So each
 block also has its neighbour towards the root in the real tree, which is turned round when its set is
 absorbed. That takes 26 bits, and brought a block from 29 bytes to 31.
+
+Following neighbours alone (`e272000`) then proved slow on a chain that arrived scattered. Since `67841c8` a path is
+split at joins after all, and neighbours are for the chain that grew at one end: see [shape.md](shape.md).

@@ -37,7 +37,7 @@ generator on 16 cores (one run of six seconds each):
 | `scan` | 10 million/s | 46 ms |
 | `swarm`: 40,000 batches a second on 10,000 connections | 640,000/s | 155 ms |
 
-**A wrong guess.** `office` first had one visitor between offices in every 80,000 links. At a billion
+**A wrong guess.** `office` first had one visitor between offices in every 80,000 links (`6501fdc`). At a billion
 links that put 97% of all entities in one group, so nearly every `connected` was true and proved
 little. Visitors now number about a quarter of the offices, however long the run: the largest group at
 five billion links holds 65%.

@@ -32,16 +32,16 @@ came round. It uses all of its room, and needs no new mechanism.
 ## Pulling instead of pushing
 
 Feeders were to push links at the head, under credits. With the head pulling ranges of positions, a
-feeder has no state, any copy of a shard can serve the next range, and a replay or a cut's rebuild is
+feeder has no state but caches, any copy of a shard can serve the next range, and a replay or a cut's rebuild is
 the same request with other numbers. It costs one more round trip for each watermark.
 
 ## What failed
 
-The first run with more than one stage stopped for good at the first seal. Parcels were numbered by the
-head, and a stage that opened late waited for parcel 0. They are now also numbered hop by hop.
+The first run with more than one stage stopped for good at the first seal (`e272000`). Parcels were numbered by the
+head, and a stage that opened late waited for parcel 0. They are now also numbered hop by hop (`6751516`).
 
 Repair was far slower than worked out. With stages of 20 million blocks and a scan that the ring was
 already behind, fresh answers took 37 and 43 s to come back. Two causes were found by reading. Replay waited
 for memory once for each block. And a ring that is behind let the shards have three quarters of its
-speed, so that it needed four times its outage to catch up; that is now a quarter. See
+speed, so that it needed four times its outage to catch up; that is now a quarter (`6e41657`). See
 [the measurements](../docs/performance.md).

@@ -21,7 +21,7 @@ on a shared machine:
 | 1,000 | 9.3 | 9.6 | 10.0 |
 
 The guess was that fuller chunks are always smaller, and the first threshold for repacking was 512
-links. That was wrong: from about 300 links on there is next to nothing to gain, and at 500 it loses.
+links (`43913f1`). That was wrong: from about 300 links on there is next to nothing to gain, and at 500 it loses.
 Probably this is because neighbouring batches come from different offices and share few names. Only
 chunks under 256 links are repacked now, so batches of 1,000 stay at 9.3 and are never written twice.
 Batches of 20 still miss the aim by a byte.

@@ -43,7 +43,7 @@ The test runs the configuration on the documentation's page, and the first three
 - syslog-ng refuses to start if `ca-file` does not exist, even for `http://`.
 - With several URLs and one worker it does not spread its load. It went back to the first node as
   soon as that was up, so the node that the test then froze was never asked.
-- With `timeout(10)` and `time-reopen(1)` it left a killed node at once, but never a frozen one: a
+- With `timeout(10)` and `time-reopen(1)` (`a6271cb`) it left a killed node at once, but never a frozen one: a
   worker timed out on the same URL every 11 s for two minutes, and 13,332 of 140,001 records waited
   behind it. It seems that a failed URL is due for another try after `time-reopen`, which had always
   passed by the end of the timeout. So `time-reopen` is now the longer of the two, at the price of a

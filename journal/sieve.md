@@ -36,7 +36,7 @@ cut takes about a fifth less time. That is why it stays.
 
 - The aim for a cut was at most twice the forest's tree links, here 2 × 5.25 million. It is just missed.
   Every shard sees every busy entity, and has to learn for itself what the others have already fed; with
-  more shards that should get worse, which was not measured.
+  more shards that should get worse, which was not measured then. It did, and led to [the atlas](atlas.md).
 - Live CPU was 4.1 µs a link with the sieve and 5.9 without, but the two cannot be compared. Both
   clusters were still working off their cold start, the one with the sieve from much further behind
   (a median wait of 13.8 s against 1.6 s). One run cannot say whether the sieve caused that.

@@ -25,13 +25,13 @@ At the end every answer is held against a naive graph at its watermark, and the 
 ## What it found
 
 1. **A shard took no links at all if the monotonic clock was negative**, which Java allows: its first report to control was timed from zero.
-   Each simulated process starts its clock anywhere, so 18 of the first 40 seeds failed.
+   Each simulated process starts its clock anywhere, so 18 of the first 40 seeds failed. Mended in `d30df99`.
 2. **A full ring told analysts to use `allow_stale`, and then refused that too**, in 11 of 100 seeds. A ring that fills while catching up, after a
    repair or a switch, has not reached any watermark at which it may answer. Answering from its last checkpoint could take a client's
-   watermarks back, and control does not keep the positions of the watermarks in between. So it still refuses, but now it and `/v1/status` say so.
+   watermarks back, and control does not keep the positions of the watermarks in between. So it still refuses, but now it and `/v1/status` say so (`3c5ab95`).
    The simulation's first demand, a stale answer from every full ring, asked for more than the design gives. It now demands one whenever the
    refusal offers it, and accepts no offer only after a repair, or if the generation never answered.
-3. **Control's leader stopped** if the head of a new generation fell silent between catching up and the switch. One seed showed it, after 500 of an earlier version had not.
+3. **Control's leader stopped** if the head of a new generation fell silent between catching up and the switch. One seed showed it, after 500 of an earlier version had not. Mended in `3858c60`.
 
 One stall that looked like a lost keeper was the simulation's own: a connection waited for ever for the greeting of a process that had died.
 
@@ -76,4 +76,4 @@ of a shard's copy that was called off, so that the target was the old members ag
 for undone while the group had in fact made it: once on the word of a deposed leader, and once before a
 change that was still under way went through. The node that had joined then deleted its copy, and the shard
 was left with no leader. Now every member must agree, under the present plan, and a move to a living node is
-let finish. Two in 3,000 is rare enough that more such bugs should be expected.
+let finish (`323806f`). Two in 3,000 is rare enough that more such bugs should be expected.

@@ -23,6 +23,6 @@ is allowed 40 KB, for records that have half arrived; a first guess of 48 left a
 
 ## Clocks
 
-The first run of the whole fault suite with TLS failed in one test of clocks. Certificates were dated a day back, so
+The first run of the whole fault suite with TLS failed in one test of clocks. Certificates were dated a day back (`8061d31`), so
 a node set 30 or 200 hours behind took them all for not yet valid. Its old connections went on working, and the cluster
-stopped only when new ones were needed after a kill. They are now dated 60 days back.
+stopped only when new ones were needed after a kill. They are now dated 60 days back (`08d9d49`).

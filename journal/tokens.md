@@ -29,4 +29,4 @@ control's state beside the plan, so a change of plan does not send it to every n
 **Fuzzing.** The targets tamper with sound bytes and, for frames and segments, mend the checksums, as
 noise never gets past one. Three of seven readers failed on a fixed sample of 3,000 inputs, before
 Jazzer was even started: bundles, chunks and segments believed lengths and indexes without checking.
-They now check them.
+They now check them (`f9a57fe`).
