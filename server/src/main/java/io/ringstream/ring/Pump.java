@@ -5,7 +5,6 @@ import io.ringstream.metrics.Metric;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
-import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import java.util.ArrayList;
@@ -25,18 +24,13 @@ final class Pump {
   /** A shard that is further ahead than this is read as history, even for the serving ring. */
   private static final long MAX_LIVE_LINKS = 4_000_000;
 
-  /** So many links are a backlog, which any copy has had time to store. */
-  private static final long BACKLOG_LINKS = 16_384;
-
-  private static final long SHARE_LINKS = 2_000_000;
-
   private final Site site;
   private final LayoutId layout;
   private final Runnable onProgress;
   private final Redundancy redundancy;
   private final long[] positions;
   private final boolean[] busy;
-  private final int[] failures;
+  private final Sources sources;
   private List<byte[]> bundles = new ArrayList<>();
   private @Nullable Horizon target;
   private long watermark;
@@ -59,7 +53,7 @@ final class Pump {
     this.onProgress = onProgress;
     this.positions = base.positions().clone();
     this.busy = new boolean[positions.length];
-    this.failures = new int[positions.length];
+    this.sources = new Sources(site.briefing(), site.loop()::nowMillis, positions.length);
     // Below the floor, the builder may hold more than the base's links.
     this.watermark =
         base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
@@ -119,39 +113,16 @@ final class Pump {
     closed = true;
   }
 
-  /**
-   * The leader is the first to have new links, and failing that the copies take turns. But a head
-   * or a builder would hold up a whole cut if it read history too, so the other copies share its
-   * part.
-   */
   private void feedTowards(int shard, long end, int leader, boolean serving) {
-    Plan plan = site.briefing().plan();
-    List<Integer> holders = plan.placement(shard).holders();
     long from = positions[shard];
     boolean live = serving && end - from <= MAX_LIVE_LINKS;
     boolean viaAtlas = !live || redundancy.isWorthThinning();
-    List<Integer> idle = holders.stream().filter(node -> !isAtAnEnd(plan, node)).toList();
-    // One copy alone would have twice its share, and hold everything up in its turn.
-    if (idle.size() < 2
-        || idle.contains(leader)
-        || failures[shard] > 0
-        || end - from < BACKLOG_LINKS) {
-      int turn = Math.max(0, holders.indexOf(leader)) + failures[shard];
-      feed(holders.get(turn % holders.size()), new Feed(shard, from, end, layout, live, viaAtlas));
-    } else {
-      long share = from / SHARE_LINKS;
-      long to = Math.min(end, (share + 1) * SHARE_LINKS);
-      feed(
-          idle.get((int) (share % idle.size())), new Feed(shard, from, to, layout, live, viaAtlas));
-    }
-  }
-
-  private static boolean isAtAnEnd(Plan plan, int node) {
-    return plan.generations().stream()
-        .anyMatch(ring -> ring.head() == node || ring.builder() == node);
+    Sources.Source source = sources.choose(shard, leader, from, end);
+    feed(source.node(), new Feed(shard, from, source.to(), layout, live, viaAtlas));
   }
 
   private void feed(int source, Feed request) {
+    long askedMillis = site.loop().nowMillis();
     int shard = request.shard();
     long bytes = BYTES_PER_LINK * Math.min(Feed.MAX_LINKS, request.to() - request.from());
     busy[shard] = true;
@@ -171,7 +142,10 @@ final class Pump {
               accept(shard, fed);
               finish.run();
             },
-            _ -> site.loop().after(RETRY_MILLIS * Math.min(failures[shard]++, 10), finish));
+            _ -> {
+              int refusals = sources.failed(shard, source, askedMillis);
+              site.loop().after(RETRY_MILLIS * Math.min(refusals, 10), finish);
+            });
   }
 
   private void accept(int shard, Fed fed) {
@@ -189,7 +163,7 @@ final class Pump {
     if (target != null && Arrays.equals(positions, target.positions())) {
       watermark = target.watermark();
       target = null;
-      Arrays.fill(failures, 0);
+      sources.forgetRefusals();
     }
   }
 }

@@ -1,0 +1,115 @@
+package io.ringstream.ring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.config.Member;
+import io.ringstream.forest.Label;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Post;
+import io.ringstream.plan.Revision;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SourcesTest {
+  private static final int HEAD = 0;
+  private static final int SHARD = 0;
+  private static final long BACKLOG = 10 * Sources.SHARE_LINKS;
+
+  private Briefing briefing;
+  private Sources sources;
+  private long nowMillis;
+
+  /** Three nodes, and a ring of one stage on the node that also leads the shard. */
+  @BeforeEach
+  void found(@TempDir Path folder) {
+    List<Member> members =
+        IntStream.range(0, 3).mapToObj(id -> new Member(id, "host-" + id, 7400, 7500)).toList();
+    Generation ring =
+        Generation.empty(1, 0, 3).withPosts(List.of(new Post(HEAD, 0, List.of(1, 2))));
+    briefing = new Briefing(folder.resolve("plan"));
+    briefing.adopt(Revision.of(Plan.founding(members, new Label(1, 2)).with(ring), 0));
+    briefing.noteReady(Set.of(0, 1, 2));
+    sources = new Sources(briefing, () -> nowMillis, 3);
+  }
+
+  @Test
+  void newLinksComeFromTheLeader() {
+    assertThat(sources.choose(SHARD, HEAD, 0, 100)).isEqualTo(new Sources.Source(HEAD, 100));
+  }
+
+  @Test
+  void theOtherCopiesShareTheBacklogOfTheHeadsOwnShard() {
+    assertThat(askedForBacklog()).containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void aNodeThatControlMissesIsNotAskedForABacklog() {
+    briefing.noteReady(Set.of(0, 2));
+
+    assertThat(askedForBacklog()).doesNotContain(1);
+  }
+
+  @Test
+  void aSilentNodeIsNotAskedAgainInTheNextRoundsThoughControlHearsIt() {
+    fallSilent(1);
+    sources.forgetRefusals();
+
+    assertThat(askedForBacklog()).doesNotContain(1);
+    assertThat(askedInTurn(1)).containsExactlyInAnyOrder(0, 2);
+  }
+
+  @Test
+  void aSilentNodeIsTriedAgainInTime() {
+    fallSilent(1);
+    nowMillis += Sources.SHUN_MILLIS;
+
+    assertThat(askedInTurn(1)).containsExactly(1, 0, 2);
+  }
+
+  @Test
+  void whenAllAreSilentAllAreAsked() {
+    List.of(0, 1, 2).forEach(this::fallSilent);
+
+    assertThat(askedInTurn(HEAD)).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void aCopyThatIsNotReadyIsStillAskedWhenTheOthersRefuse() {
+    briefing.noteReady(Set.of(0, 2));
+
+    assertThat(askedInTurn(HEAD)).containsExactly(0, 2, 1);
+  }
+
+  private void fallSilent(int node) {
+    long askedMillis = nowMillis;
+    nowMillis += 2_500;
+    sources.failed(SHARD, node, askedMillis);
+  }
+
+  private List<Integer> askedForBacklog() {
+    return LongStream.range(0, 4)
+        .mapToObj(share -> sources.choose(SHARD, HEAD, share * Sources.SHARE_LINKS, BACKLOG).node())
+        .distinct()
+        .toList();
+  }
+
+  /** Each of them refuses at once. */
+  private List<Integer> askedInTurn(int leader) {
+    var asked = new LinkedHashSet<Integer>();
+    for (int tries = 0; tries < 6; tries++) {
+      int node = sources.choose(SHARD, leader, 0, 100).node();
+      asked.add(node);
+      sources.failed(SHARD, node, nowMillis);
+    }
+    return List.copyOf(asked);
+  }
+}
