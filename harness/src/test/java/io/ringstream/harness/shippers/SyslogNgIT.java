@@ -12,11 +12,13 @@ import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.shippers.Doorman.Mood;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,7 +74,14 @@ class SyslogNgIT {
       cluster.client().awaitWhole();
       cluster.pause(1);
       write(20_000, "");
-      Await.until("syslog-ng to give up on it", shipper::output, said -> said.contains("Timeout"));
+      // A 503 may have turned it away from that node. It tries one again only when it has more to
+      // send.
+      Supplier<String> sendMore =
+          () -> {
+            write(100, "");
+            return shipper.output();
+          };
+      Await.until("syslog-ng to give up on it", sendMore, said -> said.contains("Timeout"));
       awaitAll();
     }
   }
@@ -117,12 +126,16 @@ class SyslogNgIT {
     return new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), folder);
   }
 
-  private void write(int count, String padding) throws IOException {
+  private void write(int count, String padding) {
     String lines =
         IntStream.range(written, written + count)
             .mapToObj(number -> QUESTION.formatted(number, padding))
             .collect(joining());
-    Files.writeString(log, lines, APPEND);
+    try {
+      Files.writeString(log, lines, APPEND);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     written += count;
   }
 
