@@ -119,9 +119,23 @@ public final class Experience {
 
   /** The longest that any one batch took from its first try to its acknowledgement. */
   public long longestBatchWaitMillis() {
-    return millis(
-        acknowledged.stream().mapToLong(s -> ackNanos(s) - s.exchanges().getFirst().sentNanos()),
-        1);
+    return millis(acknowledged.stream().mapToLong(Experience::waitNanos), 1);
+  }
+
+  /** What the batch with the longest wait was told at each try, and after how many milliseconds. */
+  public List<String> triesOfSlowestBatch() {
+    return acknowledged.stream().max(Comparator.comparingLong(Experience::waitNanos)).stream()
+        .flatMap(sending -> sending.exchanges().stream())
+        .map(
+            exchange ->
+                "node %d, %d ms: %d %s"
+                    .formatted(
+                        exchange.node(),
+                        nanosTaken(exchange) / NANOS_PER_MILLI,
+                        exchange.reply().status(),
+                        exchange.reply().json().path("detail").asText())
+                    .strip())
+        .toList();
   }
 
   public long questionMillis(double quantile) {
@@ -188,6 +202,10 @@ public final class Experience {
 
   private static long nanosTaken(Exchange exchange) {
     return exchange.receivedNanos() - exchange.sentNanos();
+  }
+
+  private static long waitNanos(Sending sending) {
+    return ackNanos(sending) - sending.exchanges().getFirst().sentNanos();
   }
 
   private static long ackNanos(Sending sending) {

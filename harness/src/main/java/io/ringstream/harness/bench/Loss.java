@@ -22,6 +22,7 @@ record Loss(int node, long nanos, Status before) {
     figures.put("in_a_cut", before.generations().size() > 1);
     figures.put("lag_links_before", before.lagLinks());
     figures.put("longest_batch_wait_ms", after.longestBatchWaitMillis());
+    figures.put("its_tries", after.triesOfSlowestBatch());
     figures.put("ack_max_ms", after.sendToAckMillis(1));
     figures.put("longest_without_fresh_answer_ms", after.longestWithoutFreshAnswerMillis());
     figures.put("send_to_answer_max_ms", after.sendToAnswerMillis(1));

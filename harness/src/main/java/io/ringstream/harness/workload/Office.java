@@ -21,7 +21,8 @@ final class Office implements Workload {
   enum Senders {
     UNEVEN(1024),
     ONE_HOT(1024),
-    SWARM(16);
+    /** One a second from each of 40,000 sensors comes to just under 900,000 links. */
+    SWARM(22);
 
     private final int linksPerBatch;
 
@@ -60,7 +61,7 @@ final class Office implements Workload {
 
   @Override
   public int entities() {
-    return Math.toIntExact(firstStranger + (long) batches * linksPerBatch() / LINKS_PER_STRANGER);
+    return Math.toIntExact(firstStranger + Math.ceilDiv((long) batches * linksPerBatch(), LINKS_PER_STRANGER));
   }
 
   @Override
