@@ -1,5 +1,6 @@
 package io.ringstream.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.api.Code;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class Ingest implements AutoCloseable {
   static final List<String> PARAMETERS = List.of("format", "on_error", "tag", "sensor", "extra");
 
   /** The queue only estimates. After such a wait, a clear 429 beats a 503 that leaves doubt. */
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(1_500);
 
   /**
    * While the shards are turning batches away, a body is not even parsed after waiting this long.
@@ -87,7 +87,7 @@ final class Ingest implements AutoCloseable {
     }
     if (!queue.isEmpty() && !reviewing) {
       reviewing = true;
-      parser.schedule(this::review, REVIEW_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+      parser.schedule(this::review, REVIEW_EVERY_MILLIS, MILLISECONDS);
     }
   }
 

@@ -87,7 +87,9 @@ public final class Dispatch implements Cluster.Links {
   private CompletableFuture<Saved> send(
       int node, int shard, Sender sender, List<Piece> pieces, long timeoutMillis) {
     CompletableFuture<Saved> reply =
-        endpoint.peers().call(node, new Save(shard, sender, pieces.getFirst()), timeoutMillis);
+        endpoint
+            .peers()
+            .call(node, new Save(shard, sender, pieces.getFirst(), timeoutMillis), timeoutMillis);
     if (pieces.size() == 1) {
       return reply;
     }

@@ -23,7 +23,17 @@ import org.jspecify.annotations.Nullable;
  * whatever waits too long or does not fit is turned away as backpressure.
  */
 final class Lobby {
-  private static final long MAX_WAIT_MILLIS = 1_000;
+  /**
+   * Long enough to sit out the loss of a node. A batch that is turned away comes back at the end of
+   * the queue, and some would do so again and again.
+   */
+  private static final long MAX_WAIT_MILLIS = 2_500;
+
+  /**
+   * A refusal, or the way through the log and a round, must still fit into the sender's patience.
+   */
+  private static final long MARGIN_MILLIS = 600;
+
   private static final long MAX_ARRIVAL_MILLIS = 4_000;
 
   private final Room room;
@@ -76,9 +86,10 @@ final class Lobby {
       arriving.put(piece.batch(), batch);
       return completedFuture(new Saved(0));
     }
+    long untilMillis = nowMillis + Math.min(MAX_WAIT_MILLIS, save.patienceMillis() - MARGIN_MILLIS);
     var waiting =
         new Waiting(
-            save.sender(), batch.pieces(), batch.bytes(), nowMillis, new CompletableFuture<>());
+            save.sender(), batch.pieces(), batch.bytes(), untilMillis, new CompletableFuture<>());
     queue.add(waiting);
     return waiting.reply();
   }
@@ -103,7 +114,7 @@ final class Lobby {
 
   void expire(long nowMillis, Supplier<RuntimeException> why) {
     queue
-        .takeWhile(batch -> batch.sinceMillis() < nowMillis - MAX_WAIT_MILLIS)
+        .takeWhile(batch -> batch.untilMillis() < nowMillis)
         .forEach(batch -> refuse(batch, why.get()));
     List.copyOf(arriving.keySet()).stream()
         .filter(

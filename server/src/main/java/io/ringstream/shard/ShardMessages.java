@@ -15,7 +15,8 @@ public final class ShardMessages {
   private ShardMessages() {}
 
   /** To the leader. Only the reply to a batch's last piece has a watermark. */
-  record Save(int shard, Sender sender, Piece piece) implements Request<Saved> {
+  record Save(int shard, Sender sender, Piece piece, long patienceMillis)
+      implements Request<Saved> {
     @Override
     public boolean bulk() {
       return piece.bytes() > 64 * 1024;

@@ -61,7 +61,8 @@ final class Office implements Workload {
 
   @Override
   public int entities() {
-    return Math.toIntExact(firstStranger + Math.ceilDiv((long) batches * linksPerBatch(), LINKS_PER_STRANGER));
+    return Math.toIntExact(
+        firstStranger + Math.ceilDiv((long) batches * linksPerBatch(), LINKS_PER_STRANGER));
   }
 
   @Override
