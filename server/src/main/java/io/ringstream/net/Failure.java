@@ -7,10 +7,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Why a handler gave no reply, in a form that crosses the wire. */
-record Failure(@Nullable Code code, PeerFailure.Kind kind, int askInstead, String why) {
+public record Failure(@Nullable Code code, PeerFailure.Kind kind, int askInstead, String why) {
   private static final Logger LOG = LoggerFactory.getLogger(Failure.class);
 
-  static Failure of(Throwable thrown) {
+  public static Failure of(Throwable thrown) {
     Throwable cause = PeerFailure.cause(thrown);
     String why = String.valueOf(cause.getMessage());
     if (cause instanceof Refusal refusal) {
@@ -23,7 +23,7 @@ record Failure(@Nullable Code code, PeerFailure.Kind kind, int askInstead, Strin
     return new Failure(null, PeerFailure.Kind.UNKNOWN, PeerFailure.NOBODY, cause.toString());
   }
 
-  RuntimeException toException() {
+  public RuntimeException toException() {
     return code != null ? new Refusal(code, why) : new PeerFailure(kind, askInstead, why);
   }
 }

@@ -27,6 +27,7 @@ public final class Dispatch implements Cluster.Links {
   private final Briefing briefing;
   private final RandomGenerator random;
   private final Map<Integer, LeaderSearch> leaders = new HashMap<>();
+  private final Map<Integer, Carpool> carpools = new HashMap<>();
 
   public Dispatch(Endpoint endpoint, Briefing briefing, RandomGenerator random) {
     this.endpoint = endpoint;
@@ -87,9 +88,9 @@ public final class Dispatch implements Cluster.Links {
   private CompletableFuture<Saved> send(
       int node, int shard, Sender sender, List<Piece> pieces, long timeoutMillis) {
     CompletableFuture<Saved> reply =
-        endpoint
-            .peers()
-            .call(node, new Save(shard, sender, pieces.getFirst(), timeoutMillis), timeoutMillis);
+        carpools
+            .computeIfAbsent(shard, _ -> new Carpool(endpoint))
+            .send(node, new Save(shard, sender, pieces.getFirst(), timeoutMillis));
     if (pieces.size() == 1) {
       return reply;
     }

@@ -3,12 +3,15 @@ package io.ringstream.shard;
 import io.ringstream.api.Link;
 import io.ringstream.fair.Sender;
 import io.ringstream.link.PackedChunk;
+import io.ringstream.net.Failure;
 import io.ringstream.net.Request;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** All that can be asked of a shard. */
 public final class ShardMessages {
@@ -24,6 +27,26 @@ public final class ShardMessages {
   }
 
   record Saved(long watermark) {}
+
+  /** To the leader: small batches that share a message and nothing else. */
+  record SaveAll(List<Save> saves) implements Request<AllSaved> {}
+
+  record AllSaved(List<Fate> fates) {}
+
+  /** A batch's watermark, or else why it has none. */
+  record Fate(long watermark, @Nullable Failure failure) {
+    static Fate of(@Nullable Saved saved, Throwable thrown) {
+      return saved != null ? new Fate(saved.watermark(), null) : new Fate(0, Failure.of(thrown));
+    }
+
+    void tell(CompletableFuture<Saved> reply) {
+      if (failure == null) {
+        reply.complete(new Saved(watermark));
+      } else {
+        reply.completeExceptionally(failure.toException());
+      }
+    }
+  }
 
   /**
    * To any copy: the next links from {@code from}, as that layout's generation is to see them. All

@@ -14,6 +14,7 @@ import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Placement;
 import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Save;
+import io.ringstream.shard.ShardMessages.SaveAll;
 import io.ringstream.shard.ShardMessages.Saved;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,7 @@ public final class Shards {
         this::machine,
         config.budget());
     main.serve(Save.class, this::save);
+    main.serve(SaveAll.class, all -> Carpool.arrive(all, this::save));
     briefing.watch(main.loop(), this::arrange);
     main.loop()
         .afterEvery(
