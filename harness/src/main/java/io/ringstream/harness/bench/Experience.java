@@ -11,8 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -120,6 +122,28 @@ public final class Experience {
   /** The longest that any one batch took from its first try to its acknowledgement. */
   public long longestBatchWaitMillis() {
     return millis(acknowledged.stream().mapToLong(Experience::waitNanos), 1);
+  }
+
+  /**
+   * The longest that any producer waited for its first acknowledgement in this time: from the
+   * beginning, or from its first try if that came later.
+   */
+  public long longestProducerWaitMillis(IntUnaryOperator producerOfBatch) {
+    return millis(
+        acknowledged.stream()
+            .collect(Collectors.groupingBy(sending -> producerOfBatch.applyAsInt(sending.batch())))
+            .values()
+            .stream()
+            .mapToLong(
+                its -> {
+                  long firstTry =
+                      its.stream()
+                          .mapToLong(s -> s.exchanges().getFirst().sentNanos())
+                          .min()
+                          .orElseThrow();
+                  return ackNanos(its.getFirst()) - Math.max(fromNanos, firstTry);
+                }),
+        1);
   }
 
   /** What the batch with the longest wait was told at each try, and after how many milliseconds. */

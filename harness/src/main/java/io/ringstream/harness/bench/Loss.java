@@ -2,6 +2,7 @@ package io.ringstream.harness.bench;
 
 import io.ringstream.api.Status;
 import io.ringstream.harness.faults.Role;
+import io.ringstream.harness.workload.Workload;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.function.Predicate;
 /** A node that was lost at that moment, and the cluster as it was just before. */
 record Loss(int node, long nanos, Status before) {
 
-  Map<String, Object> figures(Experience run) {
+  Map<String, Object> figures(Experience run, Workload workload) {
     Experience after = run.after(nanos);
     var figures = new LinkedHashMap<String, Object>();
     figures.put("node", node);
@@ -21,6 +22,7 @@ record Loss(int node, long nanos, Status before) {
     figures.put("forest_blocks", blocks(_ -> true));
     figures.put("in_a_cut", before.generations().size() > 1);
     figures.put("lag_links_before", before.lagLinks());
+    figures.put("longest_producer_wait_ms", after.longestProducerWaitMillis(workload::producer));
     figures.put("longest_batch_wait_ms", after.longestBatchWaitMillis());
     figures.put("its_tries", after.triesOfSlowestBatch());
     figures.put("ack_max_ms", after.sendToAckMillis(1));

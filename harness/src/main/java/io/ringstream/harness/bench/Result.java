@@ -113,7 +113,7 @@ final class Result {
     figures.put("orders_done", orderMillis.size());
     figures.put("lag_links_max", run.pulse().greatestLagLinks(warmNanos, endNanos));
     figures.putAll(findings);
-    run.loss().ifPresent(loss -> figures.put("after_loss", loss.figures(whole)));
+    run.loss().ifPresent(loss -> figures.put("after_loss", loss.figures(whole, offer.workload())));
     if (offer.rate() > 0) {
       run.flows().addFigures(achievedRate(), figures);
     }
