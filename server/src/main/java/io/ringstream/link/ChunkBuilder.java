@@ -91,8 +91,12 @@ public final class ChunkBuilder {
   }
 
   public boolean isFull() {
-    return size == Chunk.MAX_LINKS
-        || names.usedBytes() + sensors.usedBytes() + tagBytes >= MAX_TEXT_BYTES;
+    return !hasRoomFor(1, 1);
+  }
+
+  public boolean hasRoomFor(int links, int textBytes) {
+    return size + links <= Chunk.MAX_LINKS
+        && names.usedBytes() + sensors.usedBytes() + tagBytes + textBytes <= MAX_TEXT_BYTES;
   }
 
   /** Hands over the links so far, and starts a new chunk, in which the old numbers mean nothing. */

@@ -32,7 +32,12 @@ public record PackedChunk(byte[] bytes) {
   public static final int HEADER_BYTES = 22;
   private static final int MAX_PLAIN_BYTES = 512 * 1024;
   private static final int MANY_TAGS = 255;
-  private static final int WORTH_COMPRESSING_BYTES = 512;
+
+  /**
+   * A smaller chunk is soon packed again with others, and zstd takes 10 µs however little it gets.
+   */
+  private static final int WORTH_COMPRESSING_BYTES = 2048;
+
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
@@ -50,6 +55,11 @@ public record PackedChunk(byte[] bytes) {
 
   public long latestMillis() {
     return ByteBuffer.wrap(bytes).getLong(10);
+  }
+
+  /** Its columns before they were compressed, and so a bound on its text. */
+  public int plainBytes() {
+    return ByteBuffer.wrap(bytes).getInt(18);
   }
 
   /** Packs a chunk of at least one link. */
@@ -107,7 +117,7 @@ public record PackedChunk(byte[] bytes) {
   }
 
   private Chunk read() {
-    int plainLength = ByteBuffer.wrap(bytes).getInt(18);
+    int plainLength = plainBytes();
     int bodyLength = bytes.length - HEADER_BYTES;
     ByteBuffer plain = ByteBuffer.wrap(bytes, HEADER_BYTES, bodyLength);
     if (bodyLength != plainLength) {

@@ -2,7 +2,6 @@ package io.ringstream.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.control.Pace;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.shard.ShardMessages.AllSaved;
@@ -37,7 +36,7 @@ final class Carpool {
   }
 
   CompletableFuture<Saved> send(int node, Save save) {
-    
+
     if (save.piece().bytes() > SMALL_BYTES) {
       return endpoint.peers().call(node, save, save.patienceMillis());
     }
@@ -47,7 +46,11 @@ final class Carpool {
     }
     if (waiting.isEmpty()) {
       List<Passenger> party = waiting;
-      endpoint.loop().after(Math.max(0, leftMillis + GATHER_MILLIS - endpoint.loop().nowMillis()), () -> leave(party));
+      endpoint
+          .loop()
+          .after(
+              Math.max(0, leftMillis + GATHER_MILLIS - endpoint.loop().nowMillis()),
+              () -> leave(party));
     }
     waiting.add(new Passenger(save, new CompletableFuture<>()));
     return waiting.getLast().reply();

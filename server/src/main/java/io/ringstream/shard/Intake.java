@@ -18,8 +18,10 @@ import io.ringstream.shard.ShardMessages.Saved;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +92,7 @@ final class Intake {
 
   CompletableFuture<Saved> save(Save save) {
     Batch.Origin origin = save.piece().origin();
-    Outcome known = origin == null ? null : machine.recall(origin, limits.maxProducers());
+    Outcome known = origin == null ? null : recall(origin);
     CompletableFuture<Saved> reply;
     if (known != null) {
       reply = new CompletableFuture<>();
@@ -157,24 +159,17 @@ final class Intake {
     if (ended) {
       return;
     }
-    var taken = new ArrayList<Logging>();
-    for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!logging.isEmpty() || mayTakeMore()); ) {
-      if (logging.isEmpty()) {
-        Waiting batch = lobby.takeNext();
-        overdraft.earn(batch.links());
-        log(batch);
-      }
-      taken.add(logging.remove());
-      bytes += taken.getLast().piece().bytes();
-      linksSinceReport += taken.getLast().piece().links();
-    }
+    List<Logging> taken = takeForEntry();
+    int small = gatherSmall(taken);
+    List<Piece> pieces = taken.stream().map(Logging::piece).toList();
     List<Stamp> unstored =
         stamps.stream().filter(stamp -> stamp.to() > machine.stampedThrough()).toList();
     var entry =
         new ShardMachine.Entry(
             loop.nowMillis() - lastEntryMillis,
             unstored,
-            taken.stream().map(Logging::piece).toList());
+            Medley.of(pieces.subList(0, small)),
+            pieces.subList(small, pieces.size()));
     lastEntryMillis = loop.nowMillis();
     loop.when(
         log.append(Wire.encode(entry)),
@@ -183,6 +178,51 @@ final class Intake {
           abandon(taken);
           end();
         });
+  }
+
+  private List<Logging> takeForEntry() {
+    var taken = new ArrayList<Logging>();
+    for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!logging.isEmpty() || mayTakeMore()); ) {
+      if (logging.isEmpty()) {
+        Waiting batch = lobby.takeNext();
+        overdraft.earn(batch.links());
+        log(batch);
+      }
+      taken.add(logging.remove());
+      Piece piece = taken.getLast().piece();
+      bytes += Medley.takes(piece) ? Medley.mostBytesFor(piece) : piece.bytes();
+      linksSinceReport += piece.links();
+    }
+    return taken;
+  }
+
+  /**
+   * Moves the batches for medleys to the front, and counts them. There are none if they would come
+   * between the pieces of a batch that the last entry began. A retry stays out, or each copy would
+   * have to pack the chunk again without it.
+   */
+  private int gatherSmall(List<Logging> taken) {
+    if (taken.size() < 2 || taken.getFirst().piece().index() > 0) {
+      return 0;
+    }
+    var origins = new HashSet<Batch.Origin>();
+    var small = new ArrayList<Logging>();
+    var others = new ArrayList<Logging>();
+    for (Logging next : taken) {
+      Batch.Origin origin = next.piece().origin();
+      boolean joins =
+          Medley.takes(next.piece())
+              && (origin == null || (origins.add(origin) && recall(origin) == null));
+      (joins ? small : others).add(next);
+    }
+    taken.clear();
+    taken.addAll(small);
+    taken.addAll(others);
+    return small.size();
+  }
+
+  private @Nullable Outcome recall(Batch.Origin origin) {
+    return machine.recall(origin, limits.maxProducers());
   }
 
   private void log(Waiting batch) {

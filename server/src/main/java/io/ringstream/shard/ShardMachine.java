@@ -24,6 +24,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +49,13 @@ public final class ShardMachine implements Machine<List<Outcome>> {
   private volatile long stampedThrough;
   private volatile int purgedThrough;
 
-  /** What the leader appends. {@code elapsedMillis} is the time since it last did. */
-  record Entry(long elapsedMillis, List<Stamp> stamps, List<Piece> pieces) {}
+  /**
+   * What the leader appends. Its outcomes are those of the medleys' parts, and then those of the
+   * pieces.
+   *
+   * @param elapsedMillis the time since it last did
+   */
+  record Entry(long elapsedMillis, List<Stamp> stamps, List<Medley> medleys, List<Piece> pieces) {}
 
   ShardMachine(Path folder, int shards, boolean onlyCopy) {
     this.folder = folder;
@@ -108,7 +115,10 @@ public final class ShardMachine implements Machine<List<Outcome>> {
     if (entry.pieces().isEmpty()) {
       abandon();
     }
-    return entry.pieces().stream().map(this::apply).toList();
+    var outcomes = new ArrayList<Outcome>();
+    entry.medleys().forEach(medley -> outcomes.addAll(apply(medley)));
+    entry.pieces().forEach(piece -> outcomes.add(apply(piece)));
+    return outcomes;
   }
 
   @Override
@@ -192,6 +202,33 @@ public final class ShardMachine implements Machine<List<Outcome>> {
       producers.remember(origin, store().end());
     }
     return new Outcome.Stored(store().end());
+  }
+
+  /** A retry may have caught up with its first try, even in this medley. Its links are left out. */
+  private List<Outcome> apply(Medley medley) {
+    abandon();
+    var outcomes = new ArrayList<Outcome>();
+    var fresh = new BitSet();
+    int row = 0;
+    long end = store().end();
+    for (Medley.Part part : medley.parts()) {
+      Batch.Origin origin = part.origin();
+      Outcome known = origin == null ? null : producers.recall(origin);
+      if (known == null) {
+        fresh.set(row, row + part.links());
+        end += part.links();
+        if (origin != null) {
+          producers.remember(origin, end);
+        }
+      }
+      outcomes.add(known == null ? new Outcome.Stored(end) : known);
+      row += part.links();
+    }
+    if (!fresh.isEmpty()) {
+      store().append(medley.keeping(fresh));
+      store().commit();
+    }
+    return outcomes;
   }
 
   private void abandon() {
