@@ -19,7 +19,7 @@ final class LoadOptions {
   @Option(
       names = "--workload",
       description =
-          "One of office, scan, tangle, hot and swarm. Default: office; for --search, both office"
+          "One of office, scan, tangle, hot, swarm and weeks. Default: office; for --search, both office"
               + " and scan.")
   @Nullable Traffic workload;
 

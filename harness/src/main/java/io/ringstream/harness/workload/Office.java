@@ -4,7 +4,7 @@ package io.ringstream.harness.workload;
  * A firm with offices of very unequal size. People log on to their hosts, and hosts keep to a few
  * habits. Half of the offices reach the same few hubs and so form one giant group; the others are
  * groups of their own until a visitor bridges them; lab machines stay in groups of four. About one
- * entity exists for every twelve links.
+ * entity exists for every twelve links, times its {@code age}.
  *
  * <pre>
  * entities = hubs | offices, each of people: host, account, service, service | strangers
@@ -14,7 +14,7 @@ final class Office implements Workload {
   private static final int HUBS = 64;
   private static final int SENSORS_PER_OFFICE = 10;
   private static final int MAX_OFFICES = 4_000;
-  private static final int LINKS_PER_STRANGER = 16;
+
   private static final int MAX_LATENESS_MILLIS = 20 * 86_400_000;
 
   /** Who sends the batches, and how large they are. */
@@ -38,13 +38,15 @@ final class Office implements Workload {
   private final int people;
   private final int firstStranger;
   private final int linksPerVisit;
+  private final int linksPerStranger;
 
-  Office(long seed, long links, Senders senders) {
+  Office(long seed, long links, Senders senders, int age) {
+    this.linksPerStranger = 16 * age;
     this.seed = seed;
     this.senders = senders;
     this.batches = Math.toIntExact(Math.ceilDiv(links, senders.linksPerBatch));
     this.offices = Math.clamp(links / 20_000, 8, MAX_OFFICES);
-    this.people = 16 * Math.toIntExact(Math.ceilDiv(links, 1_600L * offices));
+    this.people = 16 * Math.toIntExact(Math.ceilDiv(links, 1_600L * age * offices));
     this.firstStranger = HUBS + 4 * people * offices;
     this.linksPerVisit = Math.toIntExact(4 * links / offices + 1);
   }
@@ -62,7 +64,7 @@ final class Office implements Workload {
   @Override
   public int entities() {
     return Math.toIntExact(
-        firstStranger + Math.ceilDiv((long) batches * linksPerBatch(), LINKS_PER_STRANGER));
+        firstStranger + Math.ceilDiv((long) batches * linksPerBatch(), linksPerStranger));
   }
 
   @Override
@@ -114,8 +116,8 @@ final class Office implements Workload {
     if (person % 16 >= 14) {
       return host(office, roll < 10 ? person ^ 1 : person) + 1;
     }
-    if (serial % LINKS_PER_STRANGER == 0) {
-      return firstStranger + (int) (serial / LINKS_PER_STRANGER);
+    if (serial % linksPerStranger == 0) {
+      return firstStranger + (int) (serial / linksPerStranger);
     }
     if (dice.oneIn(linksPerVisit)) {
       return host(dice.below(offices), 0);

@@ -11,16 +11,21 @@ public enum Traffic {
   /** The office, with three fifths of its batches from one producer. */
   HOT,
   /** The office, in tiny batches from 40,000 producers in turn. */
-  SWARM;
+  SWARM,
+  /**
+   * The office over weeks: as in the desk's own history, an entity for about every ninety links.
+   */
+  WEEKS;
 
   /** A workload of about that many links. */
   public Workload of(long seed, long links) {
     return switch (this) {
-      case OFFICE -> new Office(seed, links, Office.Senders.UNEVEN);
+      case OFFICE -> new Office(seed, links, Office.Senders.UNEVEN, 1);
+      case WEEKS -> new Office(seed, links, Office.Senders.UNEVEN, 8);
       case SCAN -> new Scan(seed, links);
       case TANGLE -> new Tangle(seed, links);
-      case HOT -> new Office(seed, links, Office.Senders.ONE_HOT);
-      case SWARM -> new Office(seed, links, Office.Senders.SWARM);
+      case HOT -> new Office(seed, links, Office.Senders.ONE_HOT, 1);
+      case SWARM -> new Office(seed, links, Office.Senders.SWARM, 1);
     };
   }
 }
