@@ -44,6 +44,10 @@ final class Head {
   private static final long FULL_PARCEL_BYTES = 256 * 1024;
   private static final long POLL_PATIENCE_MILLIS = 2_000;
   private static final long TICK_MILLIS = 100;
+
+  // Reads of control overlap, so that a question goes into the next round and not the one after.
+  private static final long READ_EVERY_MILLIS = 8;
+  private static final int MAX_READS = 4;
   private static final long STALL_MILLIS = 20_000;
 
   private final Site site;
@@ -64,7 +68,8 @@ final class Head {
   private long lastReturned = -1;
   private long underwayBytes;
   private long lastMovementMillis;
-  private boolean reading;
+  private int reads;
+  private boolean justRead;
   private boolean stopped;
   private boolean closed;
 
@@ -270,16 +275,24 @@ final class Head {
   }
 
   private void read() {
-    List<Question> unread = reading ? List.of() : questions.takeUnread();
+    List<Question> unread = justRead || reads == MAX_READS ? List.of() : questions.takeUnread();
     if (unread.isEmpty()) {
       return;
     }
-    reading = true;
+    reads++;
+    justRead = true;
+    site.loop()
+        .after(
+            READ_EVERY_MILLIS,
+            () -> {
+              justRead = false;
+              read();
+            });
     site.loop()
         .when(
             site.control().call(new Poll(layout, null, 0, 0, true), POLL_PATIENCE_MILLIS),
             horizon -> {
-              reading = false;
+              reads--;
               questions.read(unread, horizon);
               see(horizon);
               if (closed) {
@@ -288,7 +301,7 @@ final class Head {
               read();
             },
             failure -> {
-              reading = false;
+              reads--;
               unread.forEach(question -> question.reply.completeExceptionally(failure));
               read();
             });
