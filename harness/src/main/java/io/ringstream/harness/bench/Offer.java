@@ -31,18 +31,20 @@ record Offer(LoadOptions load, Traffic traffic, long rate, Share share, Workload
   /** Returns once this generator's share of it is saved. */
   void sendHistory(Recorder recorder) {
     double part = (double) load.historyLinks / workload.linksPerBatch() / workload.batches();
-    recorder.sendUpTo(rate == 0 ? 1 : part, Pace.flood().withoutProbes());
+    recorder.sendUpTo(
+        rate == 0 ? 1 : part, Pace.flood().onConnections(connections()).withoutProbes());
     recorder.awaitSent(1);
   }
 
   /** Returns at once. Only the chief asks after its batches. */
   void startTheRest(Recorder recorder) {
     if (rate > 0) {
-      Pace pace =
-          Pace.of(rate)
-              .onConnections(share.partOf(load.connections(traffic)))
-              .sheddingAfter(MAX_DELAY);
+      Pace pace = Pace.of(rate).onConnections(connections()).sheddingAfter(MAX_DELAY);
       recorder.sendUpTo(1, share.index() == 0 ? pace : pace.withoutProbes());
     }
+  }
+
+  private int connections() {
+    return share.partOf(load.connections(traffic));
   }
 }

@@ -65,8 +65,10 @@ final class Sensors implements AutoCloseable {
   /** Once all earlier batches have ended, starts on those from there up to {@code end}. */
   void sendUpTo(int end, Pace newPace) {
     awaitAll();
-    switchboard.close();
-    switchboard = new Switchboard(wire, newPace.connections());
+    if (newPace.connections() != pace.connections()) {
+      switchboard.close();
+      switchboard = new Switchboard(wire, newPace.connections());
+    }
     pace = newPace;
     int first = scheduled;
     scheduled = end;
