@@ -112,7 +112,10 @@ final class OrderSteward {
     }
     if (wanted != null) {
       policies.put(
-          request.id(), known != null && known.policy().equals(wanted.policy()) ? known : wanted);
+          request.id(),
+          known != null && known.policy().equals(wanted.policy())
+              ? known
+              : wanted.after(draft.plan().orders().size()));
     }
     if (!policies.equals(draft.plan().policies())) {
       draft.revise(draft.plan().withPolicies(policies));

@@ -116,7 +116,7 @@ public final class OrderDesk implements Cluster.Orders {
     }
     return compiler
         .submit(() -> compile(PolicyRunner.validate(policy), now))
-        .thenCompose(_ -> policies(new SetPolicy(id, new StandingPolicy(policy, by, now), by)));
+        .thenCompose(_ -> policies(new SetPolicy(id, new StandingPolicy(policy, by, now, 0), by)));
   }
 
   /** What each shard makes of a predicate, at one watermark. */

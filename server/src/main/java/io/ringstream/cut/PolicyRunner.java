@@ -8,6 +8,7 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
@@ -114,16 +115,20 @@ public final class PolicyRunner {
     CompletableFuture<?> work = completedFuture(true);
     if (plan != null && leads.getAsBoolean() && plan.endedOrders() == plan.orders().size()) {
       for (var policy : plan.policies().entrySet()) {
-        work = work.thenCompose(_ -> run(plan, policy.getKey(), policy.getValue()));
+        work =
+            work.thenCompose(_ -> run(plan, policy.getKey(), policy.getValue()))
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(failure -> putOff(policy.getKey(), failure));
       }
     }
-    loop.when(
-        work,
-        _ -> loop.after(CHECK_EVERY_MILLIS, this::check),
-        failure -> {
-          LOG.info("A policy will be tried again: {}", failure.getMessage());
-          loop.after(CHECK_EVERY_MILLIS, this::check);
-        });
+    work.thenRun(() -> loop.after(CHECK_EVERY_MILLIS, this::check));
+  }
+
+  /** One that fails must not keep the others from their turn. */
+  private static CompletableFuture<Void> putOff(String name, Throwable failure) {
+    LOG.info(
+        "The policy {} will be tried again: {}", name, PeerFailure.cause(failure).getMessage());
+    return completedFuture(null);
   }
 
   private CompletableFuture<?> run(Plan plan, String name, StandingPolicy standing) {
@@ -197,7 +202,7 @@ public final class PolicyRunner {
     return (int)
         cuts.reversed().stream()
             .takeWhile(cut -> cut.state() instanceof Directive.Failed)
-            .filter(cut -> cut.terms().atMillis() >= standing.sinceMillis())
+            .filter(cut -> cut.number() > standing.ordersBefore())
             .count();
   }
 

@@ -43,20 +43,23 @@ class PolicyRunnerTest {
   private static final List<Member> MEMBERS = List.of(new Member(0, "127.0.0.1", 1, 2));
   private static final long FAILED_AT_MILLIS = 2_000;
 
+  /** The node that took the policy has a clock that is behind. */
+  private static final long SET_AT_MILLIS = 1_000;
+
   private final ManualLoop loop = new ManualLoop();
   private final ManualPeers peers = new ManualPeers();
   @TempDir private Path data;
 
   @Test
   void afterACutThatLeftTooMuchTheNextKeepsHalfOfThat() {
-    run(1, FAILED_AT_MILLIS - 1);
+    run(1, 0);
 
     assertThat(nextCut()).contains(Instant.ofEpochMilli(75).toString());
   }
 
   @Test
   void afterFourFailuresItGivesUp() {
-    run(4, FAILED_AT_MILLIS - 1);
+    run(4, 0);
 
     assertThat(peers.waiting(Read.class)).isEmpty();
   }
@@ -64,13 +67,15 @@ class PolicyRunnerTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void aPolicyThatIsSetAnewIsNotHeldToTheFailuresOfTheOldOne(int failures) {
-    run(failures, FAILED_AT_MILLIS + 1);
+    run(failures, failures);
 
     assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
   }
 
-  private void run(int failures, long sinceMillis) {
-    var policy = new StandingPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", sinceMillis);
+  private void run(int failures, int beforeThePolicy) {
+    var policy =
+        new StandingPolicy(
+            new Policy.Aging(0.8, 0.5, List.of()), "desk", SET_AT_MILLIS, beforeThePolicy);
     Plan plan = Plan.founding(MEMBERS, new Label(1, 2)).withPolicies(Map.of("aging", policy));
     for (int number = 1; number <= failures; number++) {
       plan = plan.with(failedCut(number));
