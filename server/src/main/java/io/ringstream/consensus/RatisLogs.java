@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** Opens this node's logs, and hands each the messages of its group. */
 public final class RatisLogs implements ReplicatedLog.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLogs.class);
+  private static final long SWEEP_EVERY_MILLIS = 10_000;
 
   private final Endpoint endpoint;
   private final boolean trustDisk;
@@ -45,6 +46,8 @@ public final class RatisLogs implements ReplicatedLog.Factory {
   public RatisLogs(Endpoint endpoint, boolean trustDisk) {
     this.endpoint = endpoint;
     this.trustDisk = trustDisk;
+    // A log that has left this node would hold on to its machine, and so to a shard's producers.
+    endpoint.loop().every(SWEEP_EVERY_MILLIS, () -> logs.values().removeIf(log -> !log.isAlive()));
     Peers peers = endpoint.peers();
     peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
     peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
