@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,12 @@ public final class ShardMachine implements Machine<List<Outcome>> {
    *
    * @param elapsedMillis the time since it last did
    */
-  record Entry(long elapsedMillis, List<Stamp> stamps, List<Medley> medleys, List<Piece> pieces) {}
+  record Entry(long elapsedMillis, List<Stamp> stamps, List<Medley> medleys, List<Piece> pieces) {
+    Entry {
+      // A log may be older than medleys.
+      medleys = Objects.requireNonNullElse(medleys, List.of());
+    }
+  }
 
   ShardMachine(Path folder, int shards, boolean onlyCopy) {
     this.folder = folder;
