@@ -32,11 +32,11 @@ final class Loader {
   private final Generation generation;
   private final int index;
   private final Journal journal;
-  private final Stage stage;
+  private final Standby standby;
   private final Station station;
   private final Extent target;
   private final List<Integer> sources;
-  private Extent reached;
+  
   private long startBytes;
   private long startMillis;
   private long lastProgressMillis;
@@ -46,15 +46,14 @@ final class Loader {
       Generation generation,
       int index,
       Journal journal,
-      Standby start,
+      Standby standby,
       Extent target,
       Station station) {
     this.site = site;
     this.generation = generation;
     this.index = index;
     this.journal = journal;
-    this.stage = start.stage();
-    this.reached = start.reached();
+    this.standby = standby;
     this.station = station;
     this.target = target;
     this.sources = new ArrayList<>(generation.posts().get(index).keepers());
@@ -67,7 +66,7 @@ final class Loader {
   void start() {
     startMillis = site.loop().nowMillis();
     lastProgressMillis = startMillis;
-    startBytes = reached.bytes();
+    startBytes = standby.reached().bytes();
     step(journal.holds(target));
   }
 
@@ -75,6 +74,7 @@ final class Loader {
     if (station.isClosed()) {
       return;
     }
+    Extent reached = standby.reached();
     if (reached.equals(target)) {
       journal.keep(target);
       station.loaded(isSealed(generation, index));
@@ -122,12 +122,12 @@ final class Loader {
   }
 
   private void replay(Journal.Frames frames, boolean local) {
-    if (stage.replay(frames)) {
-      reached = frames.end();
+    standby.replay(frames);
+    if (standby.hasFailed()) {
+      lost("it was made by a node with more memory");
+    } else {
       lastProgressMillis = site.loop().nowMillis();
       site.loop().execute(() -> step(local));
-    } else {
-      lost("it was made by a node with more memory");
     }
   }
 

@@ -38,7 +38,11 @@ final class Standby {
 
   /** A few milliseconds' work. */
   void stepTowards(Extent goal) {
-    Journal.Frames frames = journal.read(reached, goal.bytes(), Holding.SLICE_BYTES);
+    replay(journal.read(reached, goal.bytes(), Holding.SLICE_BYTES));
+  }
+
+  /** They must follow on from what it has reached. None at all mean a damaged journal. */
+  void replay(Journal.Frames frames) {
     failed = frames.bytes().length == 0 || !stage.replay(frames);
     reached = frames.end();
   }

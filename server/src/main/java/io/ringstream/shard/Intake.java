@@ -1,5 +1,7 @@
 package io.ringstream.shard;
 
+import java.util.stream.Stream;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.consensus.ReplicatedLog;
@@ -62,6 +64,9 @@ final class Intake {
   record Limits(long paceMillis, long maxProducers, Lobby.Room room) {}
 
   private record Logging(Waiting batch, Piece piece) {}
+
+  /** What one entry holds: batches for medleys, and then the pieces that stay as they are. */
+  private record Load(List<Logging> small, List<Logging> others) {}
 
   private record Unacknowledged(long end, long sinceMillis, CompletableFuture<Saved> reply) {}
 
@@ -159,17 +164,16 @@ final class Intake {
     if (ended) {
       return;
     }
-    List<Logging> taken = takeForEntry();
-    int small = gatherSmall(taken);
-    List<Piece> pieces = taken.stream().map(Logging::piece).toList();
+    Load load = sort(takeForEntry());
+    List<Logging> taken = Stream.concat(load.small().stream(), load.others().stream()).toList();
     List<Stamp> unstored =
         stamps.stream().filter(stamp -> stamp.to() > machine.stampedThrough()).toList();
     var entry =
         new ShardMachine.Entry(
             loop.nowMillis() - lastEntryMillis,
             unstored,
-            Medley.of(pieces.subList(0, small)),
-            pieces.subList(small, pieces.size()));
+            Medley.of(load.small().stream().map(Logging::piece).toList()),
+            load.others().stream().map(Logging::piece).toList());
     lastEntryMillis = loop.nowMillis();
     loop.when(
         log.append(Wire.encode(entry)),
@@ -197,28 +201,21 @@ final class Intake {
   }
 
   /**
-   * Moves the batches for medleys to the front, and counts them. There are none if they would come
-   * between the pieces of a batch that the last entry began. A retry stays out, or each copy would
-   * have to pack the chunk again without it.
+   * No medley may come between the pieces of a batch that the last entry began. A retry stays out
+   * of them, or each copy would have to pack the chunk again without it.
    */
-  private int gatherSmall(List<Logging> taken) {
+  private Load sort(List<Logging> taken) {
     if (taken.size() < 2 || taken.getFirst().piece().index() > 0) {
-      return 0;
+      return new Load(List.of(), taken);
     }
+    var load = new Load(new ArrayList<>(), new ArrayList<>());
     var origins = new HashSet<Batch.Origin>();
-    var small = new ArrayList<Logging>();
-    var others = new ArrayList<Logging>();
     for (Logging next : taken) {
       Batch.Origin origin = next.piece().origin();
-      boolean joins =
-          Medley.takes(next.piece())
-              && (origin == null || (origins.add(origin) && recall(origin) == null));
-      (joins ? small : others).add(next);
+      boolean isRetry = origin != null && (!origins.add(origin) || recall(origin) != null);
+      (Medley.takes(next.piece()) && !isRetry ? load.small() : load.others()).add(next);
     }
-    taken.clear();
-    taken.addAll(small);
-    taken.addAll(others);
-    return small.size();
+    return load;
   }
 
   private @Nullable Outcome recall(Batch.Origin origin) {
