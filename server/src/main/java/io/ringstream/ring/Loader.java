@@ -4,7 +4,6 @@ import io.ringstream.control.ControlMessages.Broken;
 import io.ringstream.control.ControlMessages.Lost;
 import io.ringstream.forest.Extent;
 import io.ringstream.forest.Journal;
-import io.ringstream.forest.Stage;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import io.ringstream.plan.Generation;
@@ -36,7 +35,7 @@ final class Loader {
   private final Station station;
   private final Extent target;
   private final List<Integer> sources;
-  
+
   private long startBytes;
   private long startMillis;
   private long lastProgressMillis;

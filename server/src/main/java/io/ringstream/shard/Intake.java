@@ -1,7 +1,5 @@
 package io.ringstream.shard;
 
-import java.util.stream.Stream;
-
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.consensus.ReplicatedLog;
@@ -23,6 +21,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import com.google.common.base.Utf8;
 import io.ringstream.link.Batch;
 import io.ringstream.link.Chunk;
 import io.ringstream.link.ChunkBuilder;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Medley(List<Part> parts, PackedChunk chunk) {
   private static final int SMALL_LINKS = 128;
+  private static final int PART_BYTES = 96;
   private static final int WIDEST_ROW_BYTES = 20;
   private static final int SMALL_BYTES = 8 * 1024;
   private static final ThreadLocal<ChunkBuilder> BUILDER =
@@ -38,7 +40,9 @@ record Medley(List<Part> parts, PackedChunk chunk) {
    * compress.
    */
   static long mostBytesFor(Piece piece) {
-    return piece.bytes()
+    Batch.Origin origin = piece.origin();
+    return PART_BYTES
+        + (origin == null ? 0 : Utf8.encodedLength(origin.producer()))
         + piece.chunks().getFirst().plainBytes()
         + WIDEST_ROW_BYTES * piece.links();
   }
