@@ -45,7 +45,7 @@ public final class ControlMessages {
   public record AskRoll() implements Request<Roll> {}
 
   /** From a shard's leader. The reply comes once a watermark covers {@code end}. */
-  public record Reached(int node, int shard, long end, long stampedThrough)
+  public record Reached(int node, int shard, long end, long stampedThrough, long waitingLinks)
       implements Request<Covered> {}
 
   /**

@@ -140,6 +140,7 @@ final class Reign implements Rounds.Listener {
       leaders[shard] = report.node();
     }
     stampedThrough[shard] = Math.max(stampedThrough[shard], report.stampedThrough());
+    throttle.waiting(shard, report.waitingLinks());
     return rounds.read(
         state -> {
           boolean diskFull =
@@ -147,7 +148,7 @@ final class Reign implements Rounds.Listener {
                   .anyMatch(
                       node ->
                           roster.vitals(node).filter(vitals -> vitals.disk().full()).isPresent());
-          long credit = Math.min(MAX_CREDIT_LINKS, Math.ceilDiv(throttle.credit(), reached.length));
+          long credit = Math.min(MAX_CREDIT_LINKS, throttle.creditOf(shard));
           return new Covered(
               state.ledger().positions()[shard],
               state.ledger().stamps().get(shard),

@@ -1,5 +1,8 @@
 package io.ringstream.control;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
 /**
  * Keeps the ring's lag bounded, by telling the shards how many links they may take.
  *
@@ -20,7 +23,10 @@ final class Throttle {
   private static final long LAG_MILLIS = 1_000;
   private static final double SHARE_WHILE_BEHIND = 0.25;
 
-  private final int shards;
+  /** So that a shard where nothing waits has some credit ready for what comes. */
+  private static final long LEAST_CLAIM_LINKS = 4_096;
+
+  private final long[] claims;
   private long lastFed = -1;
   private long lastSaved;
   private long lastMillis;
@@ -29,12 +35,25 @@ final class Throttle {
   private long credit = UNLIMITED;
 
   Throttle(int shards) {
-    this.shards = shards;
+    this.claims = new long[shards];
+    Arrays.fill(claims, LEAST_CLAIM_LINKS);
   }
 
   /** For all shards together. */
   long credit() {
     return credit;
+  }
+
+  /**
+   * A shard's part goes by what waits there. One that was without a leader has a longer queue than the others, and
+   * with an equal part its batches would wait longest for as long as the ring is behind.
+   */
+  long creditOf(int shard) {
+    return (long) Math.ceil((double) credit * claims[shard] / LongStream.of(claims).sum());
+  }
+
+  void waiting(int shard, long links) {
+    claims[shard] = LEAST_CLAIM_LINKS + links;
   }
 
   void ringStands() {
@@ -48,7 +67,7 @@ final class Throttle {
     recentLinks =
         recentLinks * Math.exp(-(double) Math.max(0, nowMillis - lastMillis) / LAG_MILLIS)
             + progress;
-    long runs = Math.min(RUN_LINKS * shards, (long) (MAX_RUN_SECONDS * recentLinks));
+    long runs = Math.min(RUN_LINKS * claims.length, (long) (MAX_RUN_SECONDS * recentLinks));
     long limit = Math.max(MIN_LAG_LINKS, Math.max(runs, (long) recentLinks));
     long headroom = limit - (saved - fed);
     allowance =

@@ -39,6 +39,7 @@ final class Lobby {
   private final Room room;
   private final Turns<Waiting> queue = new Turns<>();
   private final Map<Long, Arriving> arriving = new HashMap<>();
+  private long links;
 
   /** The memory that all of a node's lobbies share. */
   static final class Room {
@@ -91,6 +92,7 @@ final class Lobby {
         new Waiting(
             save.sender(), batch.pieces(), batch.bytes(), untilMillis, new CompletableFuture<>());
     queue.add(waiting);
+    links += waiting.links();
     return waiting.reply();
   }
 
@@ -110,6 +112,12 @@ final class Lobby {
 
   void release(Waiting batch) {
     room.freeBytes += batch.bytes();
+    links -= batch.links();
+  }
+
+  /** The links of all whole batches that have yet to be released. */
+  long links() {
+    return links;
   }
 
   void expire(long nowMillis, Supplier<RuntimeException> why) {
