@@ -146,7 +146,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   public Set<Integer> members() {
     Probation.Standing standing = standing();
     boolean settled =
-        standing.electorates().size() == 1
+        !steering.isBusy()
+            && standing.electorates().size() == 1
             && standing.membersIndex() <= division().getRaftLog().getLastCommittedIndex();
     return settled ? standing.electorates().getFirst() : Set.of();
   }

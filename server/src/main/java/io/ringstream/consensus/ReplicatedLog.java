@@ -21,7 +21,11 @@ public interface ReplicatedLog<R> {
   /** Whether this member has proved, since it started, that it lacks nothing. */
   boolean isCaughtUp();
 
-  /** The members by the last committed change; empty while one is under way. */
+  /**
+   * The members by the last committed change; empty while one is under way. At the leader that
+   * begins when it waits for a newcomer, though the log says nothing yet: the change may finish
+   * long after it has been called off.
+   */
   Set<Integer> members();
 
   /** Has the leader move towards these members, and towards being led by the first of them. */

@@ -45,6 +45,10 @@ final class Steering {
         .toList();
   }
 
+  boolean isBusy() {
+    return busy;
+  }
+
   /** Only for the leader, and from one thread. */
   void steer(Set<Integer> members, List<Integer> wanted, boolean firstIsReady, long nowMillis) {
     if (busy) {

@@ -45,8 +45,9 @@ final class Throttle {
   }
 
   /**
-   * A shard's part goes by what waits there. One that was without a leader has a longer queue than the others, and
-   * with an equal part its batches would wait longest for as long as the ring is behind.
+   * A shard's part goes by what waits there. One that was without a leader has a longer queue than
+   * the others, and with an equal part its batches would wait longest for as long as the ring is
+   * behind.
    */
   long creditOf(int shard) {
     return (long) Math.ceil((double) credit * claims[shard] / LongStream.of(claims).sum());

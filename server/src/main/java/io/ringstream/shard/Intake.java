@@ -281,7 +281,8 @@ final class Intake {
     long linksBefore = linksSinceReport;
     lastReportMillis = loop.nowMillis();
     var report =
-        new Reached(endpoint.self(), shard, machine.store().end(), machine.stampedThrough(), lobby.links());
+        new Reached(
+            endpoint.self(), shard, machine.store().end(), machine.stampedThrough(), lobby.links());
     loop.when(
         control.call(report, REPORT_PATIENCE_MILLIS),
         covered -> covered(covered, linksBefore),

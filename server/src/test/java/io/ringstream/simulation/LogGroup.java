@@ -68,6 +68,10 @@ final class LogGroup {
     return leader == member;
   }
 
+  boolean isStagedBy(LogMember<?> member) {
+    return leader == member && !staged.isEmpty();
+  }
+
   /** Empty if a change lies between what a member knows to be committed and what it holds. */
   Set<Integer> membersKnownTo(LogDisk disk) {
     Map.Entry<Integer, List<Integer>> newest = membersFrom.floorEntry(disk.held);

@@ -96,7 +96,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
 
   @Override
   public Set<Integer> members() {
-    return group.membersKnownTo(disk);
+    return group.isStagedBy(this) ? Set.of() : group.membersKnownTo(disk);
   }
 
   @Override
