@@ -1288,7 +1288,7 @@ components:
         dropped:
           type: [integer, "null"]
           description: The links that this cut removed and no earlier one had.
-        kept: {type: [integer, "null"], description: "The links that were left at that moment."}
+        kept: {type: [integer, "null"], description: "About how many links were left: counted a moment before it took effect."}
         purged: {type: boolean, description: "No member's disk holds the dropped links any more."}
         progress: {type: [number, "null"], description: "From 0 to 1, while running."}
         seconds_left: {type: [integer, "null"]}

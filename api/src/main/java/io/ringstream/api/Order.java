@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag what a tagging adds
  * @param watermark where it took effect, once done
  * @param dropped the links that a cut removed, once done
- * @param kept the links that were left at that moment
+ * @param kept about how many links were left, counted a moment before it took effect
  * @param progress the share of the stored links gone through, while running
  * @param reason why it failed
  */
