@@ -3,6 +3,7 @@ package io.ringstream.harness.bench;
 import io.ringstream.api.Trust;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.faults.Saboteur;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -95,7 +95,7 @@ final class ClusterOptions {
     }
     int first = pin;
     String others =
-        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        Kernel.allowedCores()
             .filter(core -> core < first || core >= first + nodes)
             .mapToObj(Integer::toString)
             .collect(Collectors.joining(","));

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The kernel's own account of processes, which nothing in them can flatter. */
@@ -23,6 +25,18 @@ public final class Kernel {
 
   public static long threads(long pid) {
     return number(field(status(pid), "Threads"));
+  }
+
+  /** Those that this process may run on, which need not begin at 0. */
+  public static IntStream allowedCores() {
+    String ranges = field(status(ProcessHandle.current().pid()), "Cpus_allowed_list");
+    return Pattern.compile(",")
+        .splitAsStream(ranges)
+        .flatMapToInt(
+            range ->
+                IntStream.rangeClosed(
+                    Integer.parseInt(range.replaceAll("-.*", "")),
+                    Integer.parseInt(range.replaceAll(".*-", ""))));
   }
 
   /** Sockets included. */
