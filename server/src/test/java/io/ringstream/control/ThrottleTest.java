@@ -50,6 +50,15 @@ class ThrottleTest {
     assertThat(throttle.credit()).isEqualTo(Throttle.UNLIMITED);
   }
 
+  @Test
+  void aShardWithALongQueueGetsMostOfTheCreditAndAnIdleOneSome() {
+    throttle.ringMoves(0, 0, 0);
+    throttle.waiting(3, 200_000);
+
+    assertThat(throttle.creditOf(3)).isBetween(throttle.credit() * 3 / 4, throttle.credit());
+    assertThat(throttle.creditOf(4)).isPositive();
+  }
+
   private void run(int seconds, long offeredPerSecond, long ringPerSecond) {
     for (long end = nowMillis + 1_000L * seconds; nowMillis < end; nowMillis += ROUND_MILLIS) {
       saved += Math.min(throttle.credit(), offeredPerSecond * ROUND_MILLIS / 1_000);
