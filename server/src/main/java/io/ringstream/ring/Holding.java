@@ -29,6 +29,9 @@ final class Holding {
   private static final long TICK_MILLIS = 250;
   private static final long FOLLOW_MILLIS = 20_000;
 
+  /** Several parcels' worth: a keeper asks once in a round trip, and must outrun a busy builder. */
+  private static final int FOLLOW_BYTES = 8 * SLICE_BYTES;
+
   /** Between a standby's steps. It has all the time in the world, and the ring has not. */
   private static final long STANDBY_REST_MILLIS = 2;
 
@@ -146,7 +149,8 @@ final class Holding {
             .orElseThrow(() -> PeerFailure.declined("the stage is not here"));
     Extent end = journal.end();
     boolean follows = journal.holds(request.from());
-    Journal.Frames frames = follows ? journal.read(request.from(), end.bytes(), SLICE_BYTES) : null;
+    Journal.Frames frames =
+        follows ? journal.read(request.from(), end.bytes(), FOLLOW_BYTES) : null;
     if (!journal.holds(end)
         || (frames != null && frames.bytes().length == 0 && !frames.end().equals(end))) {
       here.damaged(new IllegalStateException("its journal is damaged"));
@@ -273,7 +277,7 @@ final class Holding {
         settled = frames.end();
         settledInLayout = generation.layout();
       }
-      following = !complete && frames.bytes().length >= SLICE_BYTES;
+      following = !copied.isCurrent();
       if (following) {
         follow(epoch, Extent.EMPTY);
       } else {

@@ -41,6 +41,7 @@ final class Station {
   private long nextTurn;
   private long forwarded;
   private boolean loaded;
+  private boolean called;
   private boolean extending;
   private boolean damaged;
   private boolean broken;
@@ -69,13 +70,13 @@ final class Station {
   void loaded(boolean sealed) {
     stage.setSealed(sealed);
     loaded = true;
-    site.loop().execute(this::work);
+    callForWork();
   }
 
   /** The head's window bounds how many can wait here. */
   void receive(Parcel parcel) {
     inbox.put(parcel.turn(), parcel);
-    site.loop().execute(this::work);
+    callForWork();
   }
 
   /** The next layout loads the stage again, and takes what is damaged from a keeper. */
@@ -120,8 +121,19 @@ final class Station {
     }
   }
 
-  /** One parcel a turn, so that the node's other stage gets its turns too. */
+  /**
+   * One parcel a turn, and one turn in the loop's queue at a time. Keepers, and the node's other
+   * stage, then wait for a parcel and not for all in the inbox.
+   */
+  private void callForWork() {
+    if (!called && inbox.containsKey(nextTurn)) {
+      called = true;
+      site.loop().execute(this::work);
+    }
+  }
+
   private void work() {
+    called = false;
     Parcel parcel = loaded && !closed && !broken ? inbox.remove(nextTurn) : null;
     if (parcel == null) {
       return;
@@ -153,9 +165,7 @@ final class Station {
                       ring.head(),
                       new Returned(layout, parcel.sequence(), sightings, census, tallies)));
     }
-    if (inbox.containsKey(nextTurn)) {
-      site.loop().execute(this::work);
-    }
+    callForWork();
   }
 
   private void extend(Generation generation) {
