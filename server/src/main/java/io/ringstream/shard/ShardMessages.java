@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that can be asked of a shard. */
 public final class ShardMessages {
+  private static final long BULK_BYTES = 64 * 1024;
+
   private ShardMessages() {}
 
   /** To the leader. Only the reply to a batch's last piece has a watermark. */
@@ -22,14 +24,19 @@ public final class ShardMessages {
       implements Request<Saved> {
     @Override
     public boolean bulk() {
-      return piece.bytes() > 64 * 1024;
+      return piece.bytes() > BULK_BYTES;
     }
   }
 
   record Saved(long watermark) {}
 
   /** To the leader: small batches that share a message and nothing else. */
-  record SaveAll(List<Save> saves) implements Request<AllSaved> {}
+  record SaveAll(List<Save> saves) implements Request<AllSaved> {
+    @Override
+    public boolean bulk() {
+      return saves.stream().mapToLong(save -> save.piece().bytes()).sum() > BULK_BYTES;
+    }
+  }
 
   record AllSaved(List<Fate> fates) {}
 
