@@ -77,3 +77,9 @@ for undone while the group had in fact made it: once on the word of a deposed le
 change that was still under way went through. The node that had joined then deleted its copy, and the shard
 was left with no leader. Now every member must agree, under the present plan, and a move to a living node is
 let finish (`323806f`). Two in 3,000 is rare enough that more such bugs should be expected.
+
+The next came in seed 2287, at `5051f1d`, and was a third of the same kind. A leader waited for a newcomer that was down, the
+move was called off, and every member truthfully named the old members. Then the newcomer came back, the change went
+through, and the newcomer read the plan and deleted its copy. One restart later control had no leader for good. Until a
+newcomer has caught up, only the leader knows of the change, so it now names no members meanwhile (`be70f7d`). `RatisLogTest`
+holds Ratis to that; no test on real processes hits the race.
