@@ -38,6 +38,7 @@ final class Connections {
   private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
 
   private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
+  private final Hellos hellos = new Hellos();
 
   /** Those with a request that is still arriving, by its token; under "" if it has shown none. */
   private final Map<String, SequencedSet<Connection>> arriving = new HashMap<>();
@@ -55,6 +56,7 @@ final class Connections {
     Connection connection = new Connection(this, channel);
     if (tls != null) {
       shakeHands(connection, tls.acceptClient(channel));
+      channel.pipeline().addFirst(hellos.newHandler());
     }
     channel.pipeline().addFirst(connection);
     open.put(http, connection);

@@ -1,0 +1,80 @@
+package io.ringstream.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets TLS handshakes begin one at a time, the newest first, in at most half of the event loop's
+ * time. In order of arrival, a node that had fallen behind would greet only clients that had given
+ * up already, and never catch up. Only the event loop touches it.
+ */
+final class Hellos {
+  private static final int MAX_HELLO_BYTES = 16 << 10;
+
+  /** Enough for the loop to look at its sockets, and so to learn who has hung up. */
+  private static final long MIN_REST_NANOS = 1_000_000;
+
+  private final SequencedSet<Hello> waiting = new LinkedHashSet<>();
+  private boolean resting;
+
+  /** For one connection, in front of its TLS. */
+  ChannelHandler newHandler() {
+    return new Hello();
+  }
+
+  private void rest(EventExecutor loop, long nanos) {
+    resting = true;
+    loop.schedule(() -> admitNewest(loop), Math.max(MIN_REST_NANOS, nanos), TimeUnit.NANOSECONDS);
+  }
+
+  private void admitNewest(EventExecutor loop) {
+    resting = false;
+    if (!waiting.isEmpty()) {
+      long startNanos = System.nanoTime();
+      waiting.removeLast().passOn();
+      rest(loop, System.nanoTime() - startNanos);
+    }
+  }
+
+  /** Holds a client's first bytes, on the heap, until its turn. */
+  private final class Hello extends ChannelInboundHandlerAdapter {
+    private final ByteBuf bytes = Unpooled.buffer(0);
+    private @Nullable ChannelHandlerContext place;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var read = (ByteBuf) message;
+      bytes.writeBytes(read);
+      read.release();
+      place = context;
+      waiting.add(this);
+      if (bytes.readableBytes() > MAX_HELLO_BYTES) {
+        context.close();
+      } else if (!resting) {
+        rest(context.executor(), 0);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      waiting.remove(this);
+      context.fireChannelInactive();
+    }
+
+    void passOn() {
+      ChannelHandlerContext context = requireNonNull(place);
+      context.pipeline().remove(this);
+      context.fireChannelRead(bytes).fireChannelReadComplete();
+    }
+  }
+}
