@@ -16,6 +16,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 
 - [A member that comes back with an old disk](old-disks.md)
 - [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
+- [The seconds after a loss](after-a-loss.md), and [which copy the head asks](sources.md)
 - [The oracle](oracle.md), [the fault suite](faults.md) and [the seeded simulation](simulation.md)
 
 **Speed**
@@ -25,7 +26,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Keeping up with a scan](scans.md)
 - [The sieve](sieve.md) and [the atlas](atlas.md)
 - [Admitting requests at the gateway](admission.md)
-- [Forty thousand small senders](swarm.md), which is not solved
+- [Forty thousand small senders](swarm.md)
 
 **Sensors, analysts and operators**
 

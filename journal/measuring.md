@@ -37,6 +37,17 @@ One such run stopped a node: see [the storm of reconnections](admission.md).
 Slowed to 0.3 of its need for 20 s, it throttled nobody, since no link waits for a keeper. It now takes
 the busiest that feeds the head or carries parcels (`49f1308`), and the keepers' is reported beside it.
 
+**Two clusters that were not apart.** `--pin` moved the generator to "all other cores", counted from 0. Under
+`taskset -c 12-23` that put it on cores 0 to 11, which were the other cluster's nodes. Eight runs of the swarm's designs
+showed nothing but noise before anyone read that code (`5f5dc74`). Side-by-side runs of `bin/bench` before that commit
+may have been slowed in the same way.
+
+**The swarm was harder than its target.** Its batches had 16 links, so 900,000 links a second came to 56,000 requests and
+not 40,000. They now have 22 (`f0c3485`).
+
+**A history like the desk's.** `office` has an entity for every 11 links, and the desk expects one for 93. Entities
+are what a cut pays most for, so `weeks` was added, with one for 82. The documents give both.
+
 **The soak.** A restart forgives a leak, so two of its five nodes are only ever paused and cut off, and
 only they are judged for memory, threads and files. Their live heap is a histogram's total less its
 filler arrays: after a full collection, 8 of one node's 29 MB were those.

@@ -45,4 +45,5 @@ node that has missed a layout cannot know what lies upstream. Both load as befor
 
 In a scan at 900,000 links/s, with 62 million blocks in the forest (`2ce2eaf`, one run each), fresh answers were back
 after 1.9 s when the head was killed, 1.1 s for a sealed stage, and 4.8 s for a builder that also led control. In that
-last run one batch waited 6.9 s for its acknowledgement, against an aim of 5. Why has not been looked into.
+last run one batch waited 6.9 s for its acknowledgement, against an aim of 5. Looking into that found
+[three faults](after-a-loss.md), of which the worst had nothing to do with acknowledgements.

@@ -26,3 +26,21 @@ is allowed 40 KB, for records that have half arrived; a first guess of 48 left a
 The first run of the whole fault suite with TLS failed in one test of clocks. Certificates were dated a day back (`8061d31`), so
 a node set 30 or 200 hours behind took them all for not yet valid. Its old connections went on working, and the cluster
 stopped only when new ones were needed after a kill. They are now dated 60 days back (`08d9d49`).
+
+## A storm of handshakes
+
+The independent check started six nodes on starved cores, with a client that gave each handshake 2 s and then called
+again, about 150 times a second a node. Five nodes finished almost none in time for four and a half minutes, and were
+well as soon as the client stopped (`9f1236b`). They greeted callers in order of arrival, so all their work went to
+clients that had left. The limit of 512 handshakes bounded the memory, and I had taken that for the whole problem.
+
+`gateway.Hellos` now holds each client's first bytes, and lets one handshake begin at a time, the newest first. It
+then rests as long as that took, in which the loop serves open connections and learns who has hung up (`f418c88`).
+
+| 300 such calls a second to a cold node on a shared core | Done in time, a second, in each 5 s |
+|---|---|
+| In order of arrival | 10, 0, 2, 22, 6, 28 |
+| Newest first | 22, 53, 48, 61, 65, 63 |
+
+One run each, side by side. The cost is a millisecond on every handshake, and half the best rate of an otherwise idle
+node. A native TLS library would make each handshake cheaper but not end the storm, and was not tried.
