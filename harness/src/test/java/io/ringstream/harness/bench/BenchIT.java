@@ -48,7 +48,7 @@ class BenchIT {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
     try (PortBlock ports = PortBlock.claim()) {
       String load =
-          "--workload=swarm --connections=200 --zstd --history=16k --rate=8k --warm-up=1"
+          "--workload=swarm --connections=200 --zstd --history=22k --rate=11k --warm-up=1"
               + " --duration=3 --analysts=4 --urls=%s --token=%s --chief=127.0.0.1:%d"
                   .formatted(cluster.endpoint(0).url(), cluster.token(), ports.first());
       var deputy = CompletableFuture.supplyAsync(() -> bench(load, "--share=1/2"));
@@ -56,8 +56,8 @@ class BenchIT {
       JsonNode figures = figures(bench(load, "--share=0/2"));
 
       deputy.join().requireSuccess();
-      assertThat(figures.path("links").asLong()).isEqualTo(32_000);
-      assertThat(cluster.client().summary().links()).isEqualTo(48_000);
+      assertThat(figures.path("links").asLong()).isEqualTo(44_000);
+      assertThat(cluster.client().summary().links()).isEqualTo(66_000);
     }
   }
 
