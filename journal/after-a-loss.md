@@ -16,7 +16,7 @@ refuses whoever has waited a second refuses its oldest, and they come back as it
 
 | Option | Verdict |
 |---|---|
-| Remember refused batches, and let them go first next time | Not built. Only a shard could, and four of the five refusals were at gateways, a different one each time. |
+| Remember refused batches, and let them go first next time | Not built. Only a shard could, and four of the five refusals were at gateways, three different ones. |
 | Order each producer's batches by sequence | Not built. Spread over eight shards, a producer seldom has two in one queue. |
 | **Wait 2.5 s at the shard, which is longer than a loss lasts** (`952a8b2`) | Chosen. The gateways hold bodies back only once shards refuse. |
 
