@@ -19,9 +19,16 @@
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>
+    <!-- The documents, and those that they link to. -->
     <fileSet>
-      <directory>../docs</directory>
-      <outputDirectory>docs</outputDirectory>
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>docs/**</include>
+        <include>journal/*.md</include>
+        <include>clients/python/README.md</include>
+      </includes>
     </fileSet>
     <fileSet>
       <directory>.</directory>
