@@ -85,6 +85,6 @@ final class OrderText {
         + ": "
         + Spelling.count(order.dropped(), "link")
         + " dropped"
-        + (order.kept() == null ? "" : ", " + Spelling.number(order.kept()) + " kept");
+        + (order.kept() == null ? "" : ", about " + Spelling.number(order.kept()) + " kept");
   }
 }

@@ -98,7 +98,7 @@ function outcome(order) {
   const since = `At watermark ${number(order.watermark)}`;
   if (order.kind !== "cut") return since;
   return [
-    `${number(order.dropped)} dropped, ${number(order.kept)} kept`,
+    `${number(order.dropped)} dropped, about ${number(order.kept)} kept`,
     el("div.hint", {}, since, order.purged ? "; gone from every disk" : "; still being purged"),
   ];
 }
