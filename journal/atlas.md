@@ -78,3 +78,11 @@ repeats: 1.2 to 1.6 links enter for each tree link. But those histories have an 
 each new entity crosses the head and every sealed stage, at 0.4 to 0.7 million a second on such machines. Sending a
 link to the builder directly, when it is known that no sealed stage has its new end, would end that. It needs
 sheets that never forget, and has not been built.
+
+At `e76ea17` the same machines loaded 5.3 billion links and held 900,000 a second through a cut of 811 s. Its slowest
+stage was on control's leader: once nodes without a standby run out, control's members are taken before nodes with one.
+Choosing them last of all, for stages and for new copies of shards, is the next thing to try.
+
+**A wrong guess.** From those runs I projected 4.3 hours for 93 billion links, by scaling with the links. But a cut's time
+goes by entities, and 93 billion links of `office` would have eight times as many as the ring can hold. With the desk's
+own share, eight nodes read 2 to 4 million links a second each, and under 2% of them enter the ring.

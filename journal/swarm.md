@@ -1,4 +1,4 @@
-# Forty thousand small senders: not solved
+# Forty thousand small senders
 
 ## The problem
 
@@ -6,7 +6,7 @@ Sixteen nodes should take 900,000 links/s from 40,000 connections, each sending 
 2,500 requests a second for each core, or 400 µs a request. On separate machines they took 158,000 links/s, from a
 cold start, with every core full and about half of each lost to the machines' tunnels and neighbours (`0668fa4`).
 
-## Where the time goes
+## Where the time went
 
 Three pinned nodes, 4,000 connections and batches of 16, at `4f77eb8`, on a machine that was busy with other work. They
 held the 1,330 requests a second each, at 680 µs a request. One run, profiled for 15 s after the first minute:
@@ -21,14 +21,41 @@ held the 1,330 requests a second each, at 680 µs a request. One run, profiled f
 | 4% | Repacking small chunks |
 | 6% | Feeding, and the ring |
 
-No method has more than 6%. A batch is one message to its shard and one back, one piece of a log entry, and one chunk,
-whatever its size, and it crosses four threads on its way there.
+No method had more than 6%. A batch was one message to its shard and one back, one piece of a log entry, and one chunk,
+whatever its size. In a later profile, at the full rate, repacking took 13%: each of three copies did it for itself.
 
-## What to try
+## Options
 
-Neither has been built.
+Eight pinned nodes, each with its share of the target: 450,000 links/s in batches of 22, on 18,000 connections. The
+designs ran two at a time, in turn. All held the rate, with every answer checked.
 
-- **Gather batches at the gateway,** one message for each shard and log entry. The shard writes only every 60 ms, so
-  little time would be lost; on 16 nodes about nine batches would share a message. It aims at the second row.
-- **Pack the batches of one entry into one chunk** at the leader. That would spare three copies their work for each
-  piece, and the repacking later, at the price of unpacking once.
+| | CPU, µs a request | p99, ms | Bytes between nodes, a link |
+|---|---|---|--:|
+| As it was, `952a8b2` | 348, 351, 341 | 1,418, 872, 883 | 90 |
+| **Small batches share a message** (`shard.Carpool`, `c8a3ec3`) | 321, 306, 304 | 807, 639, 684 | 90 |
+| **And the leader packs them into one chunk** (`shard.Medley`, `4ecfea9`) | 280, 274, 248 | 828, 578, 382 | 97 |
+| And the kernel does not let a waking thread preempt another (`chrt -b 0`) | 238, beside the 248 | 476, beside the 382 | 97 |
+
+The last two rows are `f418c88`, and the second is that with medleys switched off. The first two designs were kept, and
+together save a fifth. The third needs no code, but 4% in one run does not pay for a slower reply.
+
+Sixteen pinned nodes then held 900,000 links/s on 40,000 connections, with p99 1.1 s. Sixteen separate machines, whose
+processes get about 40% of a core, hold 400,000 (`e76ea17`).
+
+## What it costs
+
+- A small batch that follows another within 40 ms waits for the rest of that time. Its reply waits for all who shared
+  its message, so beside a flood a quiet producer may hear up to 2.5 s later.
+- Chunks under 2 KiB are no longer compressed, since the leader unpacks them at once. That is the 7 bytes.
+- A log entry has a second shape, and nodes of the protocol before cannot join.
+
+## What failed
+
+- **Retries undid the medley.** One batch in 128 races with a copy of itself, so nearly every medley had one, and all
+  three copies packed it again without it. The leader now leaves retries out; the copies still check.
+- **A bound became a ceiling.** An entry's size counted each small batch generously, which allowed 310 of them. With an entry every
+  100 ms or so on a busy log, that is by reckoning just about the rate needed (`5051f1d`).
+- **The first comparisons showed nothing,** because [the generator ran on the other cluster's cores](measuring.md).
+- **Overload can feed itself.** On the separate machines, offered 900,000 a second they took 694,000, but offered 600,000
+  they took 471,000, and one batch waited 113 s. One run on a slower local machine collapsed likewise, with a node
+  spending 30% of its core on garbage. Batches that wait make collections dearer, but that was not shown to be the cause.
