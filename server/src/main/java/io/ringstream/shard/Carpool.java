@@ -36,7 +36,6 @@ final class Carpool {
   }
 
   CompletableFuture<Saved> send(int node, Save save) {
-
     if (save.piece().bytes() > SMALL_BYTES) {
       return endpoint.peers().call(node, save, save.patienceMillis());
     }

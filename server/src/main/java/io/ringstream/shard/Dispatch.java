@@ -94,11 +94,13 @@ public final class Dispatch implements Cluster.Links {
     if (pieces.size() == 1) {
       return reply;
     }
-    // The leader knows a retry by its first piece.
-    return reply.thenCompose(
+    // The leader knows a retry by its first piece. The reply comes on the network's thread, and the
+    // carpools are the loop's.
+    return reply.thenComposeAsync(
         saved ->
             saved.watermark() > 0
                 ? completedFuture(saved)
-                : send(node, shard, sender, pieces.subList(1, pieces.size()), timeoutMillis));
+                : send(node, shard, sender, pieces.subList(1, pieces.size()), timeoutMillis),
+        endpoint.loop());
   }
 }
