@@ -10,6 +10,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -44,6 +45,9 @@ public record PackedChunk(byte[] bytes) {
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
   private static final ThreadLocal<ByteBuffer> SCRATCH =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_PLAIN_BYTES));
+
+  private static final ThreadLocal<ChunkBuilder> BUILDER =
+      ThreadLocal.withInitial(ChunkBuilder::new);
 
   public int links() {
     return ByteBuffer.wrap(bytes).getChar(0);
@@ -114,6 +118,17 @@ public record PackedChunk(byte[] bytes) {
         | ZstdException malformed) {
       throw new IllegalArgumentException("no chunk", malformed);
     }
+  }
+
+  /** Only those rows, of which there must be one, and only the names and tags that they use. */
+  public PackedChunk keeping(BitSet rows) {
+    if (rows.cardinality() == links()) {
+      return this;
+    }
+    Chunk all = unpack();
+    ChunkBuilder builder = BUILDER.get();
+    rows.stream().forEach(row -> builder.add(all, row));
+    return of(builder.take());
   }
 
   private Chunk read() {

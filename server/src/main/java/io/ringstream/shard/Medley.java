@@ -6,7 +6,6 @@ import io.ringstream.link.Chunk;
 import io.ringstream.link.ChunkBuilder;
 import io.ringstream.link.PackedChunk;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,16 +64,5 @@ record Medley(List<Part> parts, PackedChunk chunk) {
       }
     }
     return medleys;
-  }
-
-  /** The chunk with only those rows, of which there must be one. */
-  PackedChunk keeping(BitSet rows) {
-    if (rows.cardinality() == chunk.links()) {
-      return chunk;
-    }
-    Chunk all = chunk.unpack();
-    ChunkBuilder builder = BUILDER.get();
-    rows.stream().forEach(row -> builder.add(all, row));
-    return PackedChunk.of(builder.take());
   }
 }

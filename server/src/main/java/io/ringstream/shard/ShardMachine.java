@@ -231,7 +231,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
       row += part.links();
     }
     if (!fresh.isEmpty()) {
-      store().append(medley.keeping(fresh));
+      store().append(medley.chunk().keeping(fresh));
       store().commit();
     }
     return outcomes;

@@ -12,8 +12,7 @@ import java.util.BitSet;
  * @param packed the bytes of a {@link PackedChunk}; empty if there are no links
  */
 public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
-  private static final ThreadLocal<ChunkBuilder> BUILDER =
-      ThreadLocal.withInitial(ChunkBuilder::new);
+
   private static final PackedChunk NO_LINKS = PackedChunk.of(new ChunkBuilder().take());
 
   /** A chunk as it is first saved: one link at each position. */
@@ -75,9 +74,11 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     if (kept.isEmpty()) {
       return vacant(span);
     }
-    Chunk links = chunk().unpack();
-    ChunkBuilder builder = BUILDER.get();
-    kept.stream().forEach(row -> builder.add(links, row));
-    return of(span, kept.stream().mapToLong(row -> positions[row]).toArray(), builder.take());
+    long[] survivors = kept.stream().mapToLong(row -> positions[row]).toArray();
+    return new StoredChunk(
+        span.from(),
+        span.to(),
+        Survivors.encode(span.from(), survivors),
+        chunk().keeping(kept).bytes());
   }
 }
