@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -44,15 +46,7 @@ public final class Anchoring {
 
   /** One for each sheet. */
   public List<byte[]> questions(Binding binding) {
-    int[] counts = new int[binding.nodes().size()];
-    for (int label = 0; label < anchors.length; label++) {
-      counts[sheetOf(label, binding)]++;
-    }
-    ByteBuffer[] out = buffers(counts, Sheet.LABEL_BYTES);
-    for (int label = 0; label < anchors.length; label++) {
-      putLabel(label, out[sheetOf(label, binding)]);
-    }
-    return Stream.of(out).map(ByteBuffer::array).toList();
+    return bySheet(binding, _ -> true, Sheet.LABEL_BYTES, this::putLabel);
   }
 
   /** A sheet that did not answer has an empty answer, and its entities count as unknown. */
@@ -78,17 +72,11 @@ public final class Anchoring {
 
   /** One for each sheet, of only the entities whose anchor is news to it. */
   public List<byte[]> notes(Binding binding) {
-    int[] counts = new int[binding.nodes().size()];
-    for (int label = 0; label < anchors.length; label++) {
-      counts[sheetOf(label, binding)] += anchors[label] != Sheet.UNKNOWN ? 1 : 0;
-    }
-    ByteBuffer[] out = buffers(counts, Sheet.NOTE_BYTES);
-    for (int label = 0; label < anchors.length; label++) {
-      if (anchors[label] != Sheet.UNKNOWN) {
-        putLabel(label, out[sheetOf(label, binding)]).putLong(anchors[label]);
-      }
-    }
-    return Stream.of(out).map(ByteBuffer::array).toList();
+    return bySheet(
+        binding,
+        label -> anchors[label] != Sheet.UNKNOWN,
+        Sheet.NOTE_BYTES,
+        (out, label) -> putLabel(out, label).putLong(anchors[label]));
   }
 
   /** As in {@link Sieve#thin}, but sets have anchors, and the atlas learns of them only later. */
@@ -117,14 +105,26 @@ public final class Anchoring {
     return binding.sheetOf(labels[2 * label]);
   }
 
-  private ByteBuffer putLabel(int label, ByteBuffer out) {
+  private ByteBuffer putLabel(ByteBuffer out, int label) {
     return out.putLong(labels[2 * label]).putLong(labels[2 * label + 1]);
   }
 
-  private static ByteBuffer[] buffers(int[] counts, int bytesEach) {
-    return Arrays.stream(counts)
-        .mapToObj(count -> Sheet.wrap(new byte[count * bytesEach]))
-        .toArray(ByteBuffer[]::new);
+  private List<byte[]> bySheet(
+      Binding binding, IntPredicate wanted, int bytesEach, ObjIntConsumer<ByteBuffer> put) {
+    int[] counts = new int[binding.nodes().size()];
+    for (int label = 0; label < anchors.length; label++) {
+      counts[sheetOf(label, binding)] += wanted.test(label) ? 1 : 0;
+    }
+    ByteBuffer[] out =
+        Arrays.stream(counts)
+            .mapToObj(count -> Sheet.wrap(new byte[count * bytesEach]))
+            .toArray(ByteBuffer[]::new);
+    for (int label = 0; label < anchors.length; label++) {
+      if (wanted.test(label)) {
+        put.accept(out[sheetOf(label, binding)], label);
+      }
+    }
+    return Stream.of(out).map(ByteBuffer::array).toList();
   }
 
   private int setOf(long anchor) {

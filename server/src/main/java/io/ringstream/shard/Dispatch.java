@@ -26,8 +26,10 @@ public final class Dispatch implements Cluster.Links {
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final RandomGenerator random;
-  private final Map<Integer, LeaderSearch> leaders = new HashMap<>();
-  private final Map<Integer, Carpool> carpools = new HashMap<>();
+  private final Map<Integer, Way> ways = new HashMap<>();
+
+  /** How batches get to one shard. */
+  private record Way(LeaderSearch leader, Carpool carpool) {}
 
   public Dispatch(Endpoint endpoint, Briefing briefing, RandomGenerator random) {
     this.endpoint = endpoint;
@@ -46,33 +48,30 @@ public final class Dispatch implements Cluster.Links {
 
   @Override
   public CompletableFuture<Long> save(Batch batch) {
-    return endpoint
-        .loop()
-        .submit(
-            () -> {
-              Plan plan = briefing.plan();
-              Batch.Origin origin = batch.origin();
-              int shard = origin == null ? anyShard(plan) : shardOf(origin, plan.shards().size());
-              LeaderSearch leader =
-                  leaders.computeIfAbsent(
-                      shard,
-                      _ ->
-                          new LeaderSearch(
-                              endpoint, () -> briefing.plan().placement(shard).holders()));
-              // Without an origin, a second try could count a second time.
-              return leader
-                  .call(
-                      (node, millis) ->
-                          send(
-                              node,
-                              shard,
-                              batch.sender(),
-                              Piece.split(batch, random.nextLong()),
-                              millis),
-                      origin != null,
-                      PATIENCE_MILLIS)
-                  .thenApply(Saved::watermark);
-            });
+    return endpoint.loop().submit(() -> dispatch(batch)).thenApply(Saved::watermark);
+  }
+
+  private CompletableFuture<Saved> dispatch(Batch batch) {
+    Plan plan = briefing.plan();
+    Batch.Origin origin = batch.origin();
+    int shard = origin == null ? anyShard(plan) : shardOf(origin, plan.shards().size());
+    // Without an origin, a second try could count a second time.
+    return wayTo(shard)
+        .leader()
+        .call(
+            (node, millis) ->
+                send(node, shard, batch.sender(), Piece.split(batch, random.nextLong()), millis),
+            origin != null,
+            PATIENCE_MILLIS);
+  }
+
+  private Way wayTo(int shard) {
+    return ways.computeIfAbsent(
+        shard,
+        _ ->
+            new Way(
+                new LeaderSearch(endpoint, () -> briefing.plan().placement(shard).holders()),
+                new Carpool(endpoint)));
   }
 
   private int anyShard(Plan plan) {
@@ -88,8 +87,8 @@ public final class Dispatch implements Cluster.Links {
   private CompletableFuture<Saved> send(
       int node, int shard, Sender sender, List<Piece> pieces, long timeoutMillis) {
     CompletableFuture<Saved> reply =
-        carpools
-            .computeIfAbsent(shard, _ -> new Carpool(endpoint))
+        wayTo(shard)
+            .carpool()
             .send(node, new Save(shard, sender, pieces.getFirst(), timeoutMillis));
     if (pieces.size() == 1) {
       return reply;

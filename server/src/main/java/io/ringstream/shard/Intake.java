@@ -211,8 +211,10 @@ final class Intake {
     var origins = new HashSet<Batch.Origin>();
     for (Logging next : taken) {
       Batch.Origin origin = next.piece().origin();
-      boolean isRetry = origin != null && (!origins.add(origin) || recall(origin) != null);
-      (Medley.takes(next.piece()) && !isRetry ? load.small() : load.others()).add(next);
+      boolean isFirstHere = origin == null || origins.add(origin);
+      boolean joins =
+          isFirstHere && Medley.takes(next.piece()) && (origin == null || recall(origin) == null);
+      (joins ? load.small() : load.others()).add(next);
     }
     return load;
   }
