@@ -56,7 +56,7 @@ final class Posts {
               return withAllKeepers(
                   plan,
                   roster,
-                  new Post(host, roster.vitals(host).orElseThrow().incarnation(), keepers));
+                  new Post(host, roster.lastVitals(host).orElseThrow().incarnation(), keepers));
             });
   }
 
