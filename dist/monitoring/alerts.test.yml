@@ -35,6 +35,16 @@ tests:
             exp_annotations: {summary: "A member is down."}
   - interval: 1m
     input_series:
+      - {series: 'ringstream_peer_detours_total{job="ringstream",instance="a"}', values: '0x5 600+600x30'}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: RingstreamLinkBroken}
+      - eval_time: 18m
+        alertname: RingstreamLinkBroken
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, severity: warning}
+            exp_annotations: {summary: "A node reaches another only through a third."}
+  - interval: 1m
+    input_series:
       - {series: 'ringstream_cluster_copies_missing{job="ringstream",instance="a"}', values: '0x5 3x30'}
     alert_rule_test:
       - {eval_time: 20m, alertname: RingstreamCopiesMissing}

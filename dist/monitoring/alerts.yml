@@ -18,6 +18,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A member is down."}
+      - alert: RingstreamLinkBroken
+        expr: rate(ringstream_peer_detours_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A node reaches another only through a third."}
       - alert: RingstreamCopiesMissing
         expr: max by (job) (ringstream_cluster_copies_missing) > 0
         for: 15m

@@ -7,13 +7,16 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Client.Receipt;
+import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Dice;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -53,6 +56,33 @@ class LargestBatchIT {
     }
 
     assertThat(outcomes).as("batches that a kill cut off").anyMatch(Reply::invitesRetry);
+  }
+
+  @Test
+  void theFullestPagesOfTheLargestLinksComeFromEveryNode() {
+    Client client = clusters.start(ClusterSpec.ofNodes(4)).client();
+    int links = 10_000;
+    String[] tags =
+        IntStream.range(0, 16).mapToObj(tag -> "%0128d".formatted(tag)).toArray(String[]::new);
+    String lines =
+        Handmade.lines(
+            links,
+            i -> Handmade.line("hub", "%0512d".formatted(i), Instant.EPOCH, "s".repeat(128), tags));
+    client
+        .send(
+            Request.links(Handmade.gzip(lines.getBytes(UTF_8)))
+                .header("Content-Encoding", "gzip")
+                .from("bulk", 0))
+        .as(Receipt.class);
+
+    for (Endpoint node : client.nodes()) {
+      var alone = new Client(List.of(node));
+      Reply members =
+          alone.send(Request.get("/v1/members").with("entity", "hub").with("limit", "10000"));
+      assertThat(members.json().path("members")).hasSize(links);
+      Reply tree = alone.send(Request.get("/v1/tree").with("entity", "hub").with("limit", "2000"));
+      assertThat(tree.json().path("links").path(0).path("tags")).hasSize(tags.length);
+    }
   }
 
   private static Reply sendAndStrike(LocalCluster cluster, Request batch, Runnable kill) {

@@ -7,7 +7,7 @@ import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.consensus.RaftMessages.AppendNonce;
 import io.ringstream.consensus.RaftMessages.AskStanding;
 import io.ringstream.net.Endpoint;
-import io.ringstream.net.Loop;
+import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import java.io.IOException;
@@ -269,7 +269,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       erased.completeExceptionally(PeerFailure.declined("the log is closed"));
     } else if (division().getRaftLog().getStartIndex() > through) {
       // Files are deleted in the order of the log's other work, so one more entry sees them gone.
-      Loop.relay(endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS), erased);
+      Futures.relay(endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS), erased);
     } else {
       endpoint
           .call(leader(), new AppendErasure(group), CALL_MILLIS)

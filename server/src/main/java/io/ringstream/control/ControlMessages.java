@@ -2,6 +2,7 @@ package io.ringstream.control;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
@@ -24,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class ControlMessages {
   private ControlMessages() {}
 
+  /** A user's word. It must not come so late that it undoes the next, such as a revocation. */
+  interface Change<R> extends Request<R> {
+    @Override
+    default boolean mayDetour() {
+      return false;
+    }
+  }
+
   /** From every node. The reply waits a moment, unless the plan is newer than the node's. */
   public record Heartbeat(Member node, int settledOrders, Vitals vitals) implements Request<News> {}
 
@@ -36,11 +45,11 @@ public final class ControlMessages {
   public record Hearsay(@Nullable Revision revision, Set<Integer> configured) {}
 
   /** Makes a node a working member, at the address in its heartbeats. */
-  public record Admit(int node, String by) implements Request<Roll> {}
+  public record Admit(int node, String by) implements Change<Roll> {}
 
-  public record Drain(int node, String by) implements Request<Roll> {}
+  public record Drain(int node, String by) implements Change<Roll> {}
 
-  public record Remove(int node, String by) implements Request<Roll> {}
+  public record Remove(int node, String by) implements Change<Roll> {}
 
   public record AskRoll() implements Request<Roll> {}
 
@@ -96,10 +105,10 @@ public final class ControlMessages {
   public record Overflowed(LayoutId layout, Checkpoint lastExact, Checkpoint last)
       implements Request<Done> {}
 
-  public record Place(Terms terms) implements Request<Orders> {}
+  public record Place(Terms terms) implements Change<Orders> {}
 
   public record Withdraw(Order.Kind kind, String id, String by, long atMillis)
-      implements Request<Orders> {}
+      implements Change<Orders> {}
 
   /** One order, or without an id all of that kind. */
   public record Find(Order.Kind kind, @Nullable String id) implements Request<Orders> {}
@@ -107,19 +116,22 @@ public final class ControlMessages {
   /** Orders, with how far the running one has got. */
   public record Orders(List<Directive> orders, double progress, @Nullable Long secondsLeft) {}
 
-  /** Sets a policy, or removes it, or without an id only reads them. */
-  public record SetPolicy(@Nullable String id, @Nullable StandingPolicy policy, String by)
-      implements Request<Policies> {}
+  public record SetPolicy(String id, Policy policy, String by, long atMillis)
+      implements Change<Policies> {}
+
+  public record RemovePolicy(String id, String by) implements Change<Policies> {}
+
+  public record ListPolicies() implements Request<Policies> {}
 
   public record Policies(Map<String, StandingPolicy> policies) {}
 
   /** Creates a token, gives it a new secret or retires its old one. */
-  public record SetToken(Token token) implements Request<Keyring> {}
+  public record SetToken(Token token) implements Change<Keyring> {}
 
   /** From a node whose settings name a first token that the plan has never seen. */
   public record OfferToken(Token token) implements Request<Keyring> {}
 
-  public record RevokeToken(String name, String by, long atMillis) implements Request<Keyring> {}
+  public record RevokeToken(String name, String by, long atMillis) implements Change<Keyring> {}
 
   public record ListTokens() implements Request<Keyring> {}
 

@@ -14,6 +14,7 @@ import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Hearsay;
 import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.ListPolicies;
 import io.ringstream.control.ControlMessages.ListTokens;
 import io.ringstream.control.ControlMessages.Lost;
 import io.ringstream.control.ControlMessages.OfferToken;
@@ -24,12 +25,14 @@ import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.Read;
 import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlMessages.Remove;
+import io.ringstream.control.ControlMessages.RemovePolicy;
 import io.ringstream.control.ControlMessages.RevokeToken;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.SetToken;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.forest.Label;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Futures;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Wire;
@@ -102,7 +105,15 @@ public final class ControlSeat {
     endpoint.serve(Place.class, request -> reign().place(request));
     endpoint.serve(Withdraw.class, request -> reign().withdraw(request));
     endpoint.serve(Find.class, request -> reign().find(request));
-    endpoint.serve(SetPolicy.class, request -> reign().setPolicy(request));
+    endpoint.serve(
+        SetPolicy.class,
+        request -> reign().policies(request.by(), draft -> OrderSteward.setPolicy(draft, request)));
+    endpoint.serve(
+        RemovePolicy.class,
+        request ->
+            reign()
+                .policies(request.by(), draft -> OrderSteward.removePolicy(draft, request.id())));
+    endpoint.serve(ListPolicies.class, _ -> reign().policies("", _ -> {}));
     endpoint.serve(
         Admit.class,
         ask -> reign().changeMembers(ask.by(), (all, draft) -> all.admit(draft, ask.node())));
@@ -213,10 +224,10 @@ public final class ControlSeat {
     endpoint
         .loop()
         .when(
-            CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new)),
-            _ -> {
+            Futures.all(replies),
+            all -> {
               asking = false;
-              mayFound = areFounders(replies.stream().map(CompletableFuture::join).toList());
+              mayFound = areFounders(all);
               seat.taken()
                   .filter(
                       taken ->

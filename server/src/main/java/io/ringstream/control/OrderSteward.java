@@ -99,25 +99,26 @@ final class OrderSteward {
     }
   }
 
+  /** A policy that is set again as it stands keeps its time and its count of failures. */
   static void setPolicy(Draft draft, ControlMessages.SetPolicy request) {
     var policies = new TreeMap<>(draft.plan().policies());
-    StandingPolicy wanted = request.policy();
-    if (request.id() == null) {
-      return;
-    }
-    StandingPolicy known = policies.remove(request.id());
-    if (wanted != null && policies.size() >= MAX_POLICIES) {
+    StandingPolicy known =
+        policies.put(
+            request.id(),
+            new StandingPolicy(
+                request.policy(), request.by(), request.atMillis(), draft.plan().orders().size()));
+    if (policies.size() > MAX_POLICIES) {
       throw new Refusal(
           Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
     }
-    if (wanted != null) {
-      policies.put(
-          request.id(),
-          known != null && known.policy().equals(wanted.policy())
-              ? known
-              : wanted.after(draft.plan().orders().size()));
+    if (known == null || !known.policy().equals(request.policy())) {
+      draft.revise(draft.plan().withPolicies(policies));
     }
-    if (!policies.equals(draft.plan().policies())) {
+  }
+
+  static void removePolicy(Draft draft, String id) {
+    var policies = new TreeMap<>(draft.plan().policies());
+    if (policies.remove(id) != null) {
       draft.revise(draft.plan().withPolicies(policies));
     }
   }
@@ -191,7 +192,7 @@ final class OrderSteward {
 
   private void takeEffect(Draft draft, Directive order, Generation building) {
     long watermark = draft.nextWatermark();
-    Checkpoint reached = watch.progress(building).orElseThrow();
+    Checkpoint reached = watch.progress(building).orElse(draft.checkpoint(building));
     var done = new Done(watermark, draft.checkpoint(building).dropped(), reached.links(), false);
     draft.revise(
         draft.plan().with(order.in(done)).withGenerations(building.withFloor(watermark), null));

@@ -49,9 +49,13 @@ record Overview(
         saved,
         Math.max(0, saved - reached(plan.serving()).fed()),
         throttle.credit() == 0,
-        Stream.concat(
-                membership(asker.node()).stream(),
-                warnings(nodes, shards, generations.getFirst()).stream())
+        Stream.of(
+                membership(asker.node()),
+                ringWarnings(generations.getFirst()),
+                policyWarnings(),
+                nodeWarnings(nodes),
+                shardWarnings(shards))
+            .flatMap(List::stream)
             .toList(),
         nodes,
         shards,
@@ -145,8 +149,7 @@ record Overview(
             });
   }
 
-  private List<String> warnings(
-      List<Status.Node> nodes, List<Status.Shard> shards, Status.Generation ring) {
+  private List<String> ringWarnings(Status.Generation ring) {
     var warnings = new ArrayList<String>();
     if (state.plan().serving().isStranded()) {
       warnings.add(
@@ -166,6 +169,23 @@ record Overview(
       warnings.add(
           "The ring is recovering. Links are still saved, and answers will be back by themselves.");
     }
+    return warnings;
+  }
+
+  private List<String> policyWarnings() {
+    Plan plan = state.plan();
+    return plan.policies().entrySet().stream()
+        .filter(policy -> policy.getValue().hasGivenUp(plan.cutsOfPolicy(policy.getKey())))
+        .map(
+            policy ->
+                "The policy "
+                    + policy.getKey()
+                    + " has given up, since its last cuts all failed: have it spare less, or add nodes and set it anew.")
+        .toList();
+  }
+
+  private List<String> nodeWarnings(List<Status.Node> nodes) {
+    var warnings = new ArrayList<String>();
     for (Status.Node node : nodes) {
       if (!node.up()) {
         warnings.add(
@@ -186,6 +206,11 @@ record Overview(
                 + " full: order a cut, or free some space.");
       }
     }
+    return warnings;
+  }
+
+  private List<String> shardWarnings(List<Status.Shard> shards) {
+    var warnings = new ArrayList<String>();
     roster
         .shortShards()
         .forEach(

@@ -28,7 +28,6 @@ import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlMessages.Role;
-import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
@@ -230,10 +229,8 @@ final class Reign implements Rounds.Listener {
     return rounds.read(state -> find(state, request.kind(), request.id()));
   }
 
-  CompletableFuture<Policies> setPolicy(SetPolicy request) {
-    return rounds.petition(
-        by(request.by(), draft -> OrderSteward.setPolicy(draft, request)),
-        state -> new Policies(state.plan().policies()));
+  CompletableFuture<Policies> policies(String author, Consumer<Draft> change) {
+    return rounds.petition(by(author, change), state -> new Policies(state.plan().policies()));
   }
 
   CompletableFuture<Roll> changeMembers(String author, BiConsumer<MemberSteward, Draft> change) {

@@ -7,19 +7,22 @@ import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Find;
+import io.ringstream.control.ControlMessages.ListPolicies;
 import io.ringstream.control.ControlMessages.Orders;
 import io.ringstream.control.ControlMessages.Place;
+import io.ringstream.control.ControlMessages.Policies;
 import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.control.ControlMessages.RemovePolicy;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Futures;
 import io.ringstream.net.Loop;
 import io.ringstream.net.Request;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
-import io.ringstream.plan.StandingPolicy;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.PredicateCompiler;
@@ -104,7 +107,7 @@ public final class OrderDesk implements Cluster.Orders {
 
   @Override
   public CompletableFuture<Map<String, Policy>> policies() {
-    return policies(new SetPolicy(null, null, ""));
+    return policies(new ListPolicies());
   }
 
   @Override
@@ -112,11 +115,11 @@ public final class OrderDesk implements Cluster.Orders {
       String id, @Nullable Policy policy, String by) {
     long now = calendar.millis();
     if (policy == null) {
-      return policies(new SetPolicy(id, null, by));
+      return policies(new RemovePolicy(id, by));
     }
     return compiler
         .submit(() -> compile(PolicyRunner.validate(policy), now))
-        .thenCompose(_ -> policies(new SetPolicy(id, new StandingPolicy(policy, by, now, 0), by)));
+        .thenCompose(_ -> policies(new SetPolicy(id, policy, by, now)));
   }
 
   /** What each shard makes of a predicate, at one watermark. */
@@ -139,9 +142,7 @@ public final class OrderDesk implements Cluster.Orders {
       var request = new Survey(shard, end, present.planVersion(), formula, SURVEY_MILLIS);
       shards.add(askCopies(plan, request).exceptionallyCompose(_ -> askAgain(plan, request)));
     }
-    return CompletableFuture.allOf(shards.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> shards.stream().map(CompletableFuture::join).toList())
-        .thenApply(surveyed -> new Findings(present.watermark(), surveyed));
+    return Futures.all(shards).thenApply(surveyed -> new Findings(present.watermark(), surveyed));
   }
 
   private CompletableFuture<Surveyed> askCopies(Plan plan, Survey request) {
@@ -160,7 +161,7 @@ public final class OrderDesk implements Cluster.Orders {
             completedFuture(PredicateCompiler.compile(predicate, Instant.ofEpochMilli(nowMillis))));
   }
 
-  private CompletableFuture<Map<String, Policy>> policies(SetPolicy request) {
+  private CompletableFuture<Map<String, Policy>> policies(Request<Policies> request) {
     return control
         .call(request, PATIENCE_MILLIS)
         .thenApply(

@@ -42,9 +42,6 @@ public final class PolicyRunner {
    */
   private static final double MIN_GROWTH = 0.1;
 
-  /** Each try keeps less than the last, so aging gives up before it has eaten everything. */
-  private static final int MAX_FAILURES = 4;
-
   private final Loop loop;
   private final Briefing briefing;
   private final OrderDesk desk;
@@ -132,9 +129,8 @@ public final class PolicyRunner {
   }
 
   private CompletableFuture<?> run(Plan plan, String name, StandingPolicy standing) {
-    String by = "policy " + name;
-    List<Directive> earlier =
-        plan.orders().stream().filter(order -> order.terms().by().equals(by)).toList();
+    String by = StandingPolicy.author(name);
+    List<Directive> earlier = plan.cutsOfPolicy(name);
     String id = freeId(plan, name, earlier.size() + 1);
     return switch (standing.policy()) {
       case Policy.Schedule schedule -> {
@@ -146,16 +142,15 @@ public final class PolicyRunner {
             ? desk.place(Order.Kind.CUT, id, schedule.drop(), null, by)
             : completedFuture(false);
       }
-      case Policy.Aging aging -> {
-        int failures = failuresInARow(earlier, standing);
-        yield status
-            .get()
-            .thenCompose(
-                now ->
-                    failures < MAX_FAILURES && isDue(aging, earlier, now)
-                        ? age(aging, failures, id, by)
-                        : completedFuture(false));
-      }
+      case Policy.Aging _ when standing.hasGivenUp(earlier) -> completedFuture(false);
+      case Policy.Aging aging ->
+          status
+              .get()
+              .thenCompose(
+                  now ->
+                      isDue(aging, earlier, now)
+                          ? age(aging, standing.failuresInARow(earlier), id, by)
+                          : completedFuture(false));
     };
   }
 
@@ -195,15 +190,6 @@ public final class PolicyRunner {
                           by)
                       .thenApply(_ -> true);
             });
-  }
-
-  /** A policy that is set anew starts afresh: the old one may have failed for what it spared. */
-  private static int failuresInARow(List<Directive> cuts, StandingPolicy standing) {
-    return (int)
-        cuts.reversed().stream()
-            .takeWhile(cut -> cut.state() instanceof Directive.Failed)
-            .filter(cut -> cut.number() > standing.ordersBefore())
-            .count();
   }
 
   private static String freeId(Plan plan, String name, int count) {

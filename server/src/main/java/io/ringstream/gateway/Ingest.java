@@ -13,7 +13,7 @@ import io.ringstream.format.Format;
 import io.ringstream.format.Reading;
 import io.ringstream.link.Batch;
 import io.ringstream.net.Deference;
-import io.ringstream.net.Loop;
+import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.service.Cluster;
 import java.util.List;
@@ -158,7 +158,7 @@ final class Ingest implements AutoCloseable {
       if (waitedNanos() > MAX_WAIT_NANOS) {
         turnAway();
       } else {
-        Loop.relay(
+        Futures.relay(
             CompletableFuture.supplyAsync(this::parse, Runnable::run).thenCompose(this::save),
             receipt);
       }

@@ -12,6 +12,8 @@ public enum Metric {
   RECORDS_SKIPPED_TOTAL("Records in those batches that gave no link.", "reason"),
   PEER_SENT_BYTES_TOTAL("Bodies of this node's answered requests to other nodes.", "kind", "peer"),
   PEER_RECEIVED_BYTES_TOTAL("Bodies of the replies to those requests.", "kind", "peer"),
+  PEER_DETOURS_TOTAL(
+      "Requests that this node has sent through a third, to get round a broken link."),
   LINKS_ENTERED_TOTAL("Links that this node's heads have put into a ring, after thinning."),
   IN_TOUCH("1 if this node hears from control. If not, it leaves out all metrics below."),
   DISK_FILL_RATIO("The share of this node's disk, or of its disk-limit, that is used."),

@@ -55,7 +55,7 @@ public interface Loop extends Executor {
     execute(
         () -> {
           try {
-            relay(work.get(), result);
+            Futures.relay(work.get(), result);
           } catch (UncheckedIOException diskFailed) {
             throw diskFailed;
           } catch (RuntimeException failure) {
@@ -70,17 +70,5 @@ public interface Loop extends Executor {
     var over = new CompletableFuture<Request.Done>();
     after(millis, () -> over.complete(Request.Done.DONE));
     return over;
-  }
-
-  /** Gives {@code to} the outcome of {@code from}. */
-  static <T> void relay(CompletableFuture<T> from, CompletableFuture<T> to) {
-    from.whenComplete(
-        (value, failure) -> {
-          if (failure == null) {
-            to.complete(value);
-          } else {
-            to.completeExceptionally(PeerFailure.cause(failure));
-          }
-        });
   }
 }

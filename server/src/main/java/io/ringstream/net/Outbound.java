@@ -1,6 +1,7 @@
 package io.ringstream.net;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,20 +40,21 @@ final class Outbound extends Connection {
     send(hello.frame());
   }
 
-  void call(String name, Message body, long timeoutMillis, CompletableFuture<Message> reply) {
+  CompletableFuture<Message> call(Letter letter) {
     if (unsentBytes() > MAX_UNSENT_BYTES) {
-      reply.completeExceptionally(PeerFailure.declined("the connection is congested"));
-      return;
+      return failedFuture(PeerFailure.declined("the connection is congested"));
     }
+    var reply = new CompletableFuture<Message>();
     calls.put(
         ++lastCall,
-        new Call(reply, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis)));
-    var frame = new Frame(Frame.Kind.REQUEST, lastCall, name, body);
+        new Call(reply, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(letter.timeoutMillis())));
+    var frame = new Frame(Frame.Kind.REQUEST, lastCall, letter.name(), letter.body());
     if (greeted) {
       send(frame);
     } else {
       beforeHello.add(frame);
     }
+    return reply;
   }
 
   void tick() {

@@ -7,7 +7,8 @@ import java.util.function.Function;
 
 /**
  * The other nodes. Any thread may call; futures and handlers run on the network's own, and must not
- * block it. Requests to one node in one lane arrive in order, or not at all.
+ * block it. A request arrives once at most. It may overtake another, or arrive after its caller has
+ * given up.
  */
 public interface Peers {
   int self();

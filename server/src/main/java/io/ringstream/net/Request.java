@@ -7,6 +7,11 @@ public interface Request<R> {
     return false;
   }
 
+  /** A third node that is paused may pass a request on at any later time. */
+  default boolean mayDetour() {
+    return true;
+  }
+
   /** The reply that says nothing but "received". */
   record Done() {
     public static final Done DONE = new Done();

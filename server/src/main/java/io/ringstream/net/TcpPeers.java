@@ -1,5 +1,6 @@
 package io.ringstream.net;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.bootstrap.Bootstrap;
@@ -71,6 +72,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
   private final Map<Lane, Outbound> connections = new HashMap<>();
 
   private final SequencedSet<Inbound> strangers = new LinkedHashSet<>();
+  private final Detours detours;
 
   private record Lane(int node, boolean bulk) {}
 
@@ -88,6 +90,15 @@ public final class TcpPeers implements Peers, AutoCloseable {
     this.tls = tls;
     this.cluster = config.cluster();
     this.self = config.id();
+    this.detours =
+        new Detours(
+            self,
+            members.keySet(),
+            this::post,
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            counters);
+    serve(Letter.class, this::post);
+    serve(Detours.Knock.class, _ -> completedFuture(Request.Done.DONE));
     meet(config.members());
     listen(config.listen(), config.self().peerPort());
     network.scheduleWithFixedDelay(
@@ -124,10 +135,11 @@ public final class TcpPeers implements Peers, AutoCloseable {
     if (node == self) {
       return (CompletableFuture<R>) callSelf(name, request, timeoutMillis);
     }
-    Message body = Message.encode(request);
-    int sentBytes = body.bytes();
+    Letter letter = Letter.of(node, request, timeoutMillis);
+    int sentBytes = letter.body().bytes();
     var reply = new CompletableFuture<Message>();
-    network.execute(() -> send(new Lane(node, request.bulk()), name, body, timeoutMillis, reply));
+    network.execute(
+        () -> Futures.relay(request.mayDetour() ? detours.send(letter) : post(letter), reply));
     return reply.thenApply(
         message -> {
           // A request that brought no reply may never have left, so only these are counted.
@@ -170,22 +182,26 @@ public final class TcpPeers implements Peers, AutoCloseable {
     return failedFuture(PeerFailure.declined("the node does not serve " + name));
   }
 
-  private void send(
-      Lane lane, String name, Message body, long timeoutMillis, CompletableFuture<Message> reply) {
-    Member member = members.get(lane.node());
-    Outbound known = connections.get(lane);
+  private CompletableFuture<Message> post(Letter letter) {
+    Member member = members.get(letter.to());
     if (member == null) {
-      reply.completeExceptionally(PeerFailure.declined("node " + lane.node() + " is unknown"));
-    } else if (known != null) {
-      known.call(name, body, timeoutMillis, reply);
-    } else {
-      var fresh =
-          new Outbound(
-              new Hello(Hello.PROTOCOL, cluster, lane.node()), () -> connections.remove(lane));
-      connections.put(lane, fresh);
-      fresh.call(name, body, timeoutMillis, reply);
-      connect(member, fresh);
+      return failedFuture(PeerFailure.declined("node " + letter.to() + " is unknown"));
     }
+    var lane = new Lane(letter.to(), letter.bulk());
+    Outbound known = connections.get(lane);
+    if (known != null) {
+      return known.call(letter);
+    }
+    var fresh = new Outbound(new Hello(Hello.PROTOCOL, cluster, lane.node()), () -> lost(lane));
+    connections.put(lane, fresh);
+    CompletableFuture<Message> reply = fresh.call(letter);
+    connect(member, fresh);
+    return reply;
+  }
+
+  private void lost(Lane lane) {
+    connections.remove(lane);
+    detours.lostConnection(lane.node());
   }
 
   private void connect(Member member, Outbound connection) {

@@ -240,6 +240,12 @@ public record Plan(
     return withOrders(all);
   }
 
+  /** All that the policy of that name, or an earlier one, has ordered. */
+  public List<Directive> cutsOfPolicy(String name) {
+    String author = StandingPolicy.author(name);
+    return orders.stream().filter(order -> order.terms().by().equals(author)).toList();
+  }
+
   public Plan withPolicies(Map<String, StandingPolicy> all) {
     return new Plan(
         version, key, members, draining, removed, control, shards, serving, building, orders, all,

@@ -1,6 +1,7 @@
 package io.ringstream.plan;
 
 import io.ringstream.api.Policy;
+import java.util.List;
 
 /**
  * A policy, and who set it when.
@@ -8,7 +9,24 @@ import io.ringstream.api.Policy;
  * @param ordersBefore how many orders had been placed by then, which no wrong clock can blur
  */
 public record StandingPolicy(Policy policy, String by, long sinceMillis, int ordersBefore) {
-  public StandingPolicy after(int orders) {
-    return new StandingPolicy(policy, by, sinceMillis, orders);
+  /** Each try of aging keeps less than the last, so it gives up before it has eaten everything. */
+  private static final int MAX_FAILURES = 4;
+
+  /** In whose name the policy of that name orders its cuts. */
+  public static String author(String name) {
+    return "policy " + name;
+  }
+
+  /** A policy that is set anew starts afresh: the old one may have failed for what it spared. */
+  public int failuresInARow(List<Directive> itsCuts) {
+    return (int)
+        itsCuts.reversed().stream()
+            .takeWhile(cut -> cut.state() instanceof Directive.Failed)
+            .filter(cut -> cut.number() > ordersBefore)
+            .count();
+  }
+
+  public boolean hasGivenUp(List<Directive> itsCuts) {
+    return policy instanceof Policy.Aging && failuresInARow(itsCuts) >= MAX_FAILURES;
   }
 }

@@ -10,6 +10,7 @@ import io.ringstream.forest.Label;
 import io.ringstream.forest.Portion;
 import io.ringstream.forest.Sets;
 import io.ringstream.forest.Sighting;
+import io.ringstream.net.Futures;
 import io.ringstream.ring.RingMessages.FindSets;
 import io.ringstream.ring.RingMessages.FindStrangers;
 import java.util.ArrayList;
@@ -95,7 +96,7 @@ record Canvass(
         .thenCompose(
             entities ->
                 witnesses
-                    .links(entities.stream().map(Portion.Entity::address).toList())
+                    .bareLinks(entities.stream().map(Portion.Entity::address).toList())
                     .thenApply(
                         links ->
                             IntStream.range(0, links.size())
@@ -118,7 +119,7 @@ record Canvass(
                     }
                   }));
     }
-    return Witnesses.all(visits)
+    return Futures.all(visits)
         .thenApply(_ -> blocks.stream().map(run -> requireNonNull(entities.get(run))).toList());
   }
 }

@@ -1,6 +1,7 @@
 package io.ringstream.question;
 
 import io.ringstream.api.Answer;
+import io.ringstream.net.Futures;
 import io.ringstream.ring.RingMessages.Vantage;
 import io.ringstream.shard.ShardMessages.CountNames;
 import io.ringstream.shard.ShardMessages.NamesCounted;
@@ -39,7 +40,7 @@ final class HubSearch {
                             Math.max(MIN_NAMES, MARGIN * limit),
                             SAMPLE_MILLIS)))
             .toList();
-    return Witnesses.all(shards).thenApply(counted -> merge(at, counted, limit));
+    return Futures.all(shards).thenApply(counted -> merge(at, counted, limit));
   }
 
   private static Answer.Hubs merge(Vantage at, List<NamesCounted> shards, int limit) {

@@ -8,6 +8,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.forest.Candidates;
 import io.ringstream.forest.Census;
 import io.ringstream.forest.Sets;
+import io.ringstream.net.Futures;
 import io.ringstream.net.Request.Done;
 import io.ringstream.question.Canvass.Found;
 import io.ringstream.ring.RingMessages.Vantage;
@@ -49,7 +50,7 @@ final class LargestGroups {
 
   CompletableFuture<Answer.Groups> find() {
     Vantage at = canvass.witnesses().vantage();
-    return Witnesses.all(Stream.generate(this::takeStage).limit(STAGES_AT_ONCE).toList())
+    return Futures.all(Stream.generate(this::takeStage).limit(STAGES_AT_ONCE).toList())
         .thenCompose(_ -> canvass.name(best.subList(0, sure())))
         .thenApply(
             groups ->

@@ -62,10 +62,10 @@ final class MemberPages {
                       .takeWhile(portion -> !(portion instanceof Portion.Run))
                       .toList();
               Cursor after = cursor.withRest(portions.subList(listed.size(), portions.size()));
-              return witnesses
-                  .links(
-                      listed.stream().map(MemberPages::address).toList(),
-                      cursor.edition().watermark())
+              List<Long> addresses = listed.stream().map(MemberPages::address).toList();
+              return (withSeams
+                      ? witnesses.links(addresses, cursor.edition().watermark())
+                      : witnesses.bareLinks(addresses))
                   .thenApply(fetched -> answer(listed, fetched, after));
             });
   }

@@ -7,6 +7,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.forest.Evidence;
 import io.ringstream.forest.Sighting;
+import io.ringstream.net.Futures;
 import io.ringstream.ring.RingMessages.Vantage;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -60,7 +61,7 @@ final class PathFinder {
         walks.add(walk(seen.get(2 * walks.size()), seen.get(2 * walks.size() + 1), limit - i));
       }
     }
-    return Witnesses.all(walks)
+    return Futures.all(walks)
         .thenCompose(hops -> splice(legs, hops))
         .thenCompose(
             longer -> {
@@ -103,7 +104,9 @@ final class PathFinder {
       }
     }
     return witnesses
-        .links(kept.stream().flatMap(List::stream).map(Evidence.Hop::address).toList())
+        .links(
+            kept.stream().flatMap(List::stream).map(Evidence.Hop::address).toList(),
+            witnesses.vantage().watermark())
         .thenApply(
             fetched -> {
               Iterator<Link> links = fetched.iterator();

@@ -2,6 +2,8 @@ package io.ringstream.question;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.ringstream.api.Link;
 import io.ringstream.forest.Address;
 import io.ringstream.forest.Evidence;
@@ -10,6 +12,7 @@ import io.ringstream.forest.Label;
 import io.ringstream.forest.Portion;
 import io.ringstream.forest.Sighting;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import io.ringstream.plan.Plan;
@@ -21,12 +24,12 @@ import io.ringstream.ring.RingMessages.Vantage;
 import io.ringstream.ring.RingMessages.Walk;
 import io.ringstream.ring.RingMessages.Walked;
 import io.ringstream.shard.ShardMessages.Fetch;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -68,50 +71,54 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
     return visit(0, new Trace(vantage.layout(), sightings)).thenApply(Traced::sightings);
   }
 
-  /** The links at those addresses, in the same order. */
-  CompletableFuture<List<Link>> links(List<Long> addresses) {
-    return links(addresses, vantage.watermark());
+  /** The links at those addresses, in the same order, with their tags as of that watermark. */
+  CompletableFuture<List<Link>> links(List<Long> addresses, long watermark) {
+    return fetchAll(addresses, true, watermark);
   }
 
-  /** With their tags as they stood at an earlier watermark of this ring. */
-  CompletableFuture<List<Link>> links(List<Long> addresses, long watermark) {
+  /** Like {@link #links}, for when only the names at their ends are wanted. */
+  CompletableFuture<List<Link>> bareLinks(List<Long> addresses) {
+    return fetchAll(addresses, false, vantage.watermark());
+  }
+
+  private CompletableFuture<List<Link>> fetchAll(
+      List<Long> addresses, boolean whole, long watermark) {
     var positionsByShard = new TreeMap<Integer, TreeSet<Long>>();
     for (long address : addresses) {
       positionsByShard
           .computeIfAbsent(Address.shard(address), _ -> new TreeSet<>())
           .add(Address.position(address));
     }
-    List<CompletableFuture<Map<Long, Link>>> fetches =
-        positionsByShard.entrySet().stream()
-            .map(wanted -> fetch(wanted.getKey(), wanted.getValue(), watermark))
-            .toList();
-    return all(fetches).thenApply(shards -> inOrder(addresses, shards));
-  }
-
-  /** Their results, in the same order. */
-  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    var fetches = new ArrayList<CompletableFuture<Map<Long, Link>>>();
+    positionsByShard.forEach(
+        (shard, positions) -> {
+          for (List<Long> some : Iterables.partition(positions, Fetch.MAX_LINKS)) {
+            fetches.add(
+                fetch(
+                    new Fetch(
+                        shard, Longs.toArray(some), whole, watermark, vantage.planVersion())));
+          }
+        });
+    return Futures.all(fetches).thenApply(fetched -> inOrder(addresses, fetched));
   }
 
   /** Some of one shard's links, by their addresses. */
-  private CompletableFuture<Map<Long, Link>> fetch(
-      int shard, SortedSet<Long> wanted, long watermark) {
-    long[] positions = wanted.stream().mapToLong(Long::longValue).toArray();
-    return askShard(shard, new Fetch(shard, positions, watermark, vantage.planVersion()))
+  private CompletableFuture<Map<Long, Link>> fetch(Fetch request) {
+    long[] positions = request.positions();
+    return askShard(request.shard(), request)
         .thenApply(
             fetched -> {
               var links = new HashMap<Long, Link>();
               for (int i = 0; i < positions.length; i++) {
-                links.put(Address.of(shard, positions[i]), fetched.links().get(i));
+                links.put(Address.of(request.shard(), positions[i]), fetched.links().get(i));
               }
               return links;
             });
   }
 
-  private static List<Link> inOrder(List<Long> addresses, List<Map<Long, Link>> shards) {
+  private static List<Link> inOrder(List<Long> addresses, List<Map<Long, Link>> fetched) {
     var found = new HashMap<Long, Link>();
-    shards.forEach(found::putAll);
+    fetched.forEach(found::putAll);
     return addresses.stream().map(at -> requireNonNull(found.get(Address.linkOf(at)))).toList();
   }
 

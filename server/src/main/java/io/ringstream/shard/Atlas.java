@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.forest.Anchoring;
 import io.ringstream.forest.Binding;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Futures;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
@@ -91,11 +92,10 @@ final class Atlas {
                         new Consult(
                             request.layout(), sheetBytes, notes.get(sheet), questions.get(sheet))))
             .toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-        .thenRunAsync(
-            () -> {
-              anchoring.thin(binding, answers.stream().map(CompletableFuture::join).toList());
-
+    return Futures.all(answers)
+        .thenAcceptAsync(
+            all -> {
+              anchoring.thin(binding, all);
               last = new Told(anchoring, request.layout(), run.getLast().reached());
             },
             endpoint.loop());

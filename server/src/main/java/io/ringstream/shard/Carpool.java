@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.shard.ShardMessages.AllSaved;
 import io.ringstream.shard.ShardMessages.Fate;
@@ -87,7 +88,6 @@ final class Carpool {
         all.saves().stream()
             .map(one -> completedFuture(one).thenCompose(save).handle(Fate::of))
             .toList();
-    return CompletableFuture.allOf(fates.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> new AllSaved(fates.stream().map(CompletableFuture::join).toList()));
+    return Futures.all(fates).thenApply(AllSaved::new);
   }
 }

@@ -136,7 +136,9 @@ final class Feeder {
       if (sifted == null || row < 0) {
         throw PeerFailure.declined("a later cut has purged that link");
       }
-      links.add(sifted.chunk().link(row));
+      Link link = sifted.chunk().link(row);
+      links.add(
+          request.whole() ? link : new Link(link.src(), link.dst(), link.time(), "", List.of()));
     }
     return new Fetched(links);
   }

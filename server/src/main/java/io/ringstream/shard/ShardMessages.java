@@ -100,9 +100,21 @@ public final class ShardMessages {
 
   public record Consulted(byte[] answer) {}
 
-  /** To any copy: whole links, with their tags as they were at that watermark. */
-  public record Fetch(int shard, long[] positions, long watermark, long planVersion)
-      implements Request<Fetched> {}
+  /**
+   * To any copy: links, with their tags as they were at that watermark.
+   *
+   * @param whole otherwise only their ends and times, since tags can be most of a link
+   */
+  public record Fetch(int shard, long[] positions, boolean whole, long watermark, long planVersion)
+      implements Request<Fetched> {
+    /** So many of the largest links still fit one message, with room for the tags of taggings. */
+    public static final int MAX_LINKS = 1_000;
+
+    @Override
+    public boolean bulk() {
+      return positions.length > MAX_LINKS / 4;
+    }
+  }
 
   public record Fetched(List<Link> links) {}
 

@@ -2,16 +2,23 @@ package io.ringstream.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Order;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
 import io.ringstream.config.Member;
 import io.ringstream.config.Security;
 import io.ringstream.forest.Extent;
 import io.ringstream.forest.Label;
 import io.ringstream.forest.Tally;
 import io.ringstream.plan.Checkpoint;
-import io.ringstream.plan.Generation;
+import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
+import io.ringstream.plan.StandingPolicy;
+import io.ringstream.plan.Terms;
+import io.ringstream.predicate.Formula;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OverviewTest {
@@ -32,20 +39,51 @@ class OverviewTest {
     assertThat(fill()).isEqualTo(0.4);
   }
 
+  @Test
+  void anAgingPolicyThatHasGivenUpIsReported() {
+    assertThat(warningsAfterFailedCuts(3)).noneMatch(warning -> warning.contains("given up"));
+    assertThat(warningsAfterFailedCuts(4))
+        .anyMatch(warning -> warning.startsWith("The policy aging has given up"));
+  }
+
+  private List<String> warningsAfterFailedCuts(int failures) {
+    var policy = new StandingPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", 0, 0);
+    Plan plan = founded().withPolicies(Map.of("aging", policy));
+    for (int number = 1; number <= failures; number++) {
+      var terms =
+          new Terms(
+              Order.Kind.CUT,
+              "aging." + number,
+              "true",
+              new Formula.Constant(true),
+              null,
+              StandingPolicy.author("aging"),
+              0);
+      plan =
+          plan.with(
+              new Directive(
+                  number, terms, number, new long[] {9}, new Directive.Failed("too much")));
+    }
+    return describe(plan).warnings();
+  }
+
   private double fill() {
+    return describe(founded()).generations().getFirst().fill();
+  }
+
+  private static Plan founded() {
     var stage = new Tally(new Extent(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3);
-    Plan founded = Plan.founding(List.of(new Member(0, "a", 1, 2)), new Label(1, 2));
-    Generation serving =
-        founded
-            .serving()
+    Plan plan = Plan.founding(List.of(new Member(0, "a", 1, 2)), new Label(1, 2));
+    return plan.with(
+        plan.serving()
             .restartedFrom(new Checkpoint(5, new long[] {9}, 9, 0, List.of(stage)))
-            .withPosts(List.of(new Post(0, 1, List.of())));
-    var state = new ControlState(1, founded.with(serving), ControlState.Ledger.empty(1), List.of());
+            .withPosts(List.of(new Post(0, 1, List.of()))));
+  }
+
+  private Status describe(Plan plan) {
+    var state = new ControlState(1, plan, ControlState.Ledger.empty(1), List.of());
     var security = new Security(null, null, false);
     return new Overview(state, roster, new RingWatch(() -> 0), new Throttle(1), security)
-        .describe(0, new ControlMessages.AskStatus(0, 1))
-        .generations()
-        .getFirst()
-        .fill();
+        .describe(0, new ControlMessages.AskStatus(0, 1));
   }
 }

@@ -121,6 +121,31 @@ class TcpPeersTest {
   }
 
   @Test
+  void whatCannotGoStraightToANodeGoesThroughAnother() throws Exception {
+    start("ours")
+        .serve(
+            Echo.class,
+            echo ->
+                echo.number() == 0
+                    ? failedFuture(PeerFailure.notLeader(5))
+                    : completedFuture(echo));
+    start("ours");
+    TcpPeers caller = start("ours");
+    caller.meet(List.of(new Member(0, "127.0.0.1", 0, 1)));
+    byte[] large = new byte[3 << 20];
+    new Random(1).nextBytes(large);
+
+    long giveUpNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (((PeerFailure) failureOf(caller.call(0, echo(0), FOR_EVER_MILLIS))).askInstead() != 5) {
+      assertThat(System.nanoTime() - giveUpNanos).as("a detour to be found").isNegative();
+      Thread.sleep(10);
+    }
+
+    assertThat(caller.call(0, new Echo(1, large), FOR_EVER_MILLIS).get(1, TimeUnit.MINUTES).bytes())
+        .isEqualTo(large);
+  }
+
+  @Test
   void aNodeOfAnotherClusterIsNotServed() {
     start("ours").serve(Echo.class, CompletableFuture::completedFuture);
     assertThat(kindOf(start("theirs").call(0, echo(0), FOR_EVER_MILLIS)))

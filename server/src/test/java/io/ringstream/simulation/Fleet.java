@@ -5,7 +5,7 @@ import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.config.Member;
-import io.ringstream.net.Loop;
+import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.service.Cluster;
 import java.nio.file.Path;
@@ -94,7 +94,7 @@ final class Fleet {
     var reply = new CompletableFuture<T>();
     if (host.isUp()) {
       Cluster node = host.node();
-      Loop.relay(host.port().loop().submit(() -> request.apply(node)), reply);
+      Futures.relay(host.port().loop().submit(() -> request.apply(node)), reply);
     }
     world.after(
         host.isUp() ? PATIENCE_MICROS : MILLI,

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.reflect.TypeToken;
 import io.ringstream.api.Refusal;
 import io.ringstream.config.Member;
+import io.ringstream.net.Futures;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Peers;
@@ -74,7 +75,7 @@ final class Port implements Peers {
     network.overhear(self, node, request);
     if (node == self) {
       var reply = new CompletableFuture<R>();
-      Loop.relay((CompletableFuture<R>) handle(request), reply);
+      Futures.relay((CompletableFuture<R>) handle(request), reply);
       loop.after(
           timeoutMillis,
           () -> reply.completeExceptionally(PeerFailure.unknown("no reply in time")));

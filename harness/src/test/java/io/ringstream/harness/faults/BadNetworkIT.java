@@ -6,6 +6,7 @@ import io.ringstream.harness.Ring;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Await;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
@@ -50,6 +51,35 @@ class BadNetworkIT {
         drill.nodes.note("the link between nodes " + stage + " and " + next + " is cut");
         drill.awaitStatus("a new layout", status -> Ring.serving(status).layout() > ring.layout());
         drill.awaitProgress(List.of(stage, next));
+        drill.network.heal();
+      }
+      drill.finish();
+    }
+  }
+
+  @Test
+  void everyNodeDoesAllItsWorkThoughOneLinkStaysBroken() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      for (Role role : List.of(Role.CONTROL_LEADER, Role.HEAD)) {
+        int one = drill.find(role);
+        Status before = drill.awaitStatus("a whole cluster", Status::whole);
+        // Raft or the ring would get round the fault by themselves if this were one of theirs.
+        int other =
+            before.shards().stream()
+                .map(Status.Shard::leader)
+                .filter(node -> node != one)
+                .min(
+                    Comparator.<Integer, Boolean>comparing(
+                            node -> before.nodes().get(node).control())
+                        .thenComparing(Role.hosts(Ring.serving(before))::contains))
+                .orElseThrow();
+        drill.network.cut(
+            (from, to) -> (from == one && to == other) || (from == other && to == one));
+        drill.nodes.note("the link between nodes " + one + " and " + other + " is cut");
+        drill.watch(Drill.VIGIL, () -> drill.awaitProgress(List.of()));
+
+        drill.awaitWhole();
+        drill.awaitPurged(drill.cut());
         drill.network.heal();
       }
       drill.finish();
