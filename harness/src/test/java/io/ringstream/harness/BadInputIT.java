@@ -16,6 +16,7 @@ import io.ringstream.harness.http.Request;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -97,6 +98,14 @@ class BadInputIT {
     assertProblem(client.send(Request.links(GOOD).from("p", -1)), 422, "invalid_request");
     assertProblem(client.send(Request.get("/v1/connected").with("a", "x")), 422, "invalid_request");
     assertProblem(client.send(Request.get("/v1/nothing")), 404, "not_found");
+  }
+
+  @Test
+  void halfASurrogatePairInAnOrderIsRefused() {
+    ByteBuffer body = UTF_8.encode("{\"drop\":\"false // \\ud800\"}");
+    var order = new Request("PUT", "/v1/cuts/half", Map.of(), body);
+
+    assertProblem(client.send(order), 422, "invalid_request");
   }
 
   @Test

@@ -79,7 +79,8 @@ final class JsonBody {
     if (!object.path(field).isTextual()) {
       throw Strict.invalid(field, "must be a string");
     }
-    return object.path(field).textValue();
+    // JSON can spell half a surrogate pair, which no message or log entry could hold.
+    return Strict.name(field, object.path(field).textValue(), 0, Integer.MAX_VALUE);
   }
 
   List<String> texts(String field, int maxCount) {
