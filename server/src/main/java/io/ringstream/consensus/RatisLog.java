@@ -194,6 +194,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     for (int waits = 0; waits < MAX_CLOSE_WAITS && isClosing(); waits++) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
     }
+    machine.releaseFolder();
   }
 
   Responder responder() {

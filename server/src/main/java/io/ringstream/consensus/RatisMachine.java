@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.disk.Durably;
 import io.ringstream.net.Halt;
+import io.ringstream.net.PeerFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,6 +41,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   private @Nullable RaftServer server;
   private long bytesSinceSnapshot;
   private long syncedFolderMillis;
+  private boolean folderIsReleased;
   private volatile long lastDataIndex = -1;
 
   /** The result of an entry. It goes only to the member that appended it, so it needs no bytes. */
@@ -131,6 +133,9 @@ final class RatisMachine<R> extends BaseStateMachine {
    * power. This runs before anything is acknowledged, and syncs if the folder may have changed.
    */
   synchronized void syncLogFolder() {
+    if (folderIsReleased) {
+      throw PeerFailure.unknown("the log is closed");
+    }
     try {
       long changedMillis = Files.getLastModifiedTime(requireNonNull(logFolder)).toMillis();
       if (changedMillis != syncedFolderMillis) {
@@ -142,6 +147,11 @@ final class RatisMachine<R> extends BaseStateMachine {
     } catch (IOException | UncheckedIOException failure) {
       throw Halt.because("the log's folder could not be synced", failure);
     }
+  }
+
+  /** The folder may be deleted next, while a call from a peer has yet to reply. */
+  synchronized void releaseFolder() {
+    folderIsReleased = true;
   }
 
   private Message apply(ByteString entry) {

@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,10 @@ public final class LinkStore implements AutoCloseable {
 
   // Replaced under this object's lock, together with its file, so that readers see a matching pair.
   private volatile SegmentWriter open;
+
+  // Readers share it. Closing waits for them, since the folder may be deleted next.
+  private final ReadWriteLock use = new ReentrantReadWriteLock();
+  private boolean isShut;
 
   private LinkStore(SegmentDirectory directory, long end) {
     this.directory = directory;
@@ -82,10 +88,16 @@ public final class LinkStore implements AutoCloseable {
     restartAt(end);
   }
 
-  /** Discards the open segment, as a crash would. Reading and upkeep must have stopped. */
+  /** Discards the open segment, as a crash would. Upkeep must have stopped. */
   @Override
   public void close() {
-    open.close();
+    use.writeLock().lock();
+    try {
+      isShut = true;
+      open.close();
+    } finally {
+      use.writeLock().unlock();
+    }
   }
 
   // For any thread.
@@ -125,11 +137,16 @@ public final class LinkStore implements AutoCloseable {
    * earlier and the last may end later. It stops at the span's end, a gap or {@link #end}, or once
    * the chunks hold {@code maxLinks} links or about 2 MB.
    *
-   * @throws MissingLinks if the span starts in a gap, or not before {@link #end}
+   * @throws MissingLinks if the span starts in a gap, or not before {@link #end}, or the store has
+   *     been closed
    */
   public List<StoredChunk> read(Span span, int maxLinks) {
     var page = new Page(span, maxLinks);
+    use.readLock().lock();
     try {
+      if (isShut) {
+        throw new MissingLinks(span.from());
+      }
       do {
         readOneSegment(page);
       } while (!page.isFull() && page.position() < end());
@@ -137,6 +154,8 @@ public final class LinkStore implements AutoCloseable {
       if (page.chunks().isEmpty()) {
         throw missing;
       }
+    } finally {
+      use.readLock().unlock();
     }
     return page.chunks();
   }

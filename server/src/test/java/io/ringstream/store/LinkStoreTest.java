@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Link;
 import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.Durably;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,6 +56,15 @@ class LinkStoreTest {
     store.abandon();
 
     assertThat(linksOnDisk()).isEqualTo(LongStream.range(0, 10).mapToObj(Stores::link).toList());
+  }
+
+  @Test
+  void aReaderThatComesAfterTheCopyHasLeftIsSentElsewhere() {
+    saveSegment(store, 1, 10);
+    store.close();
+    Durably.deleteTree(directory);
+
+    assertThatThrownBy(() -> store.read(new Span(0, 10), 10)).isInstanceOf(MissingLinks.class);
   }
 
   @Test
