@@ -1,9 +1,11 @@
 package io.ringstream.backup;
 
+import com.google.common.base.Utf8;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.link.Chunk;
+import io.ringstream.link.Dictionary;
 import io.ringstream.link.PackedChunk;
 import io.ringstream.link.Sheaf;
 import io.ringstream.net.Wire;
@@ -13,6 +15,9 @@ import java.util.List;
 final class Pages {
   private static final int VERSION = 1;
   private static final int MAX_LINKS = 1 << 18;
+
+  /** Taggings add to what a sender may give a link, but a chunk must still hold it. */
+  private static final int MAX_TAGS = 1_000;
 
   private record Data(int version, List<PackedChunk> chunks) {}
 
@@ -42,14 +47,26 @@ final class Pages {
   }
 
   private static void add(Chunk chunk, Sheaf links) {
-    for (int name = 0; name < chunk.names().size(); name++) {
-      int bytes = chunk.names().length(name);
-      require(bytes > 0 && bytes <= Link.MAX_NAME_BYTES);
+    requireWords(chunk.names(), 1, Link.MAX_NAME_BYTES);
+    requireWords(chunk.sensors(), 0, Link.MAX_SENSOR_BYTES);
+    for (List<String> tags : chunk.tagSets()) {
+      require(tags.size() <= MAX_TAGS);
+      tags.forEach(tag -> require(Utf8.encodedLength(tag) <= Link.MAX_TAG_BYTES));
     }
     for (int row = 0; row < chunk.size(); row++) {
       long time = chunk.timeMillis()[row];
       require(time >= Link.MIN_TIME_MILLIS && time <= Link.MAX_TIME_MILLIS);
       links.add(chunk, row);
+    }
+  }
+
+  private static void requireWords(Dictionary words, int minBytes, int maxBytes) {
+    for (int word = 0; word < words.size(); word++) {
+      int bytes = words.length(word);
+      require(
+          bytes >= minBytes
+              && bytes <= maxBytes
+              && Utf8.isWellFormed(words.bytes(), words.start(word), bytes));
     }
   }
 

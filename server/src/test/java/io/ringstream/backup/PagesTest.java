@@ -1,6 +1,7 @@
 package io.ringstream.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
@@ -13,6 +14,21 @@ import org.junit.jupiter.api.Test;
 
 class PagesTest {
   private static final Link LINK = new Link("a", "b", Instant.EPOCH, "s-1", List.of("t"));
+
+  @Test
+  void aSensorOrTagThatNoSenderCouldHaveGivenIsRefused() {
+    String tooLong = "x".repeat(129);
+    for (Link link :
+        List.of(
+            new Link("a", "b", Instant.EPOCH, tooLong, List.of()),
+            new Link("a", "b", Instant.EPOCH, "", List.of(tooLong)))) {
+      var builder = new ChunkBuilder();
+      builder.add(link);
+      byte[] page = Pages.encode(List.of(PackedChunk.of(builder.take())));
+
+      assertThatThrownBy(() -> Pages.decode(page)).isInstanceOf(Refusal.class);
+    }
+  }
 
   @Test
   void whateverAByteIsChangedToAPageIsRefusedOrGivesLinksThatCanBeRead() {
