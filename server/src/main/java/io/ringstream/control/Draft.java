@@ -1,5 +1,9 @@
 package io.ringstream.control;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
@@ -42,6 +46,19 @@ final class Draft {
     audit.note(plan, next);
     plan = next;
     changed = true;
+  }
+
+  /**
+   * For whatever users may add without end. Every revision repeats the policies and the orders that
+   * are not settled, and must fit a log entry with room to spare for the cluster's own repairs.
+   */
+  void reviseIfItFits(Plan next) {
+    if (Wire.encode(revision(next)).length > ReplicatedLog.MAX_ENTRY_BYTES / 2) {
+      throw new Refusal(
+          Code.BACKPRESSURE,
+          "The policies, and the orders that have yet to end or be purged, leave no room for this: wait for them, or withdraw some.");
+    }
+    revise(next);
   }
 
   long watermark() {
@@ -90,14 +107,14 @@ final class Draft {
 
   ControlMachine.Round toRound() {
     checkpoints.keySet().removeIf(id -> plan.generation(id).isEmpty());
-    Revision revision =
-        plan == before.plan()
-            ? null
-            : Revision.of(plan.withVersion(plan.version() + 1), before.plan().settledOrders());
     return new ControlMachine.Round(
         before.round() + 1,
-        revision,
+        plan == before.plan() ? null : revision(plan),
         new ControlState.Ledger(watermark, positions, stamps, checkpoints),
         audit.entries());
+  }
+
+  private Revision revision(Plan next) {
+    return Revision.of(next.withVersion(next.version() + 1), before.plan().settledOrders());
   }
 }

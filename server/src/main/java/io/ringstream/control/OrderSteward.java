@@ -112,7 +112,7 @@ final class OrderSteward {
           Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
     }
     if (known == null || !known.policy().equals(request.policy())) {
-      draft.revise(draft.plan().withPolicies(policies));
+      draft.reviseIfItFits(draft.plan().withPolicies(policies));
     }
   }
 
@@ -165,14 +165,16 @@ final class OrderSteward {
     if (plan.orders().size() - plan.endedOrders() >= MAX_WAITING) {
       throw new Refusal(Code.BACKPRESSURE, MAX_WAITING + " orders are waiting already.");
     }
-    draft.revise(
+    // The scope is used up only if the order is taken.
+    draft.reviseIfItFits(
         plan.with(
             new Directive(
                 plan.orders().size() + 1,
                 terms,
-                draft.nextWatermark(),
+                draft.watermark() + 1,
                 draft.positions(),
                 new Queued())));
+    draft.nextWatermark();
   }
 
   private static void start(Draft draft, Directive order) {

@@ -1,0 +1,56 @@
+package io.ringstream.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
+import io.ringstream.config.Member;
+import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.forest.Label;
+import io.ringstream.net.Wire;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Terms;
+import io.ringstream.predicate.Formula;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OrderStewardTest {
+  private final OrderSteward steward =
+      new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0));
+  private final Draft draft =
+      new Draft(
+          new ControlState(
+              1,
+              Plan.founding(List.of(new Member(0, "a", 1, 2)), new Label(1, 2)),
+              ControlState.Ledger.empty(1),
+              List.of()));
+
+  @Test
+  void ordersAreRefusedLongBeforeTheyFillALogEntry() {
+    assertThatThrownBy(() -> IntStream.range(0, 30).forEach(this::placeLargeCut))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Code.BACKPRESSURE));
+
+    assertThat(draft.plan().orders()).isNotEmpty();
+    assertThat(draft.plan().orders().getLast().scope()).isEqualTo(draft.watermark());
+    assertThat(Wire.encode(draft.toRound()).length)
+        .isLessThan(ReplicatedLog.MAX_ENTRY_BYTES * 2 / 3);
+  }
+
+  private void placeLargeCut(int number) {
+    String predicate = "false // " + "x".repeat(100_000);
+    steward.place(
+        draft,
+        new Terms(
+            Order.Kind.CUT,
+            "cut-" + number,
+            predicate,
+            new Formula.Constant(false),
+            null,
+            "desk",
+            0));
+  }
+}
