@@ -52,7 +52,7 @@ final class Feeder {
   private final IntFunction<ShardMachine> copies;
   private final Map<RulesKey, Rules> rulesCache = new ConcurrentHashMap<>();
 
-  private record RulesKey(int shard, int ordersThrough, int purgedThrough) {}
+  private record RulesKey(long planVersion, int shard, int ordersThrough, int purgedThrough) {}
 
   /**
    * Live feeds and questions have the feed loop; whatever goes through history has the scan loop.
@@ -180,7 +180,7 @@ final class Feeder {
 
   private Rules rules(Plan plan, int shard, int ordersThrough, ShardMachine copy) {
     return rulesCache.computeIfAbsent(
-        new RulesKey(shard, ordersThrough, copy.purgedThrough()),
+        new RulesKey(plan.version(), shard, ordersThrough, copy.purgedThrough()),
         key -> new Rules(plan, shard, ordersThrough, key.purgedThrough()));
   }
 
