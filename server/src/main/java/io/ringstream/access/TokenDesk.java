@@ -90,7 +90,7 @@ public final class TokenDesk implements Cluster.Tokens {
 
   @Override
   public CompletableFuture<List<Token>> revoke(String name, String by) {
-    return ask(new RevokeToken(name, by, calendar.millis()));
+    return ask(new RevokeToken(name, by));
   }
 
   private Optional<Token> find(String sha256) {

@@ -131,7 +131,7 @@ public final class ControlMessages {
   /** From a node whose settings name a first token that the plan has never seen. */
   public record OfferToken(Token token) implements Request<Keyring> {}
 
-  public record RevokeToken(String name, String by, long atMillis) implements Change<Keyring> {}
+  public record RevokeToken(String name, String by) implements Change<Keyring> {}
 
   public record ListTokens() implements Request<Keyring> {}
 
