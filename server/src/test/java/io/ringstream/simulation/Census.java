@@ -22,6 +22,7 @@ final class Census {
     FULL_DISK,
     PARTITION,
     CONNECTION_LOST,
+    DETOUR,
     LOG_STOPPED,
     LOST_FOR_GOOD,
     NODE_DRAINED,

@@ -7,11 +7,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One connection. What is sent arrives in order or not at all; a partition holds it up rather than
- * losing it; and a request may still arrive long after its caller has given up on the connection.
+ * One connection. What is sent arrives in order or not at all, unless it makes a detour; a
+ * partition holds it up rather than losing it; and a request may still arrive long after its caller
+ * has given up on the connection.
  */
 final class Line {
   private static final long TICK_MILLIS = 250;
@@ -32,7 +34,13 @@ final class Line {
   private boolean ticking;
   private boolean closed;
 
-  record Call(Class<?> type, byte[] body, long deadlineMicros, CompletableFuture<byte[]> reply) {}
+  /** {@code detourMicros} is how long a third node holds it, and 0 if it goes straight. */
+  record Call(
+      Class<?> type,
+      byte[] body,
+      long deadlineMicros,
+      long detourMicros,
+      CompletableFuture<byte[]> reply) {}
 
   Line(World world, Network network, Port near, int node, Runnable onClosed) {
     this.world = world;
@@ -86,17 +94,25 @@ final class Line {
         () -> {
           if (far.life().isDead()) {
             reset();
+          } else if (call.detourMicros() > 0) {
+            world.after(
+                call.detourMicros(),
+                () -> Optional.ofNullable(network.port(node)).ifPresent(port -> serve(port, call)));
           } else {
-            far.loop().execute(() -> serve(call));
+            serve(far, call);
           }
         });
   }
 
-  private void serve(Call call) {
-    far.handle(call)
-        .whenComplete(
-            (body, failure) ->
-                back.put(() -> near.loop().execute(() -> replied(call, body, failure))));
+  private void serve(Port port, Call call) {
+    port.loop()
+        .execute(
+            () ->
+                port.handle(call)
+                    .whenComplete(
+                        (body, failure) ->
+                            back.put(
+                                () -> near.loop().execute(() -> replied(call, body, failure)))));
   }
 
   private void replied(Call call, byte[] body, Throwable failure) {

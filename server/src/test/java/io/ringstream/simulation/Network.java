@@ -9,6 +9,7 @@ import io.ringstream.plan.LayoutId;
 import io.ringstream.shard.ShardMessages.Consult;
 import io.ringstream.simulation.Census.Event;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class Network {
   private final List<Barrier> barriers = new ArrayList<>();
   private final Set<LayoutId> layoutsSeen = new HashSet<>();
   private final Set<List<?>> standbysSeen = new HashSet<>();
+  private final Map<Integer, Long> detourMicros = new HashMap<>();
   private List<Integer> headAndLeader = List.of();
 
   /** What any of {@code from} sends to any of {@code to} does not arrive. */
@@ -56,8 +58,20 @@ final class Network {
     world.after(micros, () -> barriers.remove(barrier));
   }
 
+  /** For so long, some of a node's requests are held up by about that much, and overtaken. */
+  void detour(int from, long meanMicros, long micros) {
+    detourMicros.put(from, meanMicros);
+    world.after(micros, () -> detourMicros.remove(from));
+  }
+
+  long detourMicros(int from) {
+    Long mean = detourMicros.get(from);
+    return mean != null && world.chance(0.3) ? world.around(mean) : 0;
+  }
+
   void heal() {
     barriers.clear();
+    detourMicros.clear();
   }
 
   void plugIn(Port port) {

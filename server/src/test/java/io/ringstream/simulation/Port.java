@@ -84,7 +84,11 @@ final class Port implements Peers {
     var reply = new CompletableFuture<byte[]>();
     var call =
         new Line.Call(
-            request.getClass(), encode(request), world.nowMicros() + timeoutMillis * MILLI, reply);
+            request.getClass(),
+            encode(request),
+            world.nowMicros() + timeoutMillis * MILLI,
+            request.mayDetour() ? network.detourMicros(self) : 0,
+            reply);
     loop.execute(() -> send(new Lane(node, request.bulk()), call));
     return reply.thenApply(bytes -> (R) decode(bytes, REPLY_TYPES.get(request.getClass())));
   }

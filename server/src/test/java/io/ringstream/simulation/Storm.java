@@ -58,6 +58,7 @@ final class Storm {
             this::partition,
             _ -> isolateHeadWithLeader(),
             this::loseConnection,
+            this::detour,
             this::stopLog,
             this::drain);
     all.stream().filter(_ -> world.chance(0.4)).forEach(faults::add);
@@ -177,6 +178,13 @@ final class Storm {
         host.port().loseOneLine();
       }
     }
+  }
+
+  private void detour(Host host) {
+    strike(Event.DETOUR, host);
+    fleet
+        .network()
+        .detour(host.id(), world.oneOf(List.of(20 * MILLI, 500 * MILLI, 4 * SECOND)), aWhile());
   }
 
   private void stopLog(Host host) {
