@@ -125,25 +125,14 @@ public final class Experience {
   }
 
   /**
-   * The longest that any producer waited for its first acknowledgement in this time: from the
-   * beginning, or from its first try if that came later.
+   * The longest that any producer waited for the acknowledgement of a batch that it first sent in
+   * this time. One that was already under way proves nothing, since it may have been saved before.
    */
   public long longestProducerWaitMillis(IntUnaryOperator producerOfBatch) {
-    return millis(
+    Map<Integer, List<Sending>> byProducer =
         acknowledged.stream()
-            .collect(Collectors.groupingBy(sending -> producerOfBatch.applyAsInt(sending.batch())))
-            .values()
-            .stream()
-            .mapToLong(
-                its -> {
-                  long firstTry =
-                      its.stream()
-                          .mapToLong(s -> s.exchanges().getFirst().sentNanos())
-                          .min()
-                          .orElseThrow();
-                  return ackNanos(its.getFirst()) - Math.max(fromNanos, firstTry);
-                }),
-        1);
+            .collect(Collectors.groupingBy(sending -> producerOfBatch.applyAsInt(sending.batch())));
+    return millis(byProducer.values().stream().mapToLong(this::producerWaitNanos), 1);
   }
 
   /** What the batch with the longest wait was told at each try, and after how many milliseconds. */
@@ -200,6 +189,24 @@ public final class Experience {
     return counts;
   }
 
+  /** Time in which it had no batch under way is no wait. */
+  private long producerWaitNanos(List<Sending> itsBatches) {
+    long endNanos =
+        itsBatches.stream()
+            .filter(sending -> firstTryNanos(sending) >= fromNanos)
+            .mapToLong(Experience::ackNanos)
+            .min()
+            .orElse(toNanos);
+    long waited = 0;
+    long countedUntil = fromNanos;
+    for (Sending sending : sorted(itsBatches.stream(), Experience::firstTryNanos)) {
+      long until = Math.min(ackNanos(sending), endNanos);
+      waited += Math.max(0, until - Math.max(countedUntil, firstTryNanos(sending)));
+      countedUntil = Math.max(countedUntil, until);
+    }
+    return waited;
+  }
+
   private long longestGapMillis(LongStream moments) {
     long longest = 0;
     long previous = fromNanos;
@@ -229,7 +236,11 @@ public final class Experience {
   }
 
   private static long waitNanos(Sending sending) {
-    return ackNanos(sending) - sending.exchanges().getFirst().sentNanos();
+    return ackNanos(sending) - firstTryNanos(sending);
+  }
+
+  private static long firstTryNanos(Sending sending) {
+    return sending.exchanges().getFirst().sentNanos();
   }
 
   private static long ackNanos(Sending sending) {

@@ -10,6 +10,7 @@ import io.ringstream.harness.history.History.Sending;
 import io.ringstream.harness.http.Reply;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,25 +38,59 @@ class ExperienceTest {
   }
 
   @Test
+  void aProducersWaitOutlastsTheAcknowledgementOfABatchFromBeforeTheLoss() {
+    assertThat(
+            waitAfterALossAt(
+                1_000, sent(0, 990, 1_010), sent(0, 1_005, 5_000), sent(0, 1_100, 9_000)))
+        .isEqualTo(4_000);
+  }
+
+  @Test
+  void aProducerWithNothingUnderWayIsNotWaiting() {
+    assertThat(waitAfterALossAt(1_000, sent(0, 990, 3_000), sent(0, 8_000, 8_050)))
+        .isEqualTo(2_050);
+  }
+
+  @Test
+  void aProducerThatSendsNoMoreWaitsForAllThatItHadUnderWayWhateverOthersHear() {
+    assertThat(
+            waitAfterALossAt(
+                1_000, sent(0, 980, 1_010), sent(0, 990, 7_000), sent(1, 1_100, 1_150)))
+        .isEqualTo(6_000);
+  }
+
+  @Test
   void aClusterThatIsATenthTooSlowHasAGrowingBacklog() {
     assertThat(tenSeconds(due -> due + due / 10).backlogGrew()).isTrue();
   }
 
+  private static long waitAfterALossAt(long millis, Sending... sendings) {
+    var history = new History(List.of(sendings), List.of(), List.of(), List.of());
+    return Experience.of(history, 0, nanos(10_000))
+        .after(nanos(millis))
+        .longestProducerWaitMillis(IntUnaryOperator.identity());
+  }
+
   /** A batch is due every 100 ms, and is acknowledged and answered at the moment given. */
   private static Experience tenSeconds(LongUnaryOperator endMillis) {
-    List<Probe> probes =
+
+    List<Sending> sendings =
         LongStream.range(0, 100)
             .map(i -> 100 * i)
-            .mapToObj(due -> new Probe(nanos(due), nanos(endMillis.applyAsLong(due))))
+            .mapToObj(due -> sent(0, due, endMillis.applyAsLong(due)))
             .toList();
-    List<Sending> sendings = probes.stream().map(ExperienceTest::sending).toList();
+    List<Probe> probes =
+        sendings.stream()
+            .map(it -> new Probe(it.dueNanos(), it.exchanges().getLast().receivedNanos()))
+            .toList();
     return Experience.of(new History(sendings, List.of(), List.of(), probes), 0, nanos(10_000));
   }
 
-  private static Sending sending(Probe probe) {
+  /** The batch has its producer's number. */
+  private static Sending sent(int producer, long dueMillis, long ackMillis) {
     var reply = new Reply(200, Map.of(), "{}");
-    var exchange = new Exchange(0, probe.dueNanos(), probe.answeredNanos(), reply);
-    return new Sending(0, 0, probe.dueNanos(), false, List.of(exchange));
+    var exchange = new Exchange(0, nanos(dueMillis), nanos(ackMillis), reply);
+    return new Sending(producer, 0, nanos(dueMillis), false, List.of(exchange));
   }
 
   private static long nanos(long millis) {
