@@ -16,6 +16,7 @@ import io.ringstream.config.Member;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
@@ -148,8 +149,7 @@ class AccessIT {
   private static Reply send(Endpoint node, String secret, Request request) {
     Endpoint bearer = node.bearing(secret);
     try {
-      return Await.until(
-          "a sure reply", () -> bearer.send(request), reply -> !reply.invitesRetry());
+      return new Client(List.of(bearer)).send(request);
     } finally {
       bearer.hangUp();
     }

@@ -1,5 +1,6 @@
 package io.ringstream.harness;
 
+import static io.ringstream.harness.http.Client.STATUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Secrets;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class LockoutIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  private static final Request STATUS = Request.get("/v1/status");
   private static final Request TOKENS = Request.get("/v1/tokens");
 
   @Test

@@ -28,9 +28,9 @@ class RingIT {
     Client client = clusters.start(Ring.withTinyStages(3)).client();
     Workload workload = Traffic.TANGLE.of(11, 2 * Ring.TINY_STAGE);
     Instruction hold = Instruction.tagging("hold", Tag.LEGAL_HOLD, Rule.seenBy(1));
-    Instruction cut = Instruction.cut("old", Rule.oldAndInnocent(9).and(unheld()));
+    Instruction cut = Instruction.cut("old", Rule.oldAndInnocent(9).and(Rule.unheld()));
     Instruction mute =
-        Instruction.mute("files", Rule.endsAt(workload, Naming.AWKWARD).and(unheld()));
+        Instruction.mute("files", Rule.endsAt(workload, Naming.AWKWARD).and(Rule.unheld()));
 
     try (var recorder = new Recorder(client, workload)) {
       recorder.hireAnalysts(8);
@@ -70,9 +70,5 @@ class RingIT {
       assertDone(recorder, cut);
       assertKept(recorder);
     }
-  }
-
-  private static Rule unheld() {
-    return Rule.tagged(Tag.LEGAL_HOLD).negate();
   }
 }

@@ -2,7 +2,6 @@ package io.ringstream.harness.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.ringstream.api.Json;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
@@ -76,7 +75,7 @@ public final class Bench implements Callable<Integer> {
     cluster.moveOffTheNodesCores();
     Traffic traffic = requireNonNullElse(load.workload, Traffic.OFFICE);
     if (search) {
-      print(searchAll());
+      Figures.print(searchAll());
     } else if (team.share.index() > 0) {
       Offer offer = Offer.of(load, traffic, load.rate, team.share);
       Trial.assist(offer, team.asDeputy(offer.terms()), cluster.runningCluster());
@@ -145,7 +144,7 @@ public final class Bench implements Callable<Integer> {
     }
     anyViolation |= !result.violations().isEmpty();
     result.violations().forEach(System.out::println);
-    print(result.figures());
+    Figures.print(result.figures());
     return result;
   }
 
@@ -180,9 +179,5 @@ public final class Bench implements Callable<Integer> {
         Folders.delete(local.dir());
       }
     }
-  }
-
-  private static void print(Map<String, Object> figures) throws IOException {
-    System.out.println(Json.MAPPER.writeValueAsString(figures));
   }
 }

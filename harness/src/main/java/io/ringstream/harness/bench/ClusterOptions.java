@@ -3,12 +3,11 @@ package io.ringstream.harness.bench;
 import io.ringstream.api.Trust;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.faults.Saboteur;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,12 +68,9 @@ final class ClusterOptions {
   @Nullable Path ca;
 
   Client runningCluster() {
-    try {
-      SSLContext trust = ca == null ? null : Trust.in(ca);
-      return new Client(urls.stream().map(url -> new Endpoint(url, token, trust)).toList());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Path authority = ca;
+    SSLContext trust = authority == null ? null : Io.get(() -> Trust.in(authority));
+    return new Client(urls.stream().map(url -> new Endpoint(url, token, trust)).toList());
   }
 
   ClusterSpec spec() {

@@ -41,7 +41,7 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
       if (measure(cut, figures) && (toTheEnd || i + 1 < kinds.size())) {
         long startNanos = System.nanoTime();
         Await.until("the purge", LONGEST_PURGE, () -> cluster.cut(cut.id()), Order::purged);
-        figures.put("purge_seconds", Result.ratio(System.nanoTime() - startNanos, 1_000_000_000));
+        figures.put("purge_seconds", Figures.ratio(System.nanoTime() - startNanos, 1_000_000_000));
       }
       System.out.println(figures);
       all.add(figures);
@@ -59,12 +59,12 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
     long millis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     long cpuNanos = cpuNanos() - cpuNanosBefore;
     long stored = requireNonNullElse(order.dropped(), 0L) + requireNonNullElse(order.kept(), 0L);
-    figures.put("seconds", Result.ratio(millis, 1_000));
+    figures.put("seconds", Figures.ratio(millis, 1_000));
     figures.put("stored_links", stored);
     figures.put("dropped_links", requireNonNullElse(order.dropped(), 0L));
     figures.put("stored_links_per_s_per_node", stored * 1_000 / millis / cluster.nodes().size());
     if (local != null) {
-      figures.put("core_seconds", Result.ratio(cpuNanos, 1_000_000_000));
+      figures.put("core_seconds", Figures.ratio(cpuNanos, 1_000_000_000));
     }
     Flows.Mark after = Flows.Mark.read(cluster);
     Flows.between(before, after).addFigures(stored * 1_000 / millis, figures);
@@ -73,7 +73,7 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
   }
 
   /** Under load, what entered includes the new links that went to the old generation meanwhile. */
-  private void addRingLoad(Tally entered, long stored, Map<String, Object> figures) {
+  private void addRingLoad(Counter entered, long stored, Map<String, Object> figures) {
     Reply reply = recorder.ask(Question.summary(Freshness.FRESH));
     if (!reply.isSuccess()) {
       return;
@@ -83,8 +83,8 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
     figures.put("tree_links", treeLinks);
     if (!entered.counts().isEmpty()) {
       figures.put("entered_links", entered.sum());
-      figures.put("entered_percent_of_stored", Result.ratio(100 * entered.sum(), stored));
-      figures.put("entered_per_tree_link", Result.ratio(entered.sum(), treeLinks));
+      figures.put("entered_percent_of_stored", Figures.ratio(100 * entered.sum(), stored));
+      figures.put("entered_per_tree_link", Figures.ratio(entered.sum(), treeLinks));
     }
   }
 

@@ -28,15 +28,15 @@ record Flows(List<Flow> all) {
   }
 
   /** Where the counters stood. */
-  record Mark(long nanos, Tally sent, Tally received, Tally entered) {
+  record Mark(long nanos, Counter sent, Counter received, Counter entered) {
     static Mark read(Client cluster) {
       long nanos = System.nanoTime();
-      List<String> scrapes = Tally.scrapeAll(cluster);
+      List<String> scrapes = Counter.scrapeAll(cluster);
       return new Mark(
           nanos,
-          Tally.of("ringstream_peer_sent_bytes_total", scrapes),
-          Tally.of("ringstream_peer_received_bytes_total", scrapes),
-          Tally.of("ringstream_links_entered_total", scrapes));
+          Counter.of("ringstream_peer_sent_bytes_total", scrapes),
+          Counter.of("ringstream_peer_received_bytes_total", scrapes),
+          Counter.of("ringstream_links_entered_total", scrapes));
     }
   }
 
@@ -58,7 +58,7 @@ record Flows(List<Flow> all) {
   }
 
   void addFigures(long linksPerSecond, Map<String, Object> figures) {
-    figures.put("peer_bytes_per_link", Result.ratio(bytesPerSecond(), linksPerSecond));
+    figures.put("peer_bytes_per_link", Figures.ratio(bytesPerSecond(), linksPerSecond));
     busiestOfTheRing().ifPresent(flow -> figures.put("busiest_in_ring", flow));
     busiest(Flow::copiesAJournal).ifPresent(flow -> figures.put("busiest_to_keeper", flow));
   }
@@ -67,12 +67,12 @@ record Flows(List<Flow> all) {
     return all.stream().filter(among).max(Comparator.comparingLong(Flow::bytesPerSecond));
   }
 
-  private static Stream<Flow> flows(Tally bytes, double seconds) {
+  private static Stream<Flow> flows(Counter bytes, double seconds) {
     return bytes.counts().entrySet().stream()
         .map(entry -> flow(entry.getKey(), Math.round(entry.getValue() / seconds)));
   }
 
-  private static Flow flow(Tally.Series series, long bytesPerSecond) {
+  private static Flow flow(Counter.Series series, long bytesPerSecond) {
     Matcher labels = LABELS.matcher(series.labels());
     if (!labels.find()) {
       throw new IllegalStateException("No kind and peer in " + series);

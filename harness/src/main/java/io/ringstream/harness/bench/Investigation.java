@@ -1,6 +1,5 @@
 package io.ringstream.harness.bench;
 
-import io.ringstream.api.Json;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
@@ -81,7 +80,7 @@ final class Investigation implements Callable<Integer> {
     load(client, chain, i -> link("ordered", i, i + 1));
     IntUnaryOperator place = i -> scatter(i, chain);
     load(client, chain, i -> link("scattered", place.applyAsInt(i), place.applyAsInt(i) + 1));
-    print(
+    Figures.print(
         Map.of(
             "largest", client.summary().largest(),
             "stages", client.status().generations().getFirst().stages().size()));
@@ -135,7 +134,7 @@ final class Investigation implements Callable<Integer> {
         "truncated",
         replies.stream().filter(reply -> reply.json().path("truncated").asBoolean()).count());
     figures.put("send_to_answer_ms", spread(ingestMillis));
-    print(figures);
+    Figures.print(figures);
   }
 
   private Request page(String route, int limit) {
@@ -193,9 +192,5 @@ final class Investigation implements Callable<Integer> {
   private static List<Long> spread(List<Long> times) {
     List<Long> sorted = times.stream().sorted().toList();
     return List.of(sorted.get(sorted.size() / 2), sorted.getLast());
-  }
-
-  private static void print(Map<String, Object> figures) throws IOException {
-    System.out.println(Json.MAPPER.writeValueAsString(figures));
   }
 }

@@ -1,5 +1,6 @@
 package io.ringstream.harness.bench;
 
+import static io.ringstream.harness.bench.Figures.ratio;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
@@ -216,9 +217,5 @@ final class Result {
 
   private Meter meter(Moment moment) {
     return requireNonNull(meters.get(moment));
-  }
-
-  static double ratio(long amount, long per) {
-    return Math.round(100.0 * amount / Math.max(1, per)) / 100.0;
   }
 }

@@ -111,7 +111,7 @@ final class Trial {
       Reply summary = recorder.ask(Question.summary(Freshness.FRESH));
       long freshMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       System.out.printf("After %d s the summary is %s%n", freshMillis / 1_000, summary);
-      findings.put("history_seconds", Result.ratio(freshMillis, 1_000));
+      findings.put("history_seconds", Figures.ratio(freshMillis, 1_000));
       findings.put("history_links_per_s", load.historyLinks * 1_000 / freshMillis);
       findings.put("history_entities", summary.json().path("entities").asLong());
     }

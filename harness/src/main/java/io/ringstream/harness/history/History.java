@@ -24,8 +24,7 @@ public record History(
 
   public enum Verb {
     PLACE,
-    LOOK,
-    CANCEL
+    LOOK
   }
 
   /**

@@ -5,6 +5,7 @@ import io.ringstream.api.Order;
 import io.ringstream.api.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,6 +13,8 @@ import java.util.function.Predicate;
 
 /** A patient client: it takes the nodes in turn, and tries again whenever the contract says to. */
 public final class Client {
+  public static final Request STATUS = Request.get("/v1/status");
+
   private static final Set<Order.State> UNDER_WAY = Set.of(Order.State.QUEUED, Order.State.RUNNING);
 
   private final List<Endpoint> nodes;
@@ -58,7 +61,7 @@ public final class Client {
   }
 
   public Status status() {
-    return send(Request.get("/v1/status")).as(Status.class);
+    return send(STATUS).as(Status.class);
   }
 
   /** Waits until every node says that the cluster is whole. */
@@ -66,7 +69,7 @@ public final class Client {
     for (Endpoint node : nodes) {
       Await.until(
           node.url() + " to be whole",
-          () -> node.send(Request.get("/v1/status")),
+          () -> node.send(STATUS),
           reply -> reply.json().path("whole").asBoolean());
     }
   }
@@ -86,6 +89,14 @@ public final class Client {
 
   public Order awaitCut(String id, Predicate<Order> wanted) {
     return Await.until("cut " + id, () -> cut(id), wanted);
+  }
+
+  /** From a reply to {@link #STATUS}. Empty if the node said nothing, or is out of touch. */
+  public static Optional<Status> statusIn(Reply reply) {
+    return Optional.of(reply)
+        .filter(Reply::isSuccess)
+        .map(success -> success.as(Status.class))
+        .filter(status -> status.controlLeader() != null);
   }
 
   /** Whether an order is done, cancelled or failed. */

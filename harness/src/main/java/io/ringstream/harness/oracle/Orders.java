@@ -8,7 +8,6 @@ import io.ringstream.api.Order;
 import io.ringstream.api.Order.Kind;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History.Ordering;
-import io.ringstream.harness.history.History.Verb;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Client;
 import java.util.Comparator;
@@ -16,7 +15,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** What became of each order, as the cluster told it. */
 final class Orders {
@@ -28,7 +26,6 @@ final class Orders {
 
   private final Map<Instruction, Long> endedNanos = new HashMap<>();
   private final Map<Instruction, Long> lastUnderWayNanos = new HashMap<>();
-  private final Set<Instruction> askedToCancel = new HashSet<>();
 
   private record Outcome(Order.State state, long watermark, long dropped) {}
 
@@ -37,13 +34,10 @@ final class Orders {
     for (Ordering ordering : orderings) {
       Instruction instruction = ordering.instruction();
       placedNanos.merge(instruction, ordering.exchanges().getFirst().sentNanos(), Math::min);
-      if (ordering.verb() == Verb.CANCEL) {
-        askedToCancel.add(instruction);
-      }
       for (Exchange exchange : ordering.exchanges()) {
         verdict.require(exchange.reply().status() != 404, ORDERS_ARE_STABLE, instruction, exchange);
         new Replies(verdict)
-            .read(exchange, Order.class, instruction, ordering.verb() == Verb.CANCEL)
+            .read(exchange, Order.class, instruction, false)
             .ifPresent(order -> accept(instruction, order, exchange, seen));
       }
     }
@@ -87,8 +81,7 @@ final class Orders {
         lastUnderWayNanos.getOrDefault(instruction, Long.MIN_VALUE)
             <= endedNanos.getOrDefault(instruction, Long.MAX_VALUE);
     verdict.require(staysEnded, ORDERS_ARE_STABLE, instruction, "was under way after", outcome);
-    boolean wanted =
-        outcome.state() != Order.State.CANCELLED || askedToCancel.contains(instruction);
+    boolean wanted = outcome.state() != Order.State.CANCELLED;
     verdict.require(wanted, ORDERS_ARE_STABLE, instruction, "was cancelled, but by nobody");
   }
 

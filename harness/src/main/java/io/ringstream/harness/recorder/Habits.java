@@ -17,8 +17,6 @@ import java.util.List;
 public record Habits(
     List<Kind> kinds, Duration patience, boolean wary, boolean compressing, Share share) {
 
-  /** Those of the fault suite. */
-  static Habits asking(List<Kind> kinds) {
-    return new Habits(List.copyOf(kinds), Recorder.PATIENCE, false, false, Share.ALL);
-  }
+  static final Habits OF_TESTS =
+      new Habits(List.of(Kind.values()), Recorder.PATIENCE, false, false, Share.ALL);
 }

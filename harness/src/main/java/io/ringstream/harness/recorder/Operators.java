@@ -59,10 +59,6 @@ final class Operators implements AutoCloseable {
     Await.until("the last order", LONGEST_ORDER, clerk::busy, busy -> busy == 0);
   }
 
-  Reply cancel(Instruction instruction) {
-    return send(instruction, Verb.CANCEL, Request.delete(instruction.path()));
-  }
-
   Order awaitEnd(Instruction instruction) {
     return Await.until(
         instruction + " to end", LONGEST_ORDER, () -> lastSeen(instruction), Client::hasEnded);

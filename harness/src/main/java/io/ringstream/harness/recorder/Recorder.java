@@ -11,7 +11,6 @@ import io.ringstream.harness.history.Question;
 import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
-import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -48,12 +47,7 @@ public final class Recorder implements AutoCloseable {
   private final Operators operators;
 
   public Recorder(Client cluster, Workload workload) {
-    this(cluster, workload, List.of(Kind.values()));
-  }
-
-  /** Asks only those kinds of question. */
-  public Recorder(Client cluster, Workload workload, List<Kind> kinds) {
-    this(cluster, workload, Habits.asking(kinds));
+    this(cluster, workload, Habits.OF_TESTS);
   }
 
   public Recorder(Client cluster, Workload workload, Habits habits) {
@@ -99,10 +93,6 @@ public final class Recorder implements AutoCloseable {
     return operators.place(instruction);
   }
 
-  public Reply cancel(Instruction instruction) {
-    return operators.cancel(instruction);
-  }
-
   /** The order as its watcher last saw it. */
   public Order lastSeen(Instruction instruction) {
     return operators.lastSeen(instruction);
@@ -134,10 +124,7 @@ public final class Recorder implements AutoCloseable {
 
   /** From any node, asked once. Empty if that one says nothing, or is out of touch. */
   public Optional<Status> status() {
-    return Optional.of(wire.once(Request.get("/v1/status")).reply())
-        .filter(Reply::isSuccess)
-        .map(reply -> reply.as(Status.class))
-        .filter(status -> status.controlLeader() != null);
+    return Client.statusIn(wire.once(Client.STATUS).reply());
   }
 
   /** How many of the standing connections of the present pace have had to be opened again. */

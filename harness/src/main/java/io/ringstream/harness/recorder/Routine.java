@@ -18,7 +18,7 @@ public final class Routine {
   /** A tagging, a mute, a cut and the lifting of the mute, and then the same again. */
   public Instruction next() {
     int round = steps / 4;
-    Instruction mute = Instruction.mute("mute-" + round, seenBy(round + 1).and(unheld()));
+    Instruction mute = Instruction.mute("mute-" + round, seenBy(round + 1).and(Rule.unheld()));
     return switch (steps++ % 4) {
       case 0 ->
           Instruction.tagging(
@@ -35,14 +35,10 @@ public final class Routine {
    */
   public Instruction nextCut() {
     int number = cuts++;
-    return Instruction.cut("cut-" + number, seenBy(number).and(unheld()));
+    return Instruction.cut("cut-" + number, seenBy(number).and(Rule.unheld()));
   }
 
   private static Rule seenBy(int turn) {
     return Rule.seenBy(FIRST_SENSOR + turn % SENSORS);
-  }
-
-  private static Rule unheld() {
-    return Rule.tagged(Tag.LEGAL_HOLD).negate();
   }
 }

@@ -13,7 +13,7 @@ public final class Lines {
   private static final byte[] SRC = utf8("{\"src\":\"");
   private static final byte[] DST = utf8("\",\"dst\":\"");
   private static final byte[] TIME = utf8("\",\"time\":");
-  private static final byte[] SENSOR = utf8(",\"sensor\":\"tap-");
+  private static final byte[] SENSOR = utf8(",\"sensor\":\"" + Batch.SENSOR_PREFIX);
   private static final byte[][] ENDINGS =
       IntStream.range(0, 1 << Tag.values().length).mapToObj(Lines::ending).toArray(byte[][]::new);
 

@@ -26,6 +26,10 @@ public record Rule(String cel, Test test) {
     return new Rule(quoted(tag.text()) + " in tags", (_, _, tags) -> (tags & tag.bit()) != 0);
   }
 
+  public static Rule unheld() {
+    return tagged(Tag.LEGAL_HOLD).negate();
+  }
+
   public static Rule seenBy(int sensor) {
     return new Rule(
         "sensor == " + quoted(Batch.sensorName(sensor)),

@@ -16,7 +16,6 @@ import io.ringstream.harness.history.Question;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
-import io.ringstream.harness.http.Request;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
@@ -97,11 +96,7 @@ final class Drill implements AutoCloseable {
 
   /** Empty if the node says nothing, or is out of touch with control. */
   Optional<Status> statusAt(int node) {
-    Reply reply = cluster.endpoint(node).send(Request.get("/v1/status"));
-    return Optional.of(reply)
-        .filter(Reply::isSuccess)
-        .map(success -> success.as(Status.class))
-        .filter(status -> status.controlLeader() != null);
+    return Client.statusIn(cluster.endpoint(node).send(Client.STATUS));
   }
 
   Status awaitStatus(String what, Predicate<Status> wanted) {
@@ -233,7 +228,7 @@ final class Drill implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.note("the drill ends with " + cluster.client().sendOnce(Request.get("/v1/status")));
+    nodes.note("the drill ends with " + cluster.client().sendOnce(Client.STATUS));
     recorder.close();
     network.close();
   }

@@ -9,7 +9,7 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.history.Instruction;
-import io.ringstream.harness.http.Request;
+import io.ringstream.harness.http.Client;
 import io.ringstream.harness.oracle.Oracle;
 import io.ringstream.harness.recorder.Pace;
 import java.nio.file.Files;
@@ -143,10 +143,10 @@ class RepairIT {
       drill.nodes.kill(1);
       drill.await("control to lose its leader", () -> drill.statusAt(0), Optional::isEmpty);
       drill.nodes.restart(1);
-      Request status = Request.get("/v1/status");
+
       drill.await(
           "advice",
-          () -> drill.client().nodes().get(1).send(status),
+          () -> drill.client().nodes().get(1).send(Client.STATUS),
           reply -> reply.body().contains("trust-disk"));
       drill.watch(
           Drill.VIGIL,

@@ -8,11 +8,11 @@ import io.ringstream.api.Answer;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.shippers.Doorman.Mood;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -131,11 +131,7 @@ class SyslogNgIT {
         IntStream.range(written, written + count)
             .mapToObj(number -> QUESTION.formatted(number, padding))
             .collect(joining());
-    try {
-      Files.writeString(log, lines, APPEND);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    Io.run(() -> Files.writeString(log, lines, APPEND));
     written += count;
   }
 

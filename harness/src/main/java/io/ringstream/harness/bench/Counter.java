@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.stream.Gatherers;
 
 /** One counter of {@code /metrics} at one moment, in all its series on all nodes that answered. */
-record Tally(Map<Series, Long> counts) {
+record Counter(Map<Series, Long> counts) {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** {@code labels} are as Prometheus writes them. */
@@ -27,23 +27,23 @@ record Tally(Map<Series, Long> counts) {
         .toList();
   }
 
-  static Tally of(String metric, List<String> scrapes) {
+  static Counter of(String metric, List<String> scrapes) {
     var counts = new HashMap<Series, Long>();
     for (int node = 0; node < scrapes.size(); node++) {
       counts.putAll(parse(node, scrapes.get(node), metric));
     }
-    return new Tally(counts);
+    return new Counter(counts);
   }
 
   /** What each series has gained. A node that has restarted counts from 0 again. */
-  Tally since(Tally earlier) {
+  Counter since(Counter earlier) {
     var gains = new HashMap<>(counts);
     gains.replaceAll(
         (series, now) -> {
           long before = earlier.counts.getOrDefault(series, 0L);
           return now >= before ? now - before : now;
         });
-    return new Tally(gains);
+    return new Counter(gains);
   }
 
   long sum() {
