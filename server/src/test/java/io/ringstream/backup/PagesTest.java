@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
-import io.ringstream.link.ChunkBuilder;
-import io.ringstream.link.PackedChunk;
+import io.ringstream.link.Chunks;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,9 +21,7 @@ class PagesTest {
         List.of(
             new Link("a", "b", Instant.EPOCH, tooLong, List.of()),
             new Link("a", "b", Instant.EPOCH, "", List.of(tooLong)))) {
-      var builder = new ChunkBuilder();
-      builder.add(link);
-      byte[] page = Pages.encode(List.of(PackedChunk.of(builder.take())));
+      byte[] page = Pages.encode(List.of(Chunks.pack(List.of(link))));
 
       assertThatThrownBy(() -> Pages.decode(page)).isInstanceOf(Refusal.class);
     }
@@ -32,9 +29,7 @@ class PagesTest {
 
   @Test
   void whateverAByteIsChangedToAPageIsRefusedOrGivesLinksThatCanBeRead() {
-    var builder = new ChunkBuilder();
-    builder.add(LINK);
-    byte[] sound = Pages.encode(List.of(PackedChunk.of(builder.take())));
+    byte[] sound = Pages.encode(List.of(Chunks.pack(List.of(LINK))));
     assertThat(Pages.decode(sound).getFirst().unpack().link(0)).isEqualTo(LINK);
 
     for (int at = 0; at < sound.length; at++) {

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
-import io.ringstream.config.Member;
 import io.ringstream.config.Security;
 import io.ringstream.forest.Extent;
-import io.ringstream.forest.Label;
 import io.ringstream.forest.Tally;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
 import io.ringstream.plan.StandingPolicy;
 import io.ringstream.plan.Terms;
@@ -73,7 +72,7 @@ class OverviewTest {
 
   private static Plan founded() {
     var stage = new Tally(new Extent(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3);
-    Plan plan = Plan.founding(List.of(new Member(0, "a", 1, 2)), new Label(1, 2));
+    Plan plan = Plans.founding(1);
     return plan.with(
         plan.serving()
             .restartedFrom(new Checkpoint(5, new long[] {9}, 9, 0, List.of(stage)))

@@ -7,20 +7,18 @@ import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.config.Configs;
-import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Read;
-import io.ringstream.forest.Label;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
-import io.ringstream.plan.Revision;
+import io.ringstream.plan.Plans;
 import io.ringstream.plan.StandingPolicy;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
@@ -40,7 +38,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full forest of 100 links, with the times 1 to 100, under a policy that keeps half. */
 class PolicyRunnerTest {
-  private static final List<Member> MEMBERS = List.of(new Member(0, "127.0.0.1", 1, 2));
   private static final long FAILED_AT_MILLIS = 2_000;
 
   /** The node that took the policy has a clock that is behind. */
@@ -76,13 +73,12 @@ class PolicyRunnerTest {
     var policy =
         new StandingPolicy(
             new Policy.Aging(0.8, 0.5, List.of()), "desk", SET_AT_MILLIS, beforeThePolicy);
-    Plan plan = Plan.founding(MEMBERS, new Label(1, 2)).withPolicies(Map.of("aging", policy));
+    Plan plan = Plans.founding(1).withPolicies(Map.of("aging", policy));
     for (int number = 1; number <= failures; number++) {
       plan = plan.with(failedCut(number));
     }
-    var briefing = new Briefing(data.resolve("plan"));
-    briefing.adopt(Revision.of(plan, 0));
-    NodeConfig config = Configs.of("c", 0, MEMBERS, data, Duration.ZERO, Duration.ZERO);
+    Briefing briefing = Plans.briefing(data, plan);
+    NodeConfig config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
     var endpoint = new Endpoint(peers, loop);
     var control = new ControlClient(config, endpoint, briefing);
     InstantSource calendar = InstantSource.fixed(Instant.ofEpochMilli(2 * FAILED_AT_MILLIS));

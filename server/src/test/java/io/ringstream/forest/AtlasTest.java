@@ -32,14 +32,7 @@ class AtlasTest {
     var untold = new ArrayList<Anchoring>();
     for (int run = 0; run < 30; run++) {
       List<List<Link>> bundles =
-          Stream.generate(
-                  () ->
-                      Stream.generate(
-                              () -> Forest.link(random.nextInt(entities), random.nextInt(entities)))
-                          .limit(6)
-                          .toList())
-              .limit(3)
-              .toList();
+          Stream.generate(() -> Forest.randomLinks(random, entities, 6)).limit(3).toList();
       bundles.forEach(links -> links.forEach(all::add));
       Thinned thinned = atlas.thin(random.nextInt(SHARDS), bundles, random.nextInt(12));
       thinned.links().forEach(passed::add);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
-import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.Chunks;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
@@ -13,14 +13,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A whole ring on one thread: stages in a row, with a new one whenever the last is sealed. */
 final class Forest implements AutoCloseable {
   static final Label KEY = new Label(7, 11);
-
-  private static final ThreadLocal<ChunkBuilder> BUILDER =
-      ThreadLocal.withInitial(ChunkBuilder::new);
 
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   private final int capacity;
@@ -37,15 +36,19 @@ final class Forest implements AutoCloseable {
     return new Link(name(src), name(dst), Instant.EPOCH, "", List.of());
   }
 
+  static List<Link> randomLinks(RandomGenerator random, int entities, int count) {
+    return Stream.generate(() -> link(random.nextInt(entities), random.nextInt(entities)))
+        .limit(count)
+        .toList();
+  }
+
   /** Of links that are stored one after another. */
   static Bundle bundle(long firstAddress, List<Link> links) {
-    links.forEach(BUILDER.get()::add);
     var rows = new BitSet();
     rows.set(0, links.size());
     long first = Address.position(firstAddress);
     Bundler bundler = new Bundler(links.size()).begin(KEY, firstAddress, links.size());
-    bundler.add(
-        BUILDER.get().take(), rows, LongStream.range(first, first + links.size()).toArray());
+    bundler.add(Chunks.of(links), rows, LongStream.range(first, first + links.size()).toArray());
     return bundler.bundle();
   }
 

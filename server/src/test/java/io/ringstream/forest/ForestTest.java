@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -35,10 +34,7 @@ class ForestTest {
     MutableGraph<String> graph = GraphBuilder.undirected().allowsSelfLoops(true).build();
     try (var forest = new Forest(random.nextInt(2, 24))) {
       for (int bundles = random.nextInt(1, 12); bundles > 0; bundles--) {
-        List<Link> links =
-            Stream.generate(() -> link(random.nextInt(entities), random.nextInt(entities)))
-                .limit(random.nextInt(1, 20))
-                .toList();
+        List<Link> links = Forest.randomLinks(random, entities, random.nextInt(1, 20));
         links.forEach(link -> graph.putEdge(link.src(), link.dst()));
         forest.add(links);
         if (random.nextInt(4) == 0) {

@@ -6,7 +6,6 @@ import io.ringstream.api.Link;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -26,10 +25,7 @@ class SieveTest {
     var passed = new Groups();
     try (var sieve = new Sieve(kilobytes * 1024L)) {
       for (int bundle = 0; bundle < 40; bundle++) {
-        List<Link> links =
-            Stream.generate(() -> Forest.link(random.nextInt(entities), random.nextInt(entities)))
-                .limit(BUNDLE_LINKS)
-                .toList();
+        List<Link> links = Forest.randomLinks(random, entities, BUNDLE_LINKS);
         links.forEach(all::add);
         through(sieve, links).forEach(passed::add);
         assertThat(passed.all()).isEqualTo(all.all());

@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
-import io.ringstream.link.PackedChunk;
+import io.ringstream.link.Chunks;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Reads bodies for tests. They share one reader, so each also shows that it is left clean. */
 final class Bodies {
@@ -70,10 +69,7 @@ final class Bodies {
   }
 
   static List<Link> links(Body body) {
-    return body.chunks().stream()
-        .map(PackedChunk::unpack)
-        .flatMap(chunk -> IntStream.range(0, chunk.size()).mapToObj(chunk::link))
-        .toList();
+    return body.chunks().stream().flatMap(chunk -> Chunks.linksOf(chunk).stream()).toList();
   }
 
   /** Each link as its two names with a space between. */

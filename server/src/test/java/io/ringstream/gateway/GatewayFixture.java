@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 
 /** A real gateway in front of a fake cluster. Every test must leave all the room free. */
 abstract class GatewayFixture {
+  static final String POST = "POST /v1/links";
   static final String LINK = "{\"src\":\"host:a\",\"dst\":\"host:b\"}\n";
   static final long SMALLEST_ROOM_BYTES =
       MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE).gatewayBytes();

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LinksOverHttpTest extends GatewayFixture {
-  private static final String POST = "POST /v1/links";
   private Wire wire;
 
   @BeforeEach

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OverloadOverHttpTest extends GatewayFixture {
-  private static final String POST = "POST /v1/links";
   private static final int ROOM = 1 << 20;
 
   @Test
@@ -157,10 +156,6 @@ class OverloadOverHttpTest extends GatewayFixture {
     assertThat(wire.get("/nothing").status()).isEqualTo(404);
   }
 
-  private static String from(String producer) {
-    return "Ringstream-Producer: " + producer + "\r\nRingstream-Sequence: 0";
-  }
-
   @Test
   void aTokenThatKeepsAllConnectionsBusyLosesItsOldest() throws Exception {
     start(new Limits(ROOM, 20, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
@@ -174,5 +169,9 @@ class OverloadOverHttpTest extends GatewayFixture {
     }
     assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
     assertThat(hoard.getFirst().isHungUpOn()).isTrue();
+  }
+
+  private static String from(String producer) {
+    return "Ringstream-Producer: " + producer + "\r\nRingstream-Sequence: 0";
   }
 }

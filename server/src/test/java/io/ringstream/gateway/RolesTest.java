@@ -74,7 +74,7 @@ class RolesTest extends GatewayFixture {
   @Test
   void aBatchWaitsWhileControlIsAskedAboutItsToken() throws Exception {
     cluster.confirmation = new CompletableFuture<>();
-    Wire wire = connect().send("POST /v1/links", LINK.repeat(1000).getBytes(UTF_8));
+    Wire wire = connect().send(POST, LINK.repeat(1000).getBytes(UTF_8));
     await("control is asked", () -> cluster.confirmation.getNumberOfDependents() > 0);
     assertThat(cluster.batches).isEmpty();
     cluster.confirmation.complete(null);
@@ -92,7 +92,7 @@ class RolesTest extends GatewayFixture {
     for (Role role : List.of(Role.SENSOR, Role.ADMIN)) {
       connect()
           .bearing(FakeCluster.SECRETS.get(role))
-          .call("POST /v1/links", LINK, "Ringstream-Producer: p", "Ringstream-Sequence: 0");
+          .call(POST, LINK, "Ringstream-Producer: p", "Ringstream-Sequence: 0");
     }
     assertThat(cluster.batches)
         .extracting(batch -> batch.origin().producer())

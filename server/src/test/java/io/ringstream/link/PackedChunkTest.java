@@ -1,5 +1,6 @@
 package io.ringstream.link;
 
+import static io.ringstream.link.Chunks.linksOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
@@ -122,10 +123,5 @@ class PackedChunkTest {
       assertThat(packed.latestMillis()).isEqualTo(times.getMax());
     }
     return chunks;
-  }
-
-  private static List<Link> linksOf(PackedChunk packed) {
-    Chunk chunk = packed.unpack();
-    return IntStream.range(0, chunk.size()).mapToObj(chunk::link).toList();
   }
 }

@@ -2,9 +2,7 @@ package io.ringstream.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.config.Member;
 import io.ringstream.config.MemoryBudget;
-import io.ringstream.forest.Label;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,9 +51,7 @@ class RoomsTest {
   }
 
   private static Plan plan(int servingStages, int buildingStages) {
-    List<Member> members =
-        IntStream.range(0, NODES).mapToObj(id -> new Member(id, "host-" + id, 7400, 7500)).toList();
-    return Plan.founding(members, new Label(1, 2))
+    return Plans.founding(NODES)
         .withGenerations(
             generation(1, 0, servingStages),
             buildingStages == 0 ? null : generation(2, servingStages, buildingStages));

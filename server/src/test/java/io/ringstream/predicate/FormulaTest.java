@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.ringstream.api.Link;
+import io.ringstream.link.Chunks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -83,7 +84,7 @@ class FormulaTest {
     public static void main(String[] args) throws IOException {
       LinkPredicate predicate = LinkPredicate.of(read());
       var chunk =
-          Samples.chunk(
+          Chunks.of(
               List.of(
                   new Link("host", "b", Instant.EPOCH, "", List.of("t")),
                   new Link("host", "b", Instant.EPOCH, "", List.of())));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cel.common.CelException;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.link.Chunks;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -23,7 +24,7 @@ class LinkPredicateTest {
   @Property(tries = 4_000, edgeCases = EdgeCasesMode.NONE)
   void matchesWhatCelsOwnInterpreterMatches(
       @ForAll("expressions") String cel, @ForAll("links") List<Link> links) throws CelException {
-    BitSet matched = unlessTagLoopsNestTooDeeply(cel).matches(Samples.chunk(links));
+    BitSet matched = unlessTagLoopsNestTooDeeply(cel).matches(Chunks.of(links));
 
     var interpreter = new Interpreter(cel, NOW);
     var expected = new BitSet();
@@ -50,7 +51,7 @@ class LinkPredicateTest {
     Verdict verdict = predicate.over(earliest, latest);
 
     if (verdict != Verdict.SOME) {
-      assertThat(predicate.matches(Samples.chunk(within)).cardinality())
+      assertThat(predicate.matches(Chunks.of(within)).cardinality())
           .isEqualTo(verdict == Verdict.ALL ? within.size() : 0);
     }
     boolean wide = predicate.over(Link.MIN_TIME_MILLIS, Link.MAX_TIME_MILLIS) == verdict;
@@ -82,7 +83,7 @@ class LinkPredicateTest {
   @Example
   void timeArithmeticIsExactWhereCelWouldOverflow() {
     var firstAndLast =
-        Samples.chunk(
+        Chunks.of(
             LongStream.of(Link.MIN_TIME_MILLIS, Link.MAX_TIME_MILLIS)
                 .mapToObj(time -> new Link("a", "b", Instant.ofEpochMilli(time), "", List.of()))
                 .toList());

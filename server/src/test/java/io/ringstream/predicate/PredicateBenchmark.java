@@ -2,6 +2,7 @@ package io.ringstream.predicate;
 
 import io.ringstream.api.Link;
 import io.ringstream.link.Chunk;
+import io.ringstream.link.Chunks;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -33,7 +34,7 @@ final class PredicateBenchmark {
         Stream.generate(() -> Stream.generate(() -> link(random)).limit(Chunk.MAX_LINKS).toList())
             .limit(CHUNKS)
             .toList();
-    List<Chunk> chunks = batches.stream().map(Samples::chunk).toList();
+    List<Chunk> chunks = batches.stream().map(Chunks::of).toList();
     List<Link> links = batches.stream().flatMap(List::stream).toList();
     // A node has run many predicates, so none of them gets the just-in-time compiler to itself.
     for (String pass : List.of("warming", "measured")) {

@@ -1,8 +1,6 @@
 package io.ringstream.predicate;
 
 import io.ringstream.api.Link;
-import io.ringstream.link.Chunk;
-import io.ringstream.link.ChunkBuilder;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -135,11 +133,5 @@ final class Samples {
                 words(1).list().ofMaxSize(3))
             .as(Link::new);
     return Arbitraries.of(0, 1, 40, 64, 65, 150).flatMap(size -> link.list().ofSize(size));
-  }
-
-  static Chunk chunk(List<Link> links) {
-    var builder = new ChunkBuilder();
-    links.forEach(builder::add);
-    return builder.take();
   }
 }

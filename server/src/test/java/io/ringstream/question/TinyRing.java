@@ -14,12 +14,13 @@ import io.ringstream.forest.Journal;
 import io.ringstream.forest.Label;
 import io.ringstream.forest.Sighting;
 import io.ringstream.forest.Stage;
-import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.Chunks;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.Peers;
 import io.ringstream.net.Request;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
 import io.ringstream.ring.RingMessages.FindSets;
 import io.ringstream.ring.RingMessages.FindStrangers;
@@ -83,7 +84,7 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   }
 
   Witnesses witnessesAt(long watermark) {
-    Plan founding = Plan.founding(List.of(new Member(0, "127.0.0.1", 1, 2)), KEY);
+    Plan founding = Plan.founding(Plans.members(1), KEY);
     List<Post> posts = Collections.nCopies(MAX_STAGES, new Post(0, 0, List.of()));
     Plan plan = founding.with(founding.serving().withPosts(posts));
     var vantage = new Vantage(watermark, false, List.of(), plan.serving().layoutId(), 1);
@@ -156,10 +157,9 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   }
 
   private void build(Link link) {
-    var chunk = new ChunkBuilder();
-    chunk.add(link);
     var bundler = new Bundler(1).begin(KEY, Address.of(0, stored.size()), 1);
-    bundler.add(chunk.take(), BitSet.valueOf(new long[] {1}), new long[] {stored.size()});
+    bundler.add(
+        Chunks.of(List.of(link)), BitSet.valueOf(new long[] {1}), new long[] {stored.size()});
     stored.add(link);
     Bundle bundle = bundler.bundle();
     for (int stage = 0; bundle.links() > 0; stage++) {

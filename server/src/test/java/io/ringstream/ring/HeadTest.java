@@ -4,20 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Freshness;
 import io.ringstream.config.Configs;
-import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Role;
-import io.ringstream.forest.Label;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
-import io.ringstream.plan.Revision;
+import io.ringstream.plan.Plans;
 import io.ringstream.ring.RingMessages.Ask;
 import io.ringstream.ring.RingMessages.Parcel;
 import io.ringstream.ring.RingMessages.Returned;
@@ -39,11 +37,9 @@ class HeadTest {
 
   @BeforeEach
   void start(@TempDir Path data) {
-    List<Member> members = List.of(new Member(0, "127.0.0.1", 1, 2));
-    NodeConfig config = Configs.of("c", 0, members, data, Duration.ZERO, Duration.ZERO);
-    Plan plan = Plan.founding(members, new Label(1, 2));
-    var briefing = new Briefing(data.resolve("plan"));
-    briefing.adopt(Revision.of(plan, 0));
+    NodeConfig config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
+    Plan plan = Plans.founding(1);
+    Briefing briefing = Plans.briefing(data, plan);
     var endpoint = new Endpoint(peers, loop);
     var control = new ControlClient(config, endpoint, briefing);
     var site = new Site(endpoint, loop, briefing, control, new Counters(), 4);

@@ -2,18 +2,14 @@ package io.ringstream.ring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.config.Member;
-import io.ringstream.forest.Label;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Generation;
-import io.ringstream.plan.Plan;
+import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
-import io.ringstream.plan.Revision;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,12 +27,9 @@ class SourcesTest {
   /** Three nodes, and a ring of one stage on the node that also leads the shard. */
   @BeforeEach
   void found(@TempDir Path folder) {
-    List<Member> members =
-        IntStream.range(0, 3).mapToObj(id -> new Member(id, "host-" + id, 7400, 7500)).toList();
     Generation ring =
         Generation.empty(1, 0, 3).withPosts(List.of(new Post(HEAD, 0, List.of(1, 2))));
-    briefing = new Briefing(folder.resolve("plan"));
-    briefing.adopt(Revision.of(Plan.founding(members, new Label(1, 2)).with(ring), 0));
+    briefing = Plans.briefing(folder, Plans.founding(3).with(ring));
     briefing.noteReady(Set.of(0, 1, 2));
     sources = new Sources(briefing, () -> nowMillis, 3);
   }

@@ -4,11 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Order;
-import io.ringstream.config.Member;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.consensus.Seat;
-import io.ringstream.forest.Label;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
@@ -17,7 +15,7 @@ import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
-import io.ringstream.plan.Revision;
+import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
 import java.io.IOException;
@@ -79,14 +77,13 @@ class CaretakerTest {
     String tag = kind == Order.Kind.TAGGING ? "tag" : null;
     var terms = new Terms(kind, "id", "true", new Formula.Constant(true), tag, "desk", 0);
     var done = new Directive.Done(2, 0, 0, false);
-    Plan founding = Plan.founding(List.of(new Member(0, "127.0.0.1", 1, 2)), new Label(1, 2));
+    Plan founding = Plans.founding(1);
     var fed = new Checkpoint(2, new long[] {FED_LINKS}, FED_LINKS, 0, List.of());
     Plan plan =
         founding
             .with(founding.serving().restartedFrom(fed))
             .with(new Directive(1, terms, 1, new long[] {scopeEnd}, done));
-    var briefing = new Briefing(folder.resolve("plan"));
-    briefing.adopt(Revision.of(plan, 0));
+    Briefing briefing = Plans.briefing(folder, plan);
     var upkeep = new Endpoint(new ManualPeers(), loop);
 
     new Caretaker(

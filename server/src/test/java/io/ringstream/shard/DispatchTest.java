@@ -2,17 +2,14 @@ package io.ringstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.config.Member;
 import io.ringstream.fair.Sender;
-import io.ringstream.forest.Label;
 import io.ringstream.link.Batch;
 import io.ringstream.link.PackedChunk;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Plan;
-import io.ringstream.plan.Revision;
+import io.ringstream.plan.Plans;
 import io.ringstream.shard.ShardMessages.Save;
 import io.ringstream.shard.ShardMessages.Saved;
 import java.nio.file.Path;
@@ -29,9 +26,7 @@ class DispatchTest {
   void theNextPieceOfABatchIsSentFromTheLoopAndNotByWhoeverBringsTheReply(@TempDir Path folder) {
     var loop = new ManualLoop();
     var peers = new ManualPeers();
-    var briefing = new Briefing(folder.resolve("plan"));
-    List<Member> members = List.of(new Member(0, "127.0.0.1", 1, 2));
-    briefing.adopt(Revision.of(Plan.founding(members, new Label(1, 2)), 0));
+    Briefing briefing = Plans.briefing(folder, Plans.founding(1));
     var dispatch = new Dispatch(new Endpoint(peers, loop), briefing, new SplittableRandom(1));
     var wholePiece = new PackedChunk(new byte[400 << 10]);
     dispatch.save(new Batch(null, new Sender("token", "client"), List.of(wholePiece, wholePiece)));

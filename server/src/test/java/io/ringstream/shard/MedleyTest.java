@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
 import io.ringstream.link.Batch;
-import io.ringstream.link.ChunkBuilder;
-import io.ringstream.link.PackedChunk;
+import io.ringstream.link.Chunks;
 import io.ringstream.net.Wire;
 import io.ringstream.store.Span;
 import io.ringstream.store.StoredChunk;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MedleyTest {
-  private final ChunkBuilder builder = new ChunkBuilder();
   private ShardMachine machine;
 
   @BeforeEach
@@ -95,9 +93,12 @@ class MedleyTest {
   }
 
   private Piece batch(String producer, int count) {
-    links(producer, count).forEach(builder::add);
     return new Piece(
-        0, 0, true, new Batch.Origin(producer, 0, count), List.of(PackedChunk.of(builder.take())));
+        0,
+        0,
+        true,
+        new Batch.Origin(producer, 0, count),
+        List.of(Chunks.pack(links(producer, count))));
   }
 
   private List<StoredChunk> chunks() {
@@ -105,10 +106,7 @@ class MedleyTest {
   }
 
   private List<Link> stored() {
-    return chunks().stream()
-        .map(stored -> stored.chunk().unpack())
-        .flatMap(chunk -> IntStream.range(0, chunk.size()).mapToObj(chunk::link))
-        .toList();
+    return chunks().stream().flatMap(stored -> Chunks.linksOf(stored.chunk()).stream()).toList();
   }
 
   private static List<Link> links(String producer, int count) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Link;
+import io.ringstream.link.Chunks;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
@@ -113,7 +114,7 @@ class LinkStoreModelTest {
         store.skip();
         tentativeEnd++;
       } else {
-        store.append(Stores.pack(newLinks(count)));
+        store.append(Chunks.pack(newLinks(count)));
       }
     }
 
@@ -156,7 +157,7 @@ class LinkStoreModelTest {
         NavigableMap<Long, Link> held = modelOf(part);
         long[] positions = held.keySet().stream().mapToLong(Long::longValue).toArray();
         chunks.add(
-            StoredChunk.of(part, positions, Stores.pack(List.copyOf(held.values())).unpack()));
+            StoredChunk.of(part, positions, Chunks.pack(List.copyOf(held.values())).unpack()));
         from = part.to();
       }
       store.fill(span, chunks);

@@ -4,7 +4,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
 import io.ringstream.link.Chunk;
-import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.Chunks;
 import io.ringstream.link.PackedChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,9 +23,6 @@ import java.util.stream.Stream;
 
 /** Short ways to put links into a store and to get them out. */
 final class Stores {
-  private static final ThreadLocal<ChunkBuilder> BUILDER =
-      ThreadLocal.withInitial(ChunkBuilder::new);
-
   private Stores() {}
 
   static FileSystem memory() {
@@ -42,13 +39,8 @@ final class Stores {
         number % 5 == 0 ? List.of("tag-" + number) : List.of());
   }
 
-  static PackedChunk pack(List<Link> links) {
-    links.forEach(BUILDER.get()::add);
-    return PackedChunk.of(BUILDER.get().take());
-  }
-
   static PackedChunk numbered(long from, int count) {
-    return pack(LongStream.range(from, from + count).mapToObj(Stores::link).toList());
+    return Chunks.pack(LongStream.range(from, from + count).mapToObj(Stores::link).toList());
   }
 
   /** Commits batches in which each link has the number of its position. */
