@@ -143,7 +143,6 @@ class RepairIT {
       drill.nodes.kill(1);
       drill.await("control to lose its leader", () -> drill.statusAt(0), Optional::isEmpty);
       drill.nodes.restart(1);
-
       drill.await(
           "advice",
           () -> drill.client().nodes().get(1).send(Client.STATUS),
