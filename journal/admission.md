@@ -20,7 +20,7 @@ same rule shares one second of the parser's time (`ParseQueue`).
 | **8 while the others hold under a sixteenth, else 2** | 71 MiB | within a quarter of each other |
 
 The first guess was that any multiple converges to equal shares. With requests that are large
-beside the free room it stops short, and `AdmissionTest` caught that.
+beside the free room it stops short, and `AdmissionTest` caught that before it was committed.
 
 The parser lets go of each piece of the raw body as it reads it, and packed chunks move into that
 room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
@@ -91,4 +91,5 @@ the head's too, so the overload made itself worse.
 | **A window on parsed bodies, which each refusal narrows** (`gateway.Outflow`), `08d9d49` | 2 refusals for each batch taken, on the same machines. The rest wait unparsed, in the fair queue. |
 
 Its first version set the window to what was under way at a refusal. Refusals come last, a second after the batches
-that were taken, so a unit test saw it collapse to its minimum while the shards had room for twice that.
+that were taken, so a unit test saw it collapse to its minimum while the shards had room for twice that. That version
+was never committed.

@@ -50,8 +50,8 @@ million, and over 5 million while catching up, with the ring thread at 13 to 20%
 
 ## What failed on 64 machines
 
-That version loaded 64 machines at only 0.7 million links a second, with 87% of them entering the ring. Two guards
-that had looked thrifty on 16 nodes had switched the atlas off:
+That version (`0668fa4`) loaded 64 machines at only 0.7 million links a second, with 87% of them entering the ring. Two
+guards that had looked thrifty on 16 nodes had switched the atlas off:
 
 - **A run had to have 256 labels for each sheet.** But the throttle keeps the ring within a second of the shards, and
   a second of a slow ring, over 64 shards, was just less. So the ring was slow because it had no help, and had no help
@@ -62,8 +62,9 @@ that had looked thrifty on 16 nodes had switched the atlas off:
 
 The first cure went too far. A lag of 32,000 links a shard was five seconds of a slow ring, longer than a question
 waits, and after the head's machine was destroyed in a cut there was no fresh answer for 32 s (`08d9d49`). The lag is
-now held to a second and a half of the ring's pace. That run also showed the serving head at its limit during a cut,
-having lost its atlas to the new generation; in a cluster of 16 or more it now keeps a fifth of the sheets.
+now held to a second and a half of the ring's pace (`9f039da`). That run also showed the serving head at its limit
+during a cut, having lost its atlas to the new generation; in a cluster of 16 or more it now keeps a fifth of the
+sheets.
 
 ## What it costs
 

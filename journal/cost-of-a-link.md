@@ -31,6 +31,7 @@ is never hot enough to be compiled well, and costs each copy about a millisecond
 - **A fast path for usual links** (`UsualLink`, `44bf1ce`), in front of Jackson. It only ever declines, so what is
   valid is still decided in one place.
 - **A sieve at each shard**, which has [its own entry](sieve.md).
+- **Pooled buffers** for the connections between nodes (`1696ae9`).
 
 These were timed together, not one by one. Against `baseline`, run alternately on a quiet machine, with
 two million links a second offered for 55 s:

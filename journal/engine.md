@@ -16,8 +16,8 @@ Measured before the build, on three nodes of one core, with synced entries of 16
 | Kafka 4.4, one partition | 66–91 | 21–25 ms | 10–14 s; tuned, 1.5–2.2 s |
 | BookKeeper 4.18, plus ZooKeeper | 163–230 | 18–40 ms | not measured |
 
-Ratis is the only one that embeds. Its cost is by the entry, so a leader appends one entry at a time,
-with all that has arrived meanwhile (see [cost-of-a-link.md](cost-of-a-link.md)).
+Those trials were not committed. Ratis is the only one that embeds. Its cost is by the entry, so a leader appends
+one entry at a time, with all that has arrived meanwhile (see [cost-of-a-link.md](cost-of-a-link.md)).
 
 ## Ratis without gRPC
 
@@ -44,7 +44,7 @@ follower is left with a gap, and one piece of code fills gaps. The copy is not `
 - Ratis deletes only closed log files, and closes one only when it is full. A purge must get dropped
   links out of the log, so it overfills the file with zeros. The first version (`e272000`) sent fillers of 1 MB
   until the file rolled, and the last of them stayed behind: a test's cluster grew from 15 MB to 31 MB
-  by being purged. Now one filler larger than a file is followed by a one-byte entry, which rolls it.
+  by being purged. Now one filler larger than a file is followed by a one-byte entry, which rolls it (`6751516`).
 - It never syncs a folder. `RatisMachine.syncLogFolder` does, before anything is acknowledged.
 - Its snapshot storage prefers any snapshot with an MD5 file to a newer one without. A copy that had
   once been sent a snapshot went back to it at its next start, found that its log no longer reached that

@@ -27,6 +27,9 @@ ingests through one leader for good. A backup restored into a new cluster is the
 
 ## A backup is pulled, and holds nothing back
 
+**Problem.** A backup must be of one watermark while links and cuts go on, and must not keep what a cut has
+deleted. The options that lost were only reasoned about.
+
 | Option | Why not |
 |---|---|
 | Each node copies its segments | Needs a shared disk, and holds links that cuts have dropped but not purged |

@@ -20,3 +20,7 @@ that jar with a new inode (checked), so a rebuild does not change it under a run
 class loading shows about four tenths of it before the command runs, and a third in Jackson's
 set-up. The guess was that a class-data archive would halve it. In three runs each it gave 0.80 to
 0.99 s against 0.95 to 1.06 s, which is not worth a file that must be kept in step with the jars.
+
+**No design that lost has a commit.** The first launcher (`163c35a`) already had `exec`, and knew a node
+by its arguments. The waiting parent and the bare pid were only reasoned about, and the archive was tried
+but never committed.

@@ -1,5 +1,8 @@
 # Measuring losses, swarms and billions of links
 
+**The problem.** A figure is only as good as the generator behind it. Each part below is a way in which
+`bin/bench` fell short, or measured something else than it claimed.
+
 **A loss, as each producer feels it.** The longest gap between any two acknowledgements stays short
 while one shard in eight is down, so `bin/bench` now reports the longest wait of any one batch. On
 separate machines its clients also kept calling a destroyed node, which resets no connection, and so
@@ -8,6 +11,11 @@ are already out. Instead a node that has said nothing for half a second is asked
 second later it has still said nothing to anyone, its requests are given up and sent elsewhere, and it
 is left alone until it answers. On starved cores that also happens to living nodes, so the result counts
 `nodes_set_aside`. The fault suite's clients do none of this: they are meant to pester the node in trouble.
+
+**A producer's wait** at first ended with any acknowledgement after the kill (`6583d64`). A review saw that this could
+be of a batch that was saved before the kill, which says nothing about the cluster afterwards. It now ends with a batch
+first sent after the kill, less any time in which the producer had none under way. Figures taken the old way can only be
+too low.
 
 **What limits one generator.** `office`, sized for 6.1 billion links, on eight cores shared with other work:
 
@@ -33,7 +41,7 @@ by the doubt that is left. An order of events is then missed if it is closer tha
 invented. Only the first generator asks questions, so send-to-answer times are sampled from its batches.
 One such run stopped a node: see [the storm of reconnections](admission.md).
 
-**A wrong guess.** `--narrow` first took the busiest of all the ring's flows, which was a journal's copy.
+**A wrong guess.** `--narrow` first took the busiest of all the ring's flows, which was a journal's copy (`bbbec80`).
 Slowed to 0.3 of its need for 20 s, it throttled nobody, since no link waits for a keeper. It now takes
 the busiest that feeds the head or carries parcels (`49f1308`), and the keepers' is reported beside it.
 

@@ -1,10 +1,12 @@
 # Metrics without a library
 
-**Problem.** A node must serve Prometheus's text format. The design named Micrometer.
+**Problem.** A node must serve Prometheus's text format. The first build file named Micrometer
+(`1caa6db`).
 
 **Measured.** A program that makes Micrometer 1.18's Prometheus registry, moves one counter and scrapes
 once, on JDK 25, three runs: 114 to 134 ms of CPU before the first count, 14 to 16 ms for the first
-scrape, 294 classes, and 15 MB more resident. Its jars are 3.4 MB.
+scrape, 294 classes, and 15 MB more resident. Its jars are 3.4 MB. That program was not committed, and
+no node ever used the library.
 
 **Chosen.** No library. Eight of the metrics are counters; all the others are read off the status at
 the moment of a scrape, and must vanish when the node is out of touch, which a registry of long-lived

@@ -40,7 +40,7 @@ generator on 16 cores (one run of six seconds each):
 **A wrong guess.** `office` first had one visitor between offices in every 80,000 links (`6501fdc`). At a billion
 links that put 97% of all entities in one group, so nearly every `connected` was true and proved
 little. Visitors now number about a quarter of the offices, however long the run: the largest group at
-five billion links holds 65%.
+five billion links holds 65% (`208e3b7`).
 
 **What it cannot judge.** Cuts that a policy orders, since it has no Java twin for their predicates;
 those have tests with links chosen by hand. And the limit of five seconds on a reply, which a paused node

@@ -28,14 +28,14 @@ hardly recur in its chunks, so dictionaries save nothing on them.
 | `dst.matches(r'[0-9]{3}7\.example$')` | 995 | 132 |
 | `dst.matches('(?i)EXAMPLE$')` | 953 | 783 |
 
-The first two regular expressions took 296 and 793 ns at first, since both sides spend their time in
-RE2/J. Searching beforehand for text that every match must contain (`RequiredText`) gave the figures
-above. It cannot help the last one, which misses the 2 million a second.
+The first two regular expressions took 296 and 793 ns at first (`86ee35e`), since both sides spend
+their time in RE2/J. Searching beforehand for text that every match must contain (`RequiredText`,
+`5caac58`) gave the figures above. It cannot help the last one, which misses the 2 million a second.
 
 ## The first compile
 
 On one core it takes 1.2 s, loads 1,900 classes, and keeps 7 MB of heap and 13 MB outside it. The
-second takes about 25 ms. Tried on a bare dev.cel, three runs each:
+second takes about 25 ms. Tried on a bare dev.cel, three runs each, in trials that were not committed:
 
 | Option | Result |
 |---|---|

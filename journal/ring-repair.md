@@ -19,7 +19,7 @@ comes back is a consistent checkpoint for free. Seals need no commit of their ow
 already at the checkpoint and keep their memory; the builder reloads, but a lost stage has to reload in
 any case and they do so side by side.
 
-The cost was that one reset connection made the builder reload. It has since turned out that
+The cost was that one reset connection made the builder reload (`e272000`). It has since turned out that
 [the builder need not go back](standby.md).
 
 ## A full ring

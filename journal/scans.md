@@ -20,7 +20,7 @@ costs 12 to 16.
 | | Building, ns a link | Passing a sealed stage | Loading, s | Journal, bytes a link |
 |---|--:|--:|--:|--:|
 | Before, `9f2359b` | 483, 559 | 277, 284 | 5.7, 5.4 | 48.1 |
-| An ordered index, entries made a bundle at a time, and short records | 438, 368 | 268, 175 | 5.9, 5.0 | 22.6 |
+| An ordered index, entries made a bundle at a time, and short records (not committed alone) | 438, 368 | 268, 175 | 5.9, 5.0 | 22.6 |
 | And only likely blocks fetched, in a loop of their own, `cc84844` | 279, 252 | 154, 100 | 4.7, 3.8 | 22.6 |
 
 - **An ordered index.** At 80% full, linear probing needs thirteen slots to learn that a label is absent,
@@ -51,8 +51,8 @@ rotated. CPU is for the 60 s after a warm-up of 45.
 | **Inline less** | 5,236; 5,966; 5,012 | 9; 41; 41 |
 | Both | 6,487; 6,786; 5,839 | 10; 23; 46 |
 
-Inlining less won each round, by 9 to 20%, and was kept. Nothing here helped the cold start, which varies
-more between runs than between options.
+Inlining less won each round, by 9 to 20%, and was kept (`fcff7b0`); the other options were never committed.
+Nothing here helped the cold start, which varies more between runs than between options.
 
 ## Wrong guesses
 
@@ -63,13 +63,15 @@ more between runs than between options.
 ## The second round
 
 With [standbys](standby.md) and [the atlas](atlas.md) at work too, a scan at 900,000 links/s filled the builder's core
-again (`08d9d49`): its ring thread had 38 to 42%, and the rest went to the node's eighth of the ingest. So, in `2ce2eaf`:
+again (`08d9d49`): its ring thread had 38 to 42%, and the rest went to the node's eighth of the ingest. So, by
+`2ce2eaf`:
 
-- **Its shard's backlog is read by the other two copies.** That took its feed thread from 8% to 1 or 2.
-- **The head switches the atlas off** while four in five links that enter are tree links (`ring.Redundancy`). Unlike a
-  shard, it knows, and it switches it on again by the same measure.
+- **Its shard's backlog is read by the other two copies** (`9f039da`). That took its feed thread from 8% to 1 or 2.
+- **The head switches the atlas off** while four in five links that enter are tree links (`ring.Redundancy`, `9f039da`).
+  Unlike a shard, it knows, and it switches it on again by the same measure.
 - **Bundles and journals are no longer copied to be sent.** A head allocated 256 MB/s at 700,000 links/s, and a node
-  without a stage 51. Most of the difference was copies made by the encoder and by reading the journal (`net.Message`).
+  without a stage 51. Most of the difference was copies made by the encoder and by reading the journal (`net.Message`,
+  `6fbef21`).
 
 Single runs of these steps could not be told apart: the same code took 47 and 74 core-seconds for one cut, an hour
 apart, on the shared machine. Only the alternating runs count.

@@ -23,7 +23,7 @@ on a shared machine:
 The guess was that fuller chunks are always smaller, and the first threshold for repacking was 512
 links (`43913f1`). That was wrong: from about 300 links on there is next to nothing to gain, and at 500 it loses.
 Probably this is because neighbouring batches come from different offices and share few names. Only
-chunks under 256 links are repacked now, so batches of 1,000 stay at 9.3 and are never written twice.
+chunks under 256 links are repacked now (`4018577`), so batches of 1,000 stay at 9.3 and are never written twice.
 Batches of 20 still miss the aim by a byte.
 
 Repacking costs 0.4 to 0.8 µs a link, once. It also makes one link dearer to fetch, since its whole

@@ -14,9 +14,10 @@ sending links was not tried.
 **Measured.** 3,000,000 short links (143 MB) went from a file through the real gateway in 1.9 s,
 with a stand-in behind it that only kept them in memory. One run, loopback, several cores.
 
-**What failed.** To recognise a format, the first version read until the input paused at the end of
-a line. A growing log may pause in the middle of one for as long as it likes, and `--follow` sent
-nothing; a test on real processes found it. Now the whole lines so far are judged (`802f413`).
+**What failed.** To recognise a format, the first version (`d63cc31`) read until the input paused at
+the end of a line. A growing log may pause in the middle of one for as long as it likes, and
+`--follow` sent nothing; a test on real processes found it. Now the whole lines so far are judged
+(`802f413`).
 
 **Folders.** Any line with a comma can pass for CSV, and any two words for an edge, so in a folder
 those two formats are never guessed: a README must not end up in the graph.

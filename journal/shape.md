@@ -51,9 +51,9 @@ cores), so these are upper bounds. Milliseconds, median and worst of seven; none
 
 ## What the benchmark found
 
-The guess was that following neighbours in memory is always quick. In an earlier run (eight nodes, four
-stages, as much load) the scattered chain took 1770 and 3204 ms, and held ingest up for 3061 ms: the
-walk went along the whole chain, in no order in memory, without yielding. Now a path is split at the
-join that first put its ends together (`67841c8`), which about halves such a chain each time. Only where that goes
-256 deep, as in a chain that grew at one end, are neighbours followed. A chain whose blocks came
-scattered but were joined from one end would still be slow.
+The guess was that following neighbours in memory is always quick. In an earlier run (eight nodes, four stages, as
+much load; `8db3238` has that walk) the scattered chain took 1770 and 3204 ms, and held ingest up for 3061 ms: the
+walk went along the whole chain, in no order in memory, without yielding. Now a path is split at the join that
+first put its ends together (`67841c8`), which about halves such a chain each time. Only where that goes 256 deep,
+as in a chain that grew at one end, are neighbours followed. A chain whose blocks came scattered but were joined
+from one end would still be slow.

@@ -38,7 +38,8 @@ batch itself first, with the nodes' own reader, and halves it only if something 
 
 ## syslog-ng
 
-The test runs the configuration on the documentation's page, and the first three versions failed it:
+The test runs the configuration on the documentation's page, and the first three versions failed it. Only the
+third was committed.
 
 - syslog-ng refuses to start if `ca-file` does not exist, even for `http://`.
 - With several URLs and one worker it does not spread its load. It went back to the first node as
@@ -47,4 +48,4 @@ The test runs the configuration on the documentation's page, and the first three
   worker timed out on the same URL every 11 s for two minutes, and 13,332 of 140,001 records waited
   behind it. It seems that a failed URL is due for another try after `time-reopen`, which had always
   passed by the end of the timeout. So `time-reopen` is now the longer of the two, at the price of a
-  longer pause when every node pushes back.
+  longer pause when every node pushes back (`91a2657`).

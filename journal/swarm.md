@@ -52,12 +52,14 @@ processes get about 40% of a core, hold 400,000 (`e76ea17`).
 ## What failed
 
 - **Retries undid the medley.** One batch in 128 races with a copy of itself, so nearly every medley had one, and all
-  three copies packed it again without it. The leader now leaves retries out; the copies still check.
+  three copies packed it again without it. The leader now leaves retries out; the copies still check. The first
+  version was never committed.
 - **A bound became a ceiling.** An entry's size counted each small batch generously, which allowed 310 of them. With an entry every
   100 ms or so on a busy log, that is by reckoning just about the rate needed (`5051f1d`).
 - **A race that could have lost a batch** was in `f418c88`, and passed every test and check. The later pieces of a large
-  batch were sent from the network's thread, and a small last one then entered a carpool that only the loop may touch. It
-  might have been given another batch's reply. It was found by rereading; the simulation has only one thread.
+  batch were sent from the network's thread, and a small last one then entered a carpool that only the loop may touch.
+  It might have been given another batch's reply. It was found by rereading; the simulation has only one thread.
+  `ddaf7fe` cures it.
 - **The first comparisons showed nothing,** because [the generator ran on the other cluster's cores](measuring.md).
 - **Overload can feed itself.** On the separate machines, offered 900,000 a second they took 694,000, but offered 600,000
   they took 471,000, and one batch waited 113 s. One run on a slower local machine collapsed likewise, with a node
