@@ -1,11 +1,12 @@
-# NOT RUN: no Kubernetes cluster was at hand when this was written.
+# NOT RUN in Kubernetes. It fits the API's schemas, and its command was run in three imitated pods.
 #
-#   ringstream init --dir keys --set data=/var/lib/ringstream --set listen=0.0.0.0 \
+#   ringstream init --dir keys --set data=/var/lib/ringstream/data --set listen=0.0.0.0 \
 #     ringstream-{0,1,2}.ringstream.default.svc
 #   tar -czf nodes.tar.gz -C keys node-0 node-1 node-2
 #   kubectl create secret generic ringstream-nodes --from-file=nodes.tar.gz
 #   kubectl apply -f kubernetes.yaml
 #
+# The data is a folder inside the volume, since a node must own its folder, and root owns the volume.
 # Pod N is node N, and every pod can read every node's key. To grow: "init --add", the secret again,
 # more replicas, and "ringstream nodes add". Drain and remove a node before lowering the replicas.
 apiVersion: v1
@@ -39,7 +40,7 @@ spec:
   template:
     metadata: {labels: {app: ringstream}}
     spec:
-      securityContext: {runAsUser: 7400, runAsNonRoot: true, fsGroup: 7400}
+      securityContext: {runAsUser: 7400, runAsNonRoot: true, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -47,7 +48,7 @@ spec:
               labelSelector: {matchLabels: {app: ringstream}}
       containers:
         - name: node
-          image: ringstream
+          image: registry.example/ringstream:0.1.0 # Build the Containerfile, and name your own registry.
           command:
             - bash
             - -ec
