@@ -27,7 +27,10 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>journal/*.md</include>
+        <include>client/README.md</include>
         <include>clients/python/README.md</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/ringstream.py</include>
       </includes>
     </fileSet>
     <fileSet>
