@@ -109,6 +109,13 @@ class BadInputIT {
   }
 
   @Test
+  void aPatternThatTakesADeepStackToCompileIsServed() {
+    Request dryRun = Request.post("/v1/dry-runs", Map.of("drop", "src.matches('a{0,990}')"));
+
+    assertThat(client.send(dryRun).status()).isEqualTo(200);
+  }
+
+  @Test
   void aClientThatHangsUpAfterSomeWholeLinesSavesNone() throws IOException {
     halfSent().close();
   }

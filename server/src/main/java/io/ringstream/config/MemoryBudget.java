@@ -73,7 +73,8 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "-Xmn" + heapBytes * 2 / 5,
         // What outlives two collections is a log's cache, and would be copied thirteen times more.
         "-XX:MaxTenuringThreshold=2",
-        "-Xss512k",
+        // RE2/J recurses once for each optional repeat in a pattern. Unused stack is not resident.
+        "-Xss2m",
         "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
         "-XX:ReservedCodeCacheSize=64m",
         // The compiler shares the one core, and spends most of its time on what it inlines.
