@@ -40,18 +40,25 @@ public record Chunk(
 
   /** The same links, with {@code tag} added to those in {@code rows} that lack it. */
   public Chunk tagged(BitSet rows, String tag) {
-    var sets = new ArrayList<>(tagSets);
-    int[] replacement = new int[tagSets.size()];
-    Arrays.fill(replacement, -1);
-    int[] column = tagSet.clone();
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      int old = column[row];
-      if (replacement[old] < 0) {
-        List<String> tags = tagSets.get(old);
-        replacement[old] = sets.size();
-        sets.add(tags.contains(tag) ? tags : Stream.concat(tags.stream(), Stream.of(tag)).toList());
+    if (rows.isEmpty()) {
+      return this;
+    }
+    // Only sets in use are kept, or each tagging would add as many as there are rows.
+    var sets = new ArrayList<List<String>>();
+    int[] numbers = new int[2 * tagSets.size()];
+    Arrays.fill(numbers, -1);
+    int[] column = new int[size()];
+    for (int row = 0; row < column.length; row++) {
+      int variant = 2 * tagSet[row] + (rows.get(row) ? 1 : 0);
+      if (numbers[variant] < 0) {
+        List<String> tags = tagSets.get(tagSet[row]);
+        numbers[variant] = sets.size();
+        sets.add(
+            !rows.get(row) || tags.contains(tag)
+                ? tags
+                : Stream.concat(tags.stream(), Stream.of(tag)).toList());
       }
-      column[row] = replacement[old];
+      column[row] = numbers[variant];
     }
     return new Chunk(names, src, dst, timeMillis, sensors, sensor, List.copyOf(sets), column);
   }
