@@ -64,7 +64,8 @@ final class Admission {
   private void requireMemory(Sender sender, long heldBytes, long wantedBytes) {
     if (!memory.everAllows(wantedBytes)) {
       throw new Refusal(
-          Code.TOO_LARGE, "This batch needs more memory than a node has. Send it in parts.");
+          Code.TOO_LARGE,
+          "This needs more memory than a node has. Send it, or ask for it, in parts.");
     }
     if (!memory.allows(sender, wantedBytes - heldBytes)) {
       throw new Refusal(Code.BACKPRESSURE, "This node has no room just now. Send it again.");

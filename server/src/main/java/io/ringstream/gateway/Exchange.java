@@ -7,6 +7,7 @@ import io.ringstream.api.Refusal;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private static final long MAX_DRAINED_BYTES = 8L * Limits.MAX_BODY_BYTES;
   private static final int HEADER_OVERHEAD_BYTES = 64;
+  private static final int FREE_REPLY_BYTES = 32 << 10;
 
   private final HttpServerRequest request;
   private final Connection connection;
@@ -199,8 +201,14 @@ final class Exchange {
 
   private Reply answer(Call call, Object value) {
     try {
+      Reply reply = value instanceof Reply ready ? ready : Reply.json(call.route().status(), value);
+      // It is held until the client has read it. Only a request that changed nothing can be refused
+      // now.
+      if (reply.body().length > FREE_REPLY_BYTES && request.method().equals(HttpMethod.GET)) {
+        call.claim().growTo(reply.body().length);
+      }
       watching.served(call.route(), value);
-      return value instanceof Reply ready ? ready : Reply.json(call.route().status(), value);
+      return reply;
     } catch (RuntimeException e) {
       return problem(e);
     }
@@ -226,7 +234,10 @@ final class Exchange {
 
   private Future<Void> write(Reply reply) {
     if (written == null) {
-      written = connection.isOpen() ? reply.writeTo(request.response()) : Future.succeededFuture();
+      written =
+          connection.isOpen()
+              ? reply.writeTo(request.response(), connection.loop())
+              : Future.succeededFuture();
       written.onComplete(_ -> connection.replyWritten());
     }
     return written;

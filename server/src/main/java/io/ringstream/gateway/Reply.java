@@ -8,6 +8,7 @@ import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
 import io.ringstream.net.PeerFailure;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,19 +55,28 @@ record Reply(int status, Map<String, String> headers, byte[] body) {
   }
 
   /** Completes once the last byte has been handed to the kernel. */
-  Future<Void> writeTo(HttpServerResponse response) {
+  Future<Void> writeTo(HttpServerResponse response, Executor loop) {
     response.setStatusCode(status);
     headers.forEach(response::putHeader);
     response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
-    return writeFrom(0, response);
+    Promise<Void> written = Promise.promise();
+    writeFrom(0, response, loop, written);
+    return written.future();
   }
 
-  private Future<Void> writeFrom(int offset, HttpServerResponse response) {
-    int length = Math.min(SLICE_BYTES, body.length - offset);
-    Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(body, offset, length));
-    return offset + length == body.length
-        ? response.end(slice)
-        : response.write(slice).compose(_ -> writeFrom(offset + length, response));
+  /** A slice a turn of the loop: for a fast reader, one calling the next would use up the stack. */
+  private void writeFrom(
+      int offset, HttpServerResponse response, Executor loop, Promise<Void> written) {
+    int end = Math.min(offset + SLICE_BYTES, body.length);
+    Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(body, offset, end - offset));
+    if (end == body.length) {
+      response.end(slice).onComplete(written);
+    } else {
+      response
+          .write(slice)
+          .onComplete(
+              _ -> loop.execute(() -> writeFrom(end, response, loop, written)), written::fail);
+    }
   }
 
   static Reply problem(Refusal refusal) {

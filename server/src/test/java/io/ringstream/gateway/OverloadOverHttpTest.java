@@ -13,6 +13,10 @@ import org.junit.jupiter.api.Test;
 class OverloadOverHttpTest extends GatewayFixture {
   private static final int ROOM = 1 << 20;
 
+  /** Some 30 MB. */
+  private static final String LONG_ANSWER =
+      "GET /v1/members?limit=10000&entity=" + "%01".repeat(512);
+
   @Test
   void aFloodIsRefusedWhileOthersAreServed() throws Exception {
     start(new Limits(ROOM, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
@@ -131,9 +135,8 @@ class OverloadOverHttpTest extends GatewayFixture {
 
   @Test
   void aClientThatNeverReadsItsAnswerLosesItsPlace() throws Exception {
-    start(new Limits(ROOM, 100, 10, 1, 20, NEVER_MILLIS));
-    String longAnswer = "GET /v1/members?limit=10000&entity=" + "%01".repeat(512);
-    connect().head(longAnswer);
+    start(new Limits(50 * ROOM, 100, 10, 1, 20, NEVER_MILLIS));
+    connect().head(LONG_ANSWER);
     await("it is being answered", () -> cluster.calls.size() == 1);
 
     Wire other = connect();
@@ -142,6 +145,16 @@ class OverloadOverHttpTest extends GatewayFixture {
       assertThat(tries).isLessThan(3000);
       Thread.sleep(10);
     }
+  }
+
+  @Test
+  void longAnswersThatNobodyReadsCannotFillTheHeap() throws Exception {
+    start(new Limits(50 * ROOM, 100, 10, 10, NEVER_MILLIS, NEVER_MILLIS));
+    connect().head(LONG_ANSWER);
+    await("the answer is counted", () -> gateway.heldBytes() > 25 * ROOM);
+
+    assertThat(connect().call(LONG_ANSWER, "").code()).isEqualTo("backpressure");
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
   }
 
   @Test
