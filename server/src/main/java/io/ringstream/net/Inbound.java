@@ -56,7 +56,7 @@ final class Inbound extends Connection {
       long call = frame.call();
       handler
           .apply(frame.name(), frame.message())
-          .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", Message.encode(reply)))
+          .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", encodeIfItFits(reply)))
           .exceptionally(
               failure -> new Frame(Frame.Kind.FAILURE, call, "", Wire.encode(Failure.of(failure))))
           .thenAcceptAsync(this::reply, network);
@@ -66,6 +66,15 @@ final class Inbound extends Connection {
   @Override
   void closed() {
     open = false;
+  }
+
+  /** The caller would hang up on a larger one, and so fail all its other calls too. */
+  private static Message encodeIfItFits(Object reply) {
+    Message message = Message.encode(reply);
+    if (message.bytes() + Frame.HEADER_BYTES * message.loads().size() > Frame.MAX_BODY_BYTES) {
+      throw PeerFailure.unknown("the reply is too large for one message");
+    }
+    return message;
   }
 
   private void reply(Frame frame) {

@@ -84,6 +84,25 @@ class TcpPeersTest {
   }
 
   @Test
+  void aReplyThatIsTooLargeFailsItsOwnCallAlone() throws Exception {
+    var late = new CompletableFuture<Echo>();
+    start("ours")
+        .serve(
+            Echo.class,
+            echo ->
+                echo.number() == 0
+                    ? late
+                    : completedFuture(new Echo(1, new byte[Frame.MAX_BODY_BYTES])));
+    TcpPeers caller = start("ours");
+    CompletableFuture<Echo> other = caller.call(0, echo(0), FOR_EVER_MILLIS);
+
+    assertThat(failureOf(caller.call(0, echo(1), FOR_EVER_MILLIS)))
+        .hasMessageContaining("too large");
+    late.complete(echo(0));
+    assertThat(other.get(1, TimeUnit.MINUTES).number()).isZero();
+  }
+
+  @Test
   void aRequestWithoutAReplyIsInDoubtWhenTimeRunsOut() {
     TcpPeers server = start("ours");
     server.serve(Echo.class, _ -> new CompletableFuture<>());
