@@ -22,10 +22,10 @@ final class Translation {
     this.constants = new Constants(tree);
   }
 
-  Formula formula(Instant now) {
+  Formula formula(Instant now, int maxStepsPerLink) {
     try {
       Formula formula = value(tree.getExpr(), Bindings.ofLink(now)).formula();
-      Budget.requireCheapToRun(formula);
+      Budget.requireCheapToRun(formula, maxStepsPerLink);
       return formula;
     } catch (Objection objection) {
       throw refusal(tree.getExpr(), objection);

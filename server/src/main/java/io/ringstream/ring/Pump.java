@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pump {
   private static final long FEED_MILLIS = 10_000;
+  private static final long MAX_FEED_MILLIS = 640_000;
   private static final long RETRY_MILLIS = 20;
   private static final int BYTES_PER_LINK = 40;
 
@@ -39,6 +40,7 @@ final class Pump {
   private long heldLinks;
   private long heldBytes;
   private long expectedBytes;
+  private long feedMillis = FEED_MILLIS;
   private int nextShard;
   private boolean closed;
 
@@ -123,6 +125,7 @@ final class Pump {
 
   private void feed(int source, Feed request) {
     long askedMillis = site.loop().nowMillis();
+    long patienceMillis = feedMillis;
     int shard = request.shard();
     long bytes = BYTES_PER_LINK * Math.min(Feed.MAX_LINKS, request.to() - request.from());
     busy[shard] = true;
@@ -137,12 +140,16 @@ final class Pump {
         };
     site.loop()
         .when(
-            site.endpoint().peers().call(source, request, FEED_MILLIS),
+            site.endpoint().peers().call(source, request, patienceMillis),
             fed -> {
               accept(shard, fed);
               finish.run();
             },
             _ -> {
+              // If one chunk takes longer to read than the head waits, none would ever arrive.
+              if (site.loop().nowMillis() - askedMillis >= patienceMillis) {
+                feedMillis = Math.max(feedMillis, Math.min(2 * patienceMillis, MAX_FEED_MILLIS));
+              }
               int refusals = sources.failed(shard, source, askedMillis);
               site.loop().after(RETRY_MILLIS * Math.min(refusals, 10), finish);
             });

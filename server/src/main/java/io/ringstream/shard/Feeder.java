@@ -42,6 +42,9 @@ import java.util.function.IntFunction;
 final class Feeder {
   private static final int LEND_LINKS = 200_000;
 
+  /** A costly predicate makes stretches shorter, and not the loop's other work late. */
+  private static final long MAX_STRETCH_MILLIS = 500;
+
   private static final ThreadLocal<Bundler> BUNDLER =
       ThreadLocal.withInitial(() -> new Bundler(Feed.MAX_LINKS + Chunk.MAX_LINKS));
 
@@ -106,6 +109,8 @@ final class Feeder {
                 chunks.stream().mapToInt(StoredChunk::links).sum());
     long links = 0;
     long dropped = 0;
+    long reached = span.from();
+    long untilMillis = clock.nowMillis() + MAX_STRETCH_MILLIS;
     for (StoredChunk stored : chunks) {
       if (stored.links() > 0) {
         Rules.Sifted sifted = rules.sift(stored, span);
@@ -113,9 +118,13 @@ final class Feeder {
         links += sifted.rows().cardinality();
         dropped += sifted.dropped();
       }
+      reached = Math.min(span.to(), stored.to());
+      if (clock.nowMillis() > untilMillis) {
+        break;
+      }
     }
     Bundle bundle = bundler.bundle();
-    long reached = Math.min(span.to(), chunks.getLast().to());
+
     sieves.thin(bundle, plan, request, reached, clock.nowMillis());
     return new Stretch(reached, links, dropped, bundle.copy());
   }
