@@ -10,6 +10,7 @@ import io.ringstream.net.Request;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Placement;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.Revision;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -77,8 +78,7 @@ public final class ControlClient {
   }
 
   private void beat(Supplier<Vitals> vitals) {
-    Plan plan = briefing.latest();
-    var beat = new Heartbeat(config.self(), plan == null ? 0 : plan.settledOrders(), vitals.get());
+    var beat = new Heartbeat(config.self(), briefing.settledOrders(), vitals.get());
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint
@@ -86,10 +86,13 @@ public final class ControlClient {
         .when(
             search.call(beat, HEARTBEAT_PATIENCE_MILLIS),
             news -> {
-              inTouch = true;
+              Revision revision = news.revision();
               briefing.noteReady(news.ready());
-              Optional.ofNullable(news.revision()).ifPresent(briefing::adopt);
-              briefedAtMillis = OptionalLong.of(sentMillis);
+              Optional.ofNullable(revision).ifPresent(briefing::adopt);
+              if (revision == null || !revision.partial()) {
+                inTouch = true;
+                briefedAtMillis = OptionalLong.of(sentMillis);
+              }
               beat(vitals);
             },
             _ -> {
@@ -120,7 +123,7 @@ public final class ControlClient {
             .toList();
     if (!known.isEmpty()) {
       int member = known.get(Math.floorMod(informant++, known.size())).id();
-      var ask = new AskPlan(plan == null ? 0 : plan.version());
+      var ask = new AskPlan(plan == null ? 0 : plan.version(), briefing.settledOrders());
       endpoint
           .loop()
           .when(

@@ -42,7 +42,9 @@ public final class ControlMachine implements Machine<Boolean> {
     state =
         new ControlState(
             next.round(),
-            revision == null ? requireNonNull(plan) : revision.applyTo(plan),
+            revision == null
+                ? requireNonNull(plan)
+                : revision.applyTo(plan == null ? List.of() : plan.orders()),
             next.ledger(),
             Audit.extended(before == null ? List.of() : before.audit(), next.recorded()));
     return true;

@@ -39,7 +39,7 @@ public final class ControlMessages {
   public record News(@Nullable Revision revision, Set<Integer> ready) {}
 
   /** To any node, from one that cannot find control: is there a plan newer than that version? */
-  public record AskPlan(long knownVersion) implements Request<Hearsay> {}
+  public record AskPlan(long knownVersion, int settledOrders) implements Request<Hearsay> {}
 
   /** {@code configured} are the members in the settings of the node that was asked. */
   public record Hearsay(@Nullable Revision revision, Set<Integer> configured) {}
@@ -110,7 +110,7 @@ public final class ControlMessages {
   public record Withdraw(Order.Kind kind, String id, String by, long atMillis)
       implements Change<Orders> {}
 
-  /** One order, or without an id all of that kind. */
+  /** One order, or without an id the newest of that kind: all, until there are many thousands. */
   public record Find(Order.Kind kind, @Nullable String id) implements Request<Orders> {}
 
   /** Orders, with how far the running one has got. */

@@ -177,7 +177,9 @@ public final class ControlSeat {
   private Hearsay hearsay(AskPlan ask) {
     Plan plan = briefing.latest();
     return new Hearsay(
-        plan != null && plan.version() > ask.knownVersion() ? Revision.of(plan, 0) : null,
+        plan != null && plan.version() > ask.knownVersion()
+            ? Revision.instalment(plan, ask.settledOrders())
+            : null,
         configured());
   }
 
@@ -211,7 +213,9 @@ public final class ControlSeat {
     asking = true;
     List<CompletableFuture<Hearsay>> replies =
         config.members().stream()
-            .map(member -> endpoint.call(member.id(), new AskPlan(0), 2_000))
+            .map(
+                member ->
+                    endpoint.call(member.id(), new AskPlan(0, briefing.settledOrders()), 2_000))
             .toList();
     replies.forEach(
         reply ->

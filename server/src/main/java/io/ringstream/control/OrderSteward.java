@@ -4,6 +4,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.forest.Tally;
+import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Directive.Cancelled;
@@ -30,6 +31,13 @@ import java.util.stream.LongStream;
 final class OrderSteward {
   private static final int MAX_WAITING = 64;
   private static final int MAX_POLICIES = 16;
+
+  /** Each is applied at every read, for good. */
+  private static final int MAX_TAGGINGS = 500;
+
+  // Orders stay in every node's memory. Once they take this much, only short ones are added.
+  private static final long AMPLE_HISTORY_BYTES = 16 << 20;
+  private static final int SHORT_TERMS_BYTES = 4 << 10;
 
   private final Roster roster;
   private final RingWatch watch;
@@ -165,6 +173,7 @@ final class OrderSteward {
     if (plan.orders().size() - plan.endedOrders() >= MAX_WAITING) {
       throw new Refusal(Code.BACKPRESSURE, MAX_WAITING + " orders are waiting already.");
     }
+    requireRoomInHistory(plan, terms);
     // The scope is used up only if the order is taken.
     draft.reviseIfItFits(
         plan.with(
@@ -175,6 +184,28 @@ final class OrderSteward {
                 draft.positions(),
                 new Queued())));
     draft.nextWatermark();
+  }
+
+  private static void requireRoomInHistory(Plan plan, Terms terms) {
+    if (terms.kind() == Order.Kind.TAGGING
+        && list(plan, Order.Kind.TAGGING).stream()
+                .filter(order -> order.counts() || !order.hasEnded())
+                .count()
+            >= MAX_TAGGINGS) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "A cluster can have "
+              + MAX_TAGGINGS
+              + " taggings. Have the sensors give the tag, or restore a backup into a new cluster.");
+    }
+    if (terms.kind() != Order.Kind.UNMUTE
+        && Wire.encode(terms).length > SHORT_TERMS_BYTES
+        && Directive.asManyAsFit(plan.orders(), AMPLE_HISTORY_BYTES).size()
+            < plan.orders().size()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "Past orders take so much memory that only short predicates are still accepted.");
+    }
   }
 
   private static void start(Draft draft, Directive order) {

@@ -56,6 +56,7 @@ final class Reign implements Rounds.Listener {
   private static final long HOLD_MILLIS = 250;
   private static final long TEND_EVERY_MILLIS = 80;
   private static final long MAX_CREDIT_LINKS = 500_000;
+  private static final long MAX_LIST_BYTES = 4 << 20;
 
   private final int self;
   private final Loop loop;
@@ -127,7 +128,9 @@ final class Reign implements Rounds.Listener {
         isNewer,
         state ->
             new News(
-                isNewer.test(state) ? Revision.of(state.plan(), beat.settledOrders()) : null,
+                isNewer.test(state)
+                    ? Revision.instalment(state.plan(), beat.settledOrders())
+                    : null,
                 ready));
   }
 
@@ -307,7 +310,8 @@ final class Reign implements Rounds.Listener {
     Plan plan = state.plan();
     List<Directive> found =
         id == null
-            ? OrderSteward.list(plan, kind)
+            ? Directive.asManyAsFit(OrderSteward.list(plan, kind).reversed(), MAX_LIST_BYTES)
+                .reversed()
             : List.of(
                 OrderSteward.find(plan, kind, id)
                     .orElseThrow(() -> OrderSteward.unknown(kind, id)));

@@ -29,11 +29,16 @@ public final class Briefing {
   private volatile @Nullable Plan plan;
   private volatile Set<Integer> ready = Set.of();
 
+  /** The first orders, which will never change. Instalments bring them ahead of the plan. */
+  private volatile List<Directive> settled = List.of();
+
   public Briefing(Path file) {
     this.file = file;
     if (Files.exists(file)) {
       try {
-        plan = Wire.decode(CheckedFile.read(file, MAGIC), Plan.class);
+        Plan saved = Wire.decode(CheckedFile.read(file, MAGIC), Plan.class);
+        noteSettled(saved);
+        plan = saved;
       } catch (DamagedFile damage) {
         LOG.warn("{}; control will send the plan again", damage.getMessage());
       }
@@ -58,6 +63,11 @@ public final class Briefing {
     return atLeast(0);
   }
 
+  /** How many orders a revision for this node may leave out. */
+  public int settledOrders() {
+    return settled.size();
+  }
+
   /** The members that were up and caught up, when control last said. */
   public Set<Integer> ready() {
     return ready;
@@ -76,8 +86,11 @@ public final class Briefing {
   /** Only one thread may call this. */
   public void adopt(Revision revision) {
     Plan known = plan;
-    if (known == null || revision.plan().version() > known.version()) {
-      Plan next = revision.applyTo(known);
+    if (revision.partial()) {
+      noteSettled(revision.applyTo(settled));
+    } else if (known == null || revision.plan().version() > known.version()) {
+      Plan next = revision.applyTo(settled);
+      noteSettled(next);
       CheckedFile.write(file, MAGIC, Wire.encode(next));
       plan = next;
       listeners.forEach(listener -> listener.accept(next));
@@ -99,5 +112,11 @@ public final class Briefing {
 
   public void noteReady(Set<Integer> members) {
     ready = members;
+  }
+
+  private void noteSettled(Plan seen) {
+    if (seen.settledOrders() > settled.size()) {
+      settled = List.copyOf(seen.orders().subList(0, seen.settledOrders()));
+    }
   }
 }

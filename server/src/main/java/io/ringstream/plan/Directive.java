@@ -1,6 +1,8 @@
 package io.ringstream.plan;
 
 import io.ringstream.api.Order;
+import io.ringstream.net.Wire;
+import java.util.List;
 
 /**
  * An order as control keeps it. Orders run one at a time, by their numbers.
@@ -21,6 +23,15 @@ public record Directive(int number, Terms terms, long scope, long[] positions, S
   public record Cancelled() implements State {}
 
   public record Failed(String reason) implements State {}
+
+  /** The first of those orders, and as many more as a message of about that size holds. */
+  public static List<Directive> asManyAsFit(List<Directive> orders, long bytes) {
+    int count = 0;
+    for (long left = bytes; count < orders.size() && left > 0; count++) {
+      left -= Wire.encode(orders.get(count)).length;
+    }
+    return List.copyOf(orders.subList(0, count));
+  }
 
   public Directive in(State next) {
     return new Directive(number, terms, scope, positions, next);
