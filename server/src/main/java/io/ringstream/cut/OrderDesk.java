@@ -139,7 +139,9 @@ public final class OrderDesk implements Cluster.Orders {
     var shards = new ArrayList<CompletableFuture<Surveyed>>();
     for (int shard = 0; shard < plan.shards().size(); shard++) {
       long end = present.positions()[shard];
-      var request = new Survey(shard, end, present.planVersion(), formula, SURVEY_MILLIS);
+      var request =
+          new Survey(
+              shard, end, present.watermark(), present.planVersion(), formula, SURVEY_MILLIS);
       shards.add(askCopies(plan, request).exceptionallyCompose(_ -> askAgain(plan, request)));
     }
     return Futures.all(shards).thenApply(surveyed -> new Findings(present.watermark(), surveyed));

@@ -145,6 +145,20 @@ public record Plan(
             .count();
   }
 
+  /**
+   * The first cut that took effect after that watermark. A copy purges only cuts that its plan has
+   * as done, so whoever has read links for that watermark asks this afterwards.
+   */
+  public Optional<Directive> cutAfter(long watermark) {
+    return orders.stream()
+        .filter(
+            order ->
+                order.kind() == Order.Kind.CUT
+                    && order.state() instanceof Directive.Done done
+                    && done.watermark() > watermark)
+        .findFirst();
+  }
+
   /** How many of the first orders will never change again. */
   public int settledOrders() {
     return (int) orders.stream().takeWhile(Directive::isSettled).count();

@@ -1,7 +1,6 @@
 package io.ringstream.shard;
 
 import io.ringstream.api.Code;
-import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.link.Sheaf;
 import io.ringstream.plan.Briefing;
@@ -40,16 +39,12 @@ record Exporter(Briefing briefing, IntFunction<ShardMachine> copies) {
     return new Exported(Math.min(span.to(), chunks.getLast().to()), survivors.finish());
   }
 
-  /** A copy purges only cuts that its plan has as done. So this comes after the reading. */
   private void requireNoLaterCut(long watermark) {
-    for (Directive order : briefing.plan().orders()) {
-      if (order.kind() == Order.Kind.CUT
-          && order.state() instanceof Directive.Done done
-          && done.watermark() > watermark) {
-        throw new Refusal(
-            Code.CONFLICT,
-            "The cut " + order.terms().id() + " has overtaken this backup: make it again.");
-      }
+    Directive cut = briefing.plan().cutAfter(watermark).orElse(null);
+    if (cut != null) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The cut " + cut.terms().id() + " has overtaken this backup: make it again.");
     }
   }
 }

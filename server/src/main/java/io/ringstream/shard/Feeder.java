@@ -155,11 +155,17 @@ final class Feeder {
   private CompletableFuture<Surveyed> survey(Loop loop, Survey request) {
     Plan plan = briefing.atLeast(request.planVersion());
     ShardMachine copy = copies.apply(request.shard());
-    Rules rules = rules(plan, request.shard(), plan.endedOrders(), copy);
+    Rules rules = rules(plan, request.shard(), plan.ordersInEffectAt(request.watermark()), copy);
     var surveyor = new Surveyor(LinkPredicate.of(request.formula()));
     return new Sampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
         .feed(surveyor::count)
-        .thenApply(surveyor::result);
+        .thenApply(
+            seen -> {
+              if (briefing.plan().cutAfter(request.watermark()).isPresent()) {
+                throw PeerFailure.declined("a cut has taken effect meanwhile");
+              }
+              return surveyor.result(seen);
+            });
   }
 
   private CompletableFuture<NamesCounted> countNames(Loop loop, CountNames request) {

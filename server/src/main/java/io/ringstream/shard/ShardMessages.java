@@ -118,8 +118,9 @@ public final class ShardMessages {
 
   public record Fetched(List<Link> links) {}
 
-  /** To any copy: what would a cut do to the links before {@code to}? */
-  public record Survey(int shard, long to, long planVersion, Formula formula, long budgetMillis)
+  /** To any copy: what would a cut do at that watermark, where the shard ended at {@code to}? */
+  public record Survey(
+      int shard, long to, long watermark, long planVersion, Formula formula, long budgetMillis)
       implements Request<Surveyed> {}
 
   /**
