@@ -86,25 +86,30 @@ public final class PolicyRunner {
   }
 
   /**
-   * The time before which {@code share} of all links are unspared, going by each shard's sample.
+   * The time up to which {@code share} of all links are unspared, going by each shard's sample.
+   * Links of one time go together, so it stops short of a time that would cost over half of what is
+   * to stay.
    */
   static OptionalLong threshold(List<Surveyed> shards, double share) {
     var weightByTime = new TreeMap<Long, Double>();
-    double toDrop = 0;
+    long links = shards.stream().mapToLong(shard -> shard.matching() + shard.others()).sum();
     for (Surveyed shard : shards) {
-      toDrop += share * (shard.matching() + shard.others());
       for (long time : shard.matchingTimes()) {
         weightByTime.merge(
             time, (double) shard.matching() / shard.matchingTimes().length, Double::sum);
       }
     }
+    OptionalLong last = OptionalLong.empty();
+    double dropped = 0;
     for (Map.Entry<Long, Double> entry : weightByTime.entrySet()) {
-      toDrop -= entry.getValue();
-      if (toDrop <= 0) {
-        return OptionalLong.of(entry.getKey());
+      if (dropped >= share * links
+          || links - dropped - entry.getValue() < (1 - share) * links / 2) {
+        break;
       }
+      dropped += entry.getValue();
+      last = OptionalLong.of(entry.getKey());
     }
-    return weightByTime.isEmpty() ? OptionalLong.empty() : OptionalLong.of(weightByTime.lastKey());
+    return last;
   }
 
   private void check() {

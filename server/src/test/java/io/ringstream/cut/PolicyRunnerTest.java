@@ -69,6 +69,16 @@ class PolicyRunnerTest {
     assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
   }
 
+  @Test
+  void linksThatShareOneTimeAreNotAllDroppedForTheSakeOfAFew() {
+    long[] mostlyOneTime = LongStream.rangeClosed(1, 100).map(time -> Math.min(time, 6)).toArray();
+
+    assertThat(PolicyRunner.threshold(List.of(new Surveyed(100, 0, true, mostlyOneTime)), 0.1))
+        .hasValue(5);
+    assertThat(PolicyRunner.threshold(List.of(new Surveyed(100, 0, true, new long[100])), 0.5))
+        .isEmpty();
+  }
+
   private void run(int failures, int beforeThePolicy) {
     var policy =
         new StandingPolicy(
