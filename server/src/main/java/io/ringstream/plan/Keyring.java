@@ -5,6 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -13,15 +14,24 @@ import java.util.stream.Stream;
  *
  * @param configured the hashes that nodes' settings have ever offered for {@link #FIRST}. Each is
  *     taken up once only, so a secret that is revoked stays revoked although a file still names it.
+ * @param revoked the hashes last revoked. A node that was paused may wake with the request that
+ *     made one of them, which its client has long since sent elsewhere.
  */
-public record Keyring(List<Token> tokens, List<String> configured) {
-  public static final Keyring EMPTY = new Keyring(List.of(), List.of());
+public record Keyring(List<Token> tokens, List<String> configured, List<String> revoked) {
+  public static final Keyring EMPTY = new Keyring(List.of(), List.of(), List.of());
 
   /** The name of the token that comes from the nodes' settings. */
   public static final String FIRST = "admin";
 
   /** Every node is sent all of them with every plan. Any number of clients may share one. */
   static final int MAX_TOKENS = 256;
+
+  private static final int MAX_REVOKED = 256;
+
+  public Keyring {
+    // Plans from before there was such a list have none.
+    revoked = Objects.requireNonNullElse(revoked, List.of());
+  }
 
   public Optional<Token> accepting(String sha256) {
     return tokens.stream().filter(token -> token.accepts(sha256)).findFirst();
@@ -34,6 +44,9 @@ public record Keyring(List<Token> tokens, List<String> configured) {
       throw conflict("Another token has that secret: make a new one.");
     }
     if (known == null) {
+      if (revoked.contains(wanted.sha256())) {
+        throw conflict("That secret has been revoked: make a new one.");
+      }
       if (tokens.size() >= MAX_TOKENS) {
         throw conflict("There are " + MAX_TOKENS + " tokens already: revoke one.");
       }
@@ -55,7 +68,12 @@ public record Keyring(List<Token> tokens, List<String> configured) {
     if (left.stream().noneMatch(token -> token.role() == Token.Role.ADMIN)) {
       throw conflict("That is the last admin token: create another first, or rotate it.");
     }
-    return new Keyring(left, configured);
+    Stream<String> secrets =
+        named(name).stream()
+            .flatMap(token -> Stream.of(token.sha256(), token.previousSha256()))
+            .filter(Objects::nonNull);
+    return new Keyring(
+        left, configured, Stream.concat(secrets, revoked.stream()).limit(MAX_REVOKED).toList());
   }
 
   /** Makes {@code first} the token of its name, unless its hash has been offered before. */
@@ -64,7 +82,8 @@ public record Keyring(List<Token> tokens, List<String> configured) {
         ? this
         : new Keyring(
             put(first).tokens(),
-            Stream.concat(configured.stream(), Stream.of(first.sha256())).toList());
+            Stream.concat(configured.stream(), Stream.of(first.sha256())).toList(),
+            revoked);
   }
 
   public Optional<Token> named(String name) {
@@ -76,7 +95,8 @@ public record Keyring(List<Token> tokens, List<String> configured) {
         Stream.concat(others(token.name()), Stream.of(token))
             .sorted(Comparator.comparing(Token::name))
             .toList(),
-        configured);
+        configured,
+        revoked);
   }
 
   private Stream<Token> others(String name) {

@@ -27,6 +27,15 @@ class KeyringTest {
   }
 
   @Test
+  void aLateCopyOfItsCreationDoesNotBringARevokedTokenBack() {
+    Token alice = admin("alice", "hers", null);
+    Keyring revoked = FOUNDED.with(alice).without("alice");
+
+    assertThatThrownBy(() -> revoked.with(alice)).isInstanceOf(Refusal.class);
+    assertThat(revoked.with(admin("alice", "new", null)).accepting("new")).isPresent();
+  }
+
+  @Test
   void theSecretInTheSettingsStaysRevoked() {
     Keyring revoked = FOUNDED.with(admin("alice", "hers", null)).without("admin");
     assertThat(revoked.withConfigured(admin("admin", "first", null)).accepting("first")).isEmpty();
