@@ -12,7 +12,7 @@ public record Revision(Plan plan, int ordersLeftOut, boolean partial) {
   private static final long INSTALMENT_BYTES = 1 << 20;
 
   public static Revision of(Plan plan, int settledOrdersKnown) {
-    int leftOut = Math.min(settledOrdersKnown, plan.orders().size());
+    int leftOut = Math.min(settledOrdersKnown, plan.settledOrders());
     return new Revision(
         plan.withOrders(plan.orders().subList(leftOut, plan.orders().size())), leftOut, false);
   }
