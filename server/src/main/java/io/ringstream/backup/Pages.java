@@ -15,6 +15,7 @@ import java.util.List;
 final class Pages {
   private static final int VERSION = 1;
   private static final int MAX_LINKS = 1 << 18;
+  private static final int MAX_PACKED_BYTES = 24 << 20;
 
   /** Taggings add to what a sender may give a link, but a chunk must still hold it. */
   private static final int MAX_TAGS = 1_000;
@@ -57,6 +58,7 @@ final class Pages {
       long time = chunk.timeMillis()[row];
       require(time >= Link.MIN_TIME_MILLIS && time <= Link.MAX_TIME_MILLIS);
       links.add(chunk, row);
+      require(links.packedBytes() <= MAX_PACKED_BYTES);
     }
   }
 

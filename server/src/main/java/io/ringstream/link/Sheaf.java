@@ -7,12 +7,19 @@ import java.util.List;
 public final class Sheaf {
   private final ChunkBuilder builder = new ChunkBuilder();
   private final List<PackedChunk> packed = new ArrayList<>();
+  private long packedBytes;
 
   public void add(Chunk chunk, int row) {
     builder.add(chunk, row);
     if (builder.isFull()) {
       packed.add(PackedChunk.of(builder.take()));
+      packedBytes += packed.getLast().bytes().length;
     }
+  }
+
+  /** Of the chunks that are full. */
+  public long packedBytes() {
+    return packedBytes;
   }
 
   public List<PackedChunk> finish() {
