@@ -55,6 +55,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   final void close() {
     if (channel != null) {
       channel.close();
+    } else {
+      closed();
     }
   }
 

@@ -29,6 +29,7 @@ final class Outbound extends Connection {
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<Frame> beforeHello = new ArrayList<>();
   private boolean greeted;
+  private boolean open = true;
   private long lastCall;
   private int silentTicks;
 
@@ -55,6 +56,10 @@ final class Outbound extends Connection {
       beforeHello.add(frame);
     }
     return reply;
+  }
+
+  boolean isOpen() {
+    return open;
   }
 
   void tick() {
@@ -105,6 +110,10 @@ final class Outbound extends Connection {
 
   @Override
   void closed() {
+    if (!open) {
+      return;
+    }
+    open = false;
     onClosed.run();
     PeerFailure failure =
         greeted

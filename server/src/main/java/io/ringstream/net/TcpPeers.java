@@ -24,6 +24,7 @@ import io.ringstream.metrics.Counters;
 import io.ringstream.metrics.Metric;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +33,8 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
@@ -67,6 +70,10 @@ public final class TcpPeers implements Peers, AutoCloseable {
       new MultiThreadIoEventLoopGroup(
               1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
           .next();
+  // Looking a name up blocks, for seconds if DNS is in trouble. A lane starts one lookup at a time.
+  private final Executor lookups =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup").daemon().factory());
+
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
   private final Map<Lane, Outbound> connections = new HashMap<>();
@@ -194,9 +201,11 @@ public final class TcpPeers implements Peers, AutoCloseable {
     }
     var fresh = new Outbound(new Hello(Hello.PROTOCOL, cluster, lane.node()), () -> lost(lane));
     connections.put(lane, fresh);
-    CompletableFuture<Message> reply = fresh.call(letter);
-    connect(member, fresh);
-    return reply;
+
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(member.host(), member.peerPort()), lookups)
+        .thenAcceptAsync(address -> connect(member, address, fresh), network);
+    return fresh.call(letter);
   }
 
   private void lost(Lane lane) {
@@ -204,17 +213,21 @@ public final class TcpPeers implements Peers, AutoCloseable {
     detours.lostConnection(lane.node());
   }
 
-  private void connect(Member member, Outbound connection) {
+  private void connect(Member member, InetSocketAddress address, Outbound connection) {
+    if (address.isUnresolved() || !connection.isOpen()) {
+      connection.closed();
+      return;
+    }
     new Bootstrap()
         .group(network)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .handler(pipeline(() -> connection, (secure, channel) -> secure.callPeer(channel, member)))
-        .connect(member.host(), member.peerPort())
+        .connect(address)
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
-                connection.closed();
+                network.execute(connection::closed);
               }
             });
   }
