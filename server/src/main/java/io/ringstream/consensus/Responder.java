@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Answers a group's candidates and its leader, as far as {@link Probation} allows. Each call blocks
@@ -28,6 +31,7 @@ final class Responder {
   private final LongSupplier lastApplied;
   private final Loop clock;
   private final Semaphore following = new Semaphore(1);
+  private boolean installed;
   // A commit index that the leader has named, and since when this member has been short of it.
   private volatile long owedIndex = -1;
   private volatile long owedSinceMillis;
@@ -85,13 +89,30 @@ final class Responder {
           case INSTALL_SNAPSHOT -> {
             var request = InstallSnapshotRequestProto.parseFrom(call.proto());
             requireMayFollow(request.getLeaderTerm());
-            yield server.installSnapshot(request);
+            yield install(request);
           }
           case STAND_FOR_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
         };
     machine.syncLogFolder();
     return new RaftReply(reply.toByteArray());
+  }
+
+  /** Ratis would forget to load a snapshot that arrives while the last one is being loaded. */
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    if (installed && machine.getLifeCycleState() != LifeCycle.State.RUNNING) {
+      throw new IOException("still loading the leader's last snapshot");
+    }
+    installed = false;
+    // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
+    synchronized (machine.getStateMachineStorage()) {
+      InstallSnapshotReplyProto reply = server.installSnapshot(request);
+      installed =
+          request.getSnapshotChunk().getDone()
+              && reply.getResult() == InstallSnapshotResult.SUCCESS;
+      return reply;
+    }
   }
 
   private void requireMayFollow(long leaderTerm) throws IOException {

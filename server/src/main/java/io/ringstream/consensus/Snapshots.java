@@ -34,23 +34,18 @@ final class Snapshots implements StateMachineStorage {
   }
 
   /** Looks for the newest on disk, and reads it. */
-  byte @Nullable [] load() throws IOException {
-    SingleFileSnapshotInfo newest =
-        files().stream()
-            .filter(LogFiles::isSnapshot)
-            .map(
-                file ->
-                    describe(
-                        file,
-                        SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())))
-            .max(Comparator.comparingLong(SingleFileSnapshotInfo::getIndex))
-            .orElse(null);
+  synchronized byte @Nullable [] load() throws IOException {
+    SingleFileSnapshotInfo newest = newestOnDisk();
     latest = newest;
     return newest == null ? null : CheckedFile.read(newest.getFile().getPath(), MAGIC);
   }
 
-  /** Writes a snapshot durably, and then removes all else. */
-  void save(TermIndex at, byte[] snapshot) throws IOException {
+  /** Writes a snapshot durably, and then removes all else; unless the leader's has overtaken it. */
+  synchronized void save(TermIndex at, byte[] snapshot) throws IOException {
+    SingleFileSnapshotInfo newest = newestOnDisk();
+    if (newest != null && newest.getIndex() > at.getIndex()) {
+      return;
+    }
     Path file =
         requireNonNull(folder)
             .resolve(SimpleStateMachineStorage.getSnapshotFileName(at.getTerm(), at.getIndex()));
@@ -73,6 +68,17 @@ final class Snapshots implements StateMachineStorage {
 
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+
+  private @Nullable SingleFileSnapshotInfo newestOnDisk() throws IOException {
+    return files().stream()
+        .filter(LogFiles::isSnapshot)
+        .map(
+            file ->
+                describe(
+                    file, SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())))
+        .max(Comparator.comparingLong(SingleFileSnapshotInfo::getIndex))
+        .orElse(null);
+  }
 
   private List<Path> files() throws IOException {
     try (Stream<Path> files = Files.list(requireNonNull(folder))) {
