@@ -21,6 +21,10 @@ public final class Units {
   }
 
   public static Duration duration(String text) {
+    // Whoever writes 6M means months, and a cut that read it as minutes would take everything.
+    if (text.endsWith("M")) {
+      throw new IllegalArgumentException("write minutes as 6m, and months in days, as 180d");
+    }
     return Duration.ofMillis(amount(text, MILLIS, "write a time such as 45s, 2m, 12h or 30d"));
   }
 

@@ -3,6 +3,7 @@ package io.ringstream.cli.order;
 import io.ringstream.api.Policy;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
@@ -54,6 +55,14 @@ public final class PolicyCommand implements Callable<Integer> {
         paramLabel = "TAG",
         description = "Spare links with this tag. May be repeated.")
     List<String> exceptTags = new ArrayList<>();
+
+    /** The HTTP interface takes shares. Read as percentages, they would drop nearly everything. */
+    Policy.Aging policy() {
+      if (threshold <= 1 || keep <= 1) {
+        throw new Failure("--threshold and --keep are percentages above 1: write 85, not 0.85.");
+      }
+      return new Policy.Aging(threshold / 100, keep / 100, Selection.named(exceptTags));
+    }
   }
 
   @Override
@@ -84,7 +93,7 @@ public final class PolicyCommand implements Callable<Integer> {
   @Command(description = "Drop the oldest links whenever the cluster gets too full.")
   void aging(@Parameters(paramLabel = "ID") String id, @Mixin AgingOptions options)
       throws IOException {
-    var policy = new Policy.Aging(options.threshold / 100, options.keep / 100, options.exceptTags);
+    Policy.Aging policy = options.policy();
     run(cluster -> cluster.setPolicy(id, policy));
   }
 

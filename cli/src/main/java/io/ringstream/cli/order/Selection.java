@@ -54,7 +54,7 @@ final class Selection {
     if (terms.isEmpty()) {
       throw new Failure("Say which links: give --older-than, --entity or --where.");
     }
-    exceptTags.forEach(tag -> terms.add("!(" + quote(tag) + " in tags)"));
+    named(exceptTags).forEach(tag -> terms.add("!(" + quote(tag) + " in tags)"));
     return String.join(" && ", terms);
   }
 
@@ -72,6 +72,14 @@ final class Selection {
       }
       throw refusal;
     }
+  }
+
+  /** An empty tag is a script's unset variable, and would spare nothing. */
+  static List<String> named(List<String> exceptTags) {
+    if (exceptTags.contains("")) {
+      throw new Failure("--except-tag is empty: name the tag whose links are to be spared.");
+    }
+    return exceptTags;
   }
 
   /** CEL knows no days. */

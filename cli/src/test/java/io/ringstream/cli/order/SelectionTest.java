@@ -34,6 +34,17 @@ class SelectionTest {
     assertThatThrownBy(() -> predicate("--except-tag", "t")).isInstanceOf(Failure.class);
   }
 
+  @Test
+  void monthsAreNeverTakenForMinutes() {
+    assertThatThrownBy(() -> predicate("--older-than", "6M")).hasMessageContaining("180d");
+  }
+
+  @Test
+  void anUnsetVariableDoesNotPassForAnException() {
+    assertThatThrownBy(() -> predicate("--older-than", "30d", "--except-tag", ""))
+        .isInstanceOf(Failure.class);
+  }
+
   private static String predicate(String... options) {
     var selection = new Selection();
     new CommandLine(selection)
