@@ -151,7 +151,7 @@ class ConsoleIT {
             + line(markup, "pay\u200bpa\u0301l\u2028 ", NOON, "@SUM(1)", "\u2066")
             + line(markup, "pay‹U+200B›pal", NOON, "-1")
             + line(markup, "javascript:alert(1)#&b=x", NOON, "+1")
-            + line(formula, markup, NOON, "tap"));
+            + line(formula, markup, NOON, "tap;=1+1"));
     open("#/look?a=" + URLEncoder.encode(markup, UTF_8));
 
     assertThat(browser.await(MEMBERS, found -> !found.isEmpty()))
@@ -172,8 +172,8 @@ class ConsoleIT {
     browser.click("[aria-label='Download links.csv']");
     Path file = Await.until("the file", () -> downloads.resolve("links.csv"), Files::exists);
     assertThat(Files.readString(file))
-        .contains("\"'" + formula + "\"", "\"'@SUM(1)\"")
-        .doesNotContainPattern("(?m)(^|,)\"?[=+@-]");
+        .contains("\"'" + formula + "\"", "\"'@SUM(1)\"", "tap;'=1+1")
+        .doesNotContainPattern("(?m)(^|[,;])\"?[=+@-]");
 
     browser.press("/", "domain:‹U+202E›gnp.exe", TAB, "javascript:alert(1)#&b=x", ENTER);
     browser.await("h2", "Connected by 2 links");

@@ -36,11 +36,14 @@ export function touching(...entities) {
   return `src in ${names} || dst in ${names}`;
 }
 
-/** A spreadsheet would run a cell that starts with one of these signs, so it gets an apostrophe. */
+/**
+ * A spreadsheet would run a cell that starts with one of these signs, so it gets an apostrophe. In
+ * much of the world, a cell also starts after a semicolon.
+ */
 export function csv(rows) {
   const cell = (text) =>
     disarm(text)
-      .replace(/^[=+\-@＝＋－＠]/, "'$&")
+      .replace(/(^|;)(?=[ "]*[=+\-@＝＋－＠])/g, "$1'")
       .replaceAll('"', '""');
   return rows.map((row) => row.map((text) => `"${cell(text)}"`).join(",") + "\r\n").join("");
 }
