@@ -50,11 +50,11 @@ class Client:
     def __init__(self, urls=None, *, token=None, ca_file=None, patience=60):
         urls = urls or os.environ.get("RINGSTREAM_URL", "")
         urls = urls.split(",") if isinstance(urls, str) else urls
-        token = token or os.environ.get("RINGSTREAM_TOKEN")
+        # A file's last line break would otherwise put the token in an exception's message.
+        token = (token or os.environ.get("RINGSTREAM_TOKEN", "")).strip()
         ca_file = ca_file or os.environ.get("RINGSTREAM_CA") or None
         self._nodes = _Nodes(urls, token, ca_file, patience)
-        self._producer = "python-" + secrets.token_hex(8)
-        self._sequences = itertools.count()
+        self._become_producer()
         self._sending = threading.Lock()
         self._seeing = threading.Lock()
         self.watermark = 0
@@ -74,6 +74,8 @@ class Client:
         body = body.encode() if isinstance(body, str) else bytes(body)
         query = {"format": format, "sensor": sensor, "tag": tags, "extra": extras}
         with self._sending:  # A batch that fell 64 sequences behind would be refused.
+            if self._process != os.getpid():
+                self._become_producer()
             headers = {
                 "Ringstream-Producer": self._producer,
                 "Ringstream-Sequence": str(next(self._sequences)),
@@ -126,6 +128,12 @@ class Client:
             time.sleep(_POLL_SECONDS)
             cut = self._call("GET", path)
         return cut
+
+    def _become_producer(self):
+        """Once in each process: a forked one's batches must not pass for its parent's retries."""
+        self._process = os.getpid()
+        self._producer = "python-" + secrets.token_hex(8)
+        self._sequences = itertools.count()
 
     def _call(self, method, path, query=None, body=None, headers=None):
         reply = self._nodes.call(method, path + _query_string(query or {}), body, headers)

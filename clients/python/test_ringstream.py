@@ -5,6 +5,7 @@ import datetime
 import gzip
 import http.client
 import http.server
+import multiprocessing
 import os
 import secrets
 import socket
@@ -89,6 +90,20 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual([status for _, status in relay.seen].count(200), 3)
         self.assertEqual(self.client.summary()["links"], before + 1)
+
+    def test_a_forked_process_is_a_producer_of_its_own(self):
+        before = self.client.summary()["links"]
+        links = [(self.hub, self.hub)]
+        child = multiprocessing.get_context("fork").Process(target=self.client.send, args=[links])
+        child.start()
+        child.join()
+
+        self.client.send(links)
+
+        self.assertEqual(self.client.summary()["links"], before + 2)
+
+    def test_a_token_may_come_with_the_line_break_of_its_file(self):
+        self.assertIn("links", Client(token=os.environ["RINGSTREAM_TOKEN"] + "\n").summary())
 
     def test_questions_carry_the_watermark_of_the_last_batch(self):
         relay = self.relay()

@@ -53,7 +53,8 @@ public final class Ringstream implements AutoCloseable {
     }
 
     public Builder token(@Nullable String token) {
-      this.token = token;
+      // A file's last line break would otherwise put the token in an exception's message.
+      this.token = token == null ? null : token.strip();
       return this;
     }
 

@@ -134,6 +134,14 @@ class RingstreamTest {
   }
 
   @Test
+  void tokenMayComeWithTheLineBreakOfItsFile() throws IOException {
+    try (var node = replying(AT_7);
+        var cluster = Ringstream.at(List.of(node.url())).token("secret\n").connect()) {
+      assertThat(cluster.summary().watermark()).isEqualTo(7);
+    }
+  }
+
+  @Test
   void ordersAreFollowedToTheirEndWithTheToken() throws IOException {
     try (var node =
             replying(
