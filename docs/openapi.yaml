@@ -357,6 +357,7 @@ paths:
       operationId: listCuts
       tags: [cuts]
       summary: Every cut, oldest first
+      description: Beyond some thousands (4 MiB of them), only the newest. Any can still be had by its id.
       responses:
         "200":
           description: The cuts.
@@ -435,6 +436,7 @@ paths:
       operationId: dryRun
       tags: [cuts]
       summary: Count what a cut would drop, and drop nothing
+      description: If a cut takes effect while it counts, it gets 503.
       requestBody:
         required: true
         content:
@@ -457,6 +459,7 @@ paths:
       operationId: listMutes
       tags: [mutes]
       summary: Every mute, oldest first
+      description: Beyond some thousands (4 MiB of them), only the newest. Any can still be had by its id.
       responses:
         "200":
           description: The mutes.
@@ -535,6 +538,7 @@ paths:
       operationId: listTaggings
       tags: [taggings]
       summary: Every tagging, oldest first
+      description: Beyond some thousands (4 MiB of them), only the newest. Any can still be had by its id.
       responses:
         "200":
           description: The taggings.
@@ -553,6 +557,8 @@ paths:
       description: |
         Every cut ordered later sees the tag, even if the tagging has not finished.
         The same request again returns the same tagging; another under that id gets 409.
+        A tagging is final, and is applied whenever links are read. So a cluster may have 500, and the
+        predicate of each may cost a tenth of a cut's.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -1338,7 +1344,9 @@ components:
         When the forest or a disk is fuller than `threshold`, drops the oldest links so that about
         the share `keep` is left. Links with any of `except_tags` stay. If a cut fails because what is
         left would not fit, the next keeps that share of it again. After four such failures the policy
-        orders nothing more, until it is changed, or removed and set again.
+        orders nothing more, and the status warns of it, until it is changed, or removed and set again.
+        Links of one time go together. It stops short of a time that would leave less than half of
+        `keep`, even if it can then drop nothing.
       type: object
       required: [kind, threshold, keep]
       additionalProperties: false

@@ -33,7 +33,8 @@ refusals, but only the second holds up a round.
 
 ## What it costs
 
-Where only the head is cut off from a copy, one round in every twelve seconds still takes 2.5 s.
+Where only the head is cut off from a copy, one round in every twelve seconds still took 2.5 s, until requests learned to
+make [a detour](detours.md).
 
 ## Questions on 64 machines
 
