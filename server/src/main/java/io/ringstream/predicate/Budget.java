@@ -14,7 +14,7 @@ final class Budget {
   private static final int CHARS_PER_NODE = 16;
   private static final int MAX_NODES = 10_000;
   private static final int MAX_DEPTH = 100;
-  private static final int STEPS_PER_INSTRUCTION = 4;
+  private static final int MAX_STEPS_PER_LINK = 10_000;
   private static final int STEPS_PER_VALUE = 20;
   private static final long MAX_COMPILE_STEPS = 1_000_000;
 
@@ -36,8 +36,8 @@ final class Budget {
     }
   }
 
-  static void requireCheapToRun(Formula formula, int maxStepsPerLink) {
-    if (stepsPerLink(formula) > maxStepsPerLink) {
+  static void requireCheapToRun(Formula formula) {
+    if (stepsPerLink(formula) > MAX_STEPS_PER_LINK) {
       throw new Objection(
           "This costs too much for each link. Use fewer regular expressions and searches of tags,"
               + " or test against a list with in.");
@@ -48,10 +48,7 @@ final class Budget {
     long within = Subterms.of(term).stream().mapToLong(Budget::stepsPerLink).sum();
     return switch (term) {
       case Quantity.TagCount _ -> Math.min(Link.MAX_TAGS * within, Integer.MAX_VALUE);
-      case Formula.Matches matches ->
-          within * STEPS_PER_INSTRUCTION * Regexes.instructions(matches.regex());
-      case Formula.Related related when related.relation() == Formula.Relation.CONTAINS ->
-          1 + stepsPerLink(related.left()) * stepsPerLink(related.right());
+      case Formula.Matches matches -> within * Regexes.instructions(matches.regex());
       case Text.Literal literal -> 1 + literal.value().length() / CHARS_PER_NODE;
       case Text.Joined _ -> within;
       default -> 1 + within;

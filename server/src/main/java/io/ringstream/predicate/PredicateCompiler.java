@@ -22,7 +22,6 @@ import java.util.Map;
 /** Checks an analyst's CEL and turns it into a {@link Formula}. The only way in to dev.cel. */
 public final class PredicateCompiler {
   private static final int MAX_NESTED_LOOPS = 6;
-  private static final int MAX_STEPS_PER_LINK = 10_000;
 
   static final CelOptions OPTIONS =
       CelOptions.current()
@@ -55,19 +54,10 @@ public final class PredicateCompiler {
    *     Boolean, too costly, able to fail while running, or not supported
    */
   public static Formula compile(String cel, Instant now) {
-    return compile(cel, now, MAX_STEPS_PER_LINK);
-  }
-
-  /** A tagging cannot be withdrawn and is applied at every read, so it must cost much less. */
-  public static Formula compileForTagging(String cel, Instant now) {
-    return compile(cel, now, MAX_STEPS_PER_LINK / 10);
-  }
-
-  private static Formula compile(String cel, Instant now, int maxStepsPerLink) {
     try {
       CelAbstractSyntaxTree parsed = CHECKER.parse(cel).getAst();
       requireSmallTypes(parsed, parsed.getExpr(), 0);
-      return new Translation(CHECKER.check(parsed).getAst()).formula(now, maxStepsPerLink);
+      return new Translation(CHECKER.check(parsed).getAst()).formula(now);
     } catch (CelValidationException invalid) {
       CelIssue first = invalid.getErrors().getFirst();
       throw refusal(first.getMessage(), first.getSourceLocation());

@@ -22,10 +22,10 @@ final class Translation {
     this.constants = new Constants(tree);
   }
 
-  Formula formula(Instant now, int maxStepsPerLink) {
+  Formula formula(Instant now) {
     try {
       Formula formula = value(tree.getExpr(), Bindings.ofLink(now)).formula();
-      Budget.requireCheapToRun(formula, maxStepsPerLink);
+      Budget.requireCheapToRun(formula);
       return formula;
     } catch (Objection objection) {
       throw refusal(tree.getExpr(), objection);
