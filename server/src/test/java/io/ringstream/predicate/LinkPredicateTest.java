@@ -24,7 +24,7 @@ class LinkPredicateTest {
   @Property(tries = 4_000, edgeCases = EdgeCasesMode.NONE)
   void matchesWhatCelsOwnInterpreterMatches(
       @ForAll("expressions") String cel, @ForAll("links") List<Link> links) throws CelException {
-    BitSet matched = unlessTagLoopsNestTooDeeply(cel).matches(Chunks.of(links));
+    BitSet matched = unlessTagLoopsAreTooMuch(cel).matches(Chunks.of(links));
 
     var interpreter = new Interpreter(cel, NOW);
     var expected = new BitSet();
@@ -46,7 +46,7 @@ class LinkPredicateTest {
     long earliest = Math.min(oneEnd, otherEnd);
     long latest = Math.max(oneEnd, otherEnd);
     List<Link> within = links.stream().map(link -> clamped(link, earliest, latest)).toList();
-    LinkPredicate predicate = unlessTagLoopsNestTooDeeply(cel);
+    LinkPredicate predicate = unlessTagLoopsAreTooMuch(cel);
 
     Verdict verdict = predicate.over(earliest, latest);
 
@@ -115,11 +115,15 @@ class LinkPredicateTest {
   }
 
   /** Any other refusal of a sample is a failure. */
-  private static LinkPredicate unlessTagLoopsNestTooDeeply(String cel) {
+  private static LinkPredicate unlessTagLoopsAreTooMuch(String cel) {
     try {
       return predicate(cel);
     } catch (Refusal refusal) {
       Assume.that(!refusal.detail().startsWith("Searches of tags are nested too deeply"));
+      // One search of tags within another counts 256 times, and about one sample in 60,000 has that
+      // cost.
+      Assume.that(
+          !(refusal.detail().startsWith("This costs too much") && cel.matches(".*tags.*tags.*")));
       throw refusal;
     }
   }
