@@ -557,8 +557,8 @@ paths:
       description: |
         Every cut ordered later sees the tag, even if the tagging has not finished.
         The same request again returns the same tagging; another under that id gets 409.
-        A tagging is final, and is applied whenever links are read. So a cluster may have 500, and the
-        predicate of each may cost a tenth of a cut's.
+        A tagging is final, and is applied whenever links are read. So a cluster may have 500, or fewer
+        with costly predicates; one too many gets 409.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:

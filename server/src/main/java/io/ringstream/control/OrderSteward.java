@@ -19,6 +19,7 @@ import io.ringstream.plan.Terms;
 import io.ringstream.predicate.LinkPredicate;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -32,8 +33,9 @@ final class OrderSteward {
   private static final int MAX_WAITING = 64;
   private static final int MAX_POLICIES = 16;
 
-  /** Each is applied at every read, for good. */
+  // Taggings are applied at every read, for good. Together they may cost what one cut may.
   private static final int MAX_TAGGINGS = 500;
+  private static final long MAX_TAGGING_STEPS = 10_000;
 
   // Orders stay in every node's memory. Once they take this much, only short ones are added.
   private static final long AMPLE_HISTORY_BYTES = 16 << 20;
@@ -174,6 +176,9 @@ final class OrderSteward {
       throw new Refusal(Code.BACKPRESSURE, MAX_WAITING + " orders are waiting already.");
     }
     requireRoomInHistory(plan, terms);
+    if (terms.kind() == Order.Kind.TAGGING) {
+      requireRoomForTagging(plan, terms);
+    }
     // The scope is used up only if the order is taken.
     draft.reviseIfItFits(
         plan.with(
@@ -186,18 +191,22 @@ final class OrderSteward {
     draft.nextWatermark();
   }
 
-  private static void requireRoomInHistory(Plan plan, Terms terms) {
-    if (terms.kind() == Order.Kind.TAGGING
-        && list(plan, Order.Kind.TAGGING).stream()
-                .filter(order -> order.counts() || !order.hasEnded())
-                .count()
-            >= MAX_TAGGINGS) {
+  /** One may use half of what is left, so that a mistake never leaves nothing for the next. */
+  private static void requireRoomForTagging(Plan plan, Terms terms) {
+    LongSummaryStatistics steps =
+        list(plan, Order.Kind.TAGGING).stream()
+            .filter(order -> order.counts() || !order.hasEnded())
+            .mapToLong(order -> LinkPredicate.stepsPerLink(order.terms().formula()))
+            .summaryStatistics();
+    if (steps.getCount() >= MAX_TAGGINGS
+        || 2 * LinkPredicate.stepsPerLink(terms.formula()) > MAX_TAGGING_STEPS - steps.getSum()) {
       throw new Refusal(
           Code.CONFLICT,
-          "A cluster can have "
-              + MAX_TAGGINGS
-              + " taggings. Have the sensors give the tag, or restore a backup into a new cluster.");
+          "With this one, the taggings would be too many, or cost too much for each link. Use a simpler predicate, or have the sensors give the tag.");
     }
+  }
+
+  private static void requireRoomInHistory(Plan plan, Terms terms) {
     if (terms.kind() != Order.Kind.UNMUTE
         && Wire.encode(terms).length > SHORT_TERMS_BYTES
         && Directive.asManyAsFit(plan.orders(), AMPLE_HISTORY_BYTES).size()

@@ -73,7 +73,7 @@ public final class OrderDesk implements Cluster.Orders {
   /** Places an order that was first given at {@code now}, which its predicate may depend on. */
   public CompletableFuture<Order> placeAsOf(
       long now, Order.Kind kind, String id, String predicate, @Nullable String tag, String by) {
-    return compile(kind, predicate, now)
+    return compile(predicate, now)
         .thenCompose(
             formula -> one(new Place(new Terms(kind, id, predicate, formula, tag, by, now))));
   }
@@ -118,7 +118,7 @@ public final class OrderDesk implements Cluster.Orders {
       return policies(new RemovePolicy(id, by));
     }
     return compiler
-        .submit(() -> compile(Order.Kind.CUT, PolicyRunner.validate(policy), now))
+        .submit(() -> compile(PolicyRunner.validate(policy), now))
         .thenCompose(_ -> policies(new SetPolicy(id, policy, by, now)));
   }
 
@@ -126,7 +126,7 @@ public final class OrderDesk implements Cluster.Orders {
   record Findings(long watermark, List<Surveyed> shards) {}
 
   CompletableFuture<Findings> survey(String predicate) {
-    return compile(Order.Kind.CUT, predicate, calendar.millis())
+    return compile(predicate, calendar.millis())
         .thenCompose(
             formula ->
                 control
@@ -157,14 +157,10 @@ public final class OrderDesk implements Cluster.Orders {
     return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askCopies(plan, request));
   }
 
-  private CompletableFuture<Formula> compile(Order.Kind kind, String predicate, long nowMillis) {
-    Instant now = Instant.ofEpochMilli(nowMillis);
+  private CompletableFuture<Formula> compile(String predicate, long nowMillis) {
     return compiler.submit(
         () ->
-            completedFuture(
-                kind == Order.Kind.TAGGING
-                    ? PredicateCompiler.compileForTagging(predicate, now)
-                    : PredicateCompiler.compile(predicate, now)));
+            completedFuture(PredicateCompiler.compile(predicate, Instant.ofEpochMilli(nowMillis))));
   }
 
   private CompletableFuture<Map<String, Policy>> policies(Request<Policies> request) {

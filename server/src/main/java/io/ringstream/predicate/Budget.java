@@ -44,7 +44,7 @@ final class Budget {
     }
   }
 
-  private static long stepsPerLink(Term term) {
+  static long stepsPerLink(Term term) {
     long within = Subterms.of(term).stream().mapToLong(Budget::stepsPerLink).sum();
     return switch (term) {
       case Quantity.TagCount _ -> Math.min(Link.MAX_TAGS * within, Integer.MAX_VALUE);

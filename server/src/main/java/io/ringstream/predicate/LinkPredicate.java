@@ -19,6 +19,11 @@ public final class LinkPredicate {
     return new LinkPredicate(formula);
   }
 
+  /** What it costs for one link, in steps such as a comparison or an instruction of a pattern. */
+  public static long stepsPerLink(Formula formula) {
+    return Budget.stepsPerLink(formula);
+  }
+
   /** The rows of which the predicate is true, in a set that is the caller's to change. */
   public BitSet matches(Chunk chunk) {
     var rows = new BitSet(chunk.size());

@@ -13,6 +13,7 @@ import io.ringstream.net.Wire;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.Text;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,21 @@ class OrderStewardTest {
     assertThat(draft.plan().orders().getLast().scope()).isEqualTo(draft.watermark());
     assertThat(Wire.encode(draft.toRound()).length)
         .isLessThan(ReplicatedLog.MAX_ENTRY_BYTES * 2 / 3);
+  }
+
+  @Test
+  void costlyTaggingsCannotAddUpButLeaveRoomForPlainOnes() {
+    var costly = new Formula.Matches(new Text.Field(Text.Name.SRC), ".{900}");
+
+    assertThatThrownBy(() -> IntStream.range(0, 11).forEach(number -> tag("t" + number, costly)))
+        .hasMessageContaining("cost too much");
+    tag("plain", new Formula.Before(7));
+
+    assertThat(draft.plan().orders().getLast().terms().id()).isEqualTo("plain");
+  }
+
+  private void tag(String id, Formula where) {
+    steward.place(draft, new Terms(Order.Kind.TAGGING, id, "", where, "tag", "desk", 0));
   }
 
   private void placeLargeCut(int number) {

@@ -3,7 +3,6 @@ package io.ringstream.predicate;
 import static io.ringstream.predicate.Samples.NOW;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -85,7 +84,6 @@ class PredicateCompilerTest {
         arguments("[1,2,3,4,5,6,7,8,9].all(x, ".repeat(6) + "x > 0" + ")".repeat(6), "too long"),
         arguments("tags.all(a, tags.all(b, a + b in tags))", "nested too deeply"),
         arguments("tags.all(a, tags.all(b, (a + b).matches('x{100}')))", "for each link"),
-        arguments("[1,2,3].exists(i, src.matches('.{900}' + string(i)))", "for each link"),
         arguments("src.matches('((a{1000}){1000}){1000}')", "too large"),
         arguments("'a'.matches('((a{1000}){1000}){1000}')", "too large"),
         arguments("src.matches('a{1000}b{1000}c{1000}')", "too large"),
@@ -107,21 +105,11 @@ class PredicateCompilerTest {
   }
 
   @Test
-  void aTaggingMayCostLessThanACut() {
-    String costly = "src.matches('(.?){200}[yz]')";
-
-    assertThat(PredicateCompiler.compile(costly, NOW)).isInstanceOf(Formula.Matches.class);
-    assertThatThrownBy(() -> PredicateCompiler.compileForTagging(costly, NOW))
-        .hasMessageContaining("for each link");
-  }
-
-  @Test
   void acceptsAThousandNames() {
     String names =
         IntStream.range(0, 1_000).mapToObj(i -> "'host:10.1." + i + "'").collect(joining(", "));
 
-    assertThat(
-            PredicateCompiler.compileForTagging("[src, dst].exists(e, e in [" + names + "])", NOW))
+    assertThat(PredicateCompiler.compile("[src, dst].exists(e, e in [" + names + "])", NOW))
         .isInstanceOf(Formula.Or.class);
   }
 
