@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pump {
   private static final long FEED_MILLIS = 10_000;
-  private static final long MAX_FEED_MILLIS = 640_000;
+  private static final long MAX_FEED_MILLIS = 600_000;
   private static final long RETRY_MILLIS = 20;
   private static final int BYTES_PER_LINK = 40;
 
@@ -31,6 +31,10 @@ final class Pump {
   private final Redundancy redundancy;
   private final long[] positions;
   private final boolean[] busy;
+
+  /** How long each shard's last read took. With a costly predicate, one chunk can take minutes. */
+  private final long[] lastFeedMillis;
+
   private final Sources sources;
   private List<byte[]> bundles = new ArrayList<>();
   private @Nullable Horizon target;
@@ -40,7 +44,7 @@ final class Pump {
   private long heldLinks;
   private long heldBytes;
   private long expectedBytes;
-  private long feedMillis = FEED_MILLIS;
+
   private int nextShard;
   private boolean closed;
 
@@ -55,6 +59,7 @@ final class Pump {
     this.onProgress = onProgress;
     this.positions = base.positions().clone();
     this.busy = new boolean[positions.length];
+    this.lastFeedMillis = new long[positions.length];
     this.sources = new Sources(site.briefing(), site.loop()::nowMillis, positions.length);
     // Below the floor, the builder may hold more than the base's links.
     this.watermark =
@@ -125,8 +130,8 @@ final class Pump {
 
   private void feed(int source, Feed request) {
     long askedMillis = site.loop().nowMillis();
-    long patienceMillis = feedMillis;
     int shard = request.shard();
+    long patienceMillis = Math.clamp(3 * lastFeedMillis[shard], FEED_MILLIS, MAX_FEED_MILLIS);
     long bytes = BYTES_PER_LINK * Math.min(Feed.MAX_LINKS, request.to() - request.from());
     busy[shard] = true;
     expectedBytes += bytes;
@@ -142,14 +147,13 @@ final class Pump {
         .when(
             site.endpoint().peers().call(source, request, patienceMillis),
             fed -> {
+              lastFeedMillis[shard] = site.loop().nowMillis() - askedMillis;
               accept(shard, fed);
               finish.run();
             },
             _ -> {
-              // If one chunk takes longer to read than the head waits, none would ever arrive.
-              if (site.loop().nowMillis() - askedMillis >= patienceMillis) {
-                feedMillis = Math.max(feedMillis, Math.min(2 * patienceMillis, MAX_FEED_MILLIS));
-              }
+              lastFeedMillis[shard] =
+                  Math.max(lastFeedMillis[shard], site.loop().nowMillis() - askedMillis);
               int refusals = sources.failed(shard, source, askedMillis);
               site.loop().after(RETRY_MILLIS * Math.min(refusals, 10), finish);
             });

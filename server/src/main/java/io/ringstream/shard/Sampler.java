@@ -5,7 +5,6 @@ import io.ringstream.net.PeerFailure;
 import io.ringstream.store.LinkStore;
 import io.ringstream.store.Span;
 import io.ringstream.store.StoredChunk;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -56,27 +55,40 @@ final class Sampler {
   }
 
   private void step(Consumer<Rules.Sifted> counter) {
-    if (slicesDone == slices || (slicesDone > 0 && loop.nowMillis() >= deadlineMillis)) {
+    if (slicesDone == slices || isOutOfTime()) {
       result.complete(new Share(positionsDone, end));
       return;
     }
     long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
     long to = Math.min(end, from + SLICE_POSITIONS);
     try {
-      for (long at = from; at < to; ) {
-        var span = new Span(at, to);
-        List<StoredChunk> chunks = Feeder.read(store, span, Integer.MAX_VALUE);
-        for (StoredChunk stored : chunks) {
-          if (stored.links() > 0) {
-            counter.accept(rules.sift(stored, span));
-          }
-        }
-        at = chunks.getLast().to();
+      for (long at = from; at < to && !isOutOfTime(); ) {
+        at = count(new Span(at, to), counter);
       }
-      positionsDone += to - from;
       loop.execute(() -> step(counter));
     } catch (PeerFailure incomplete) {
       result.completeExceptionally(incomplete);
     }
+  }
+
+  /** Returns how far it got. With a costly predicate, time may run out after any chunk. */
+  private long count(Span span, Consumer<Rules.Sifted> counter) {
+    long at = span.from();
+    for (StoredChunk stored : Feeder.read(store, span, Integer.MAX_VALUE)) {
+      if (stored.links() > 0) {
+        counter.accept(rules.sift(stored, span));
+      }
+      long next = Math.min(span.to(), stored.to());
+      positionsDone += next - at;
+      at = next;
+      if (isOutOfTime()) {
+        break;
+      }
+    }
+    return at;
+  }
+
+  private boolean isOutOfTime() {
+    return positionsDone > 0 && loop.nowMillis() >= deadlineMillis;
   }
 }
