@@ -222,6 +222,8 @@ public final class TcpPeers implements Peers, AutoCloseable {
         .group(network)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        // What a connection had yet to deliver when it was given up must not arrive minutes later.
+        .option(ChannelOption.SO_LINGER, 0)
         .handler(pipeline(() -> connection, (secure, channel) -> secure.callPeer(channel, member)))
         .connect(address)
         .addListener(

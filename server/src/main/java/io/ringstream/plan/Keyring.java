@@ -68,12 +68,7 @@ public record Keyring(List<Token> tokens, List<String> configured, List<String> 
     if (left.stream().noneMatch(token -> token.role() == Token.Role.ADMIN)) {
       throw conflict("That is the last admin token: create another first, or rotate it.");
     }
-    Stream<String> secrets =
-        named(name).stream()
-            .flatMap(token -> Stream.of(token.sha256(), token.previousSha256()))
-            .filter(Objects::nonNull);
-    return new Keyring(
-        left, configured, Stream.concat(secrets, revoked.stream()).limit(MAX_REVOKED).toList());
+    return holding(left);
   }
 
   /** Makes {@code first} the token of its name, unless its hash has been offered before. */
@@ -91,12 +86,22 @@ public record Keyring(List<Token> tokens, List<String> configured, List<String> 
   }
 
   private Keyring put(Token token) {
-    return new Keyring(
+    return holding(
         Stream.concat(others(token.name()), Stream.of(token))
             .sorted(Comparator.comparing(Token::name))
-            .toList(),
-        configured,
-        revoked);
+            .toList());
+  }
+
+  /** Whatever secret those tokens no longer accept is revoked. */
+  private Keyring holding(List<Token> next) {
+    Stream<String> ended =
+        tokens.stream()
+            .flatMap(token -> Stream.of(token.sha256(), token.previousSha256()))
+            .filter(
+                sha256 ->
+                    sha256 != null && next.stream().noneMatch(token -> token.accepts(sha256)));
+    return new Keyring(
+        next, configured, Stream.concat(ended, revoked.stream()).limit(MAX_REVOKED).toList());
   }
 
   private Stream<Token> others(String name) {

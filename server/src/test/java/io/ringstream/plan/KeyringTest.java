@@ -36,6 +36,16 @@ class KeyringTest {
   }
 
   @Test
+  void norDoesItOnceItsSecretHasBeenRotatedAndRetired() {
+    Token alice = admin("alice", "hers", null);
+    Token rotation = admin("alice", "next", "hers");
+    Keyring revoked =
+        FOUNDED.with(alice).with(rotation).with(rotation.withoutPrevious()).without("alice");
+
+    assertThatThrownBy(() -> revoked.with(alice)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
   void theSecretInTheSettingsStaysRevoked() {
     Keyring revoked = FOUNDED.with(admin("alice", "hers", null)).without("admin");
     assertThat(revoked.withConfigured(admin("admin", "first", null)).accepting("first")).isEmpty();
