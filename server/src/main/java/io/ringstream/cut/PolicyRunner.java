@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
   private static final long CHECK_EVERY_MILLIS = 1_000;
+  private static final long REST_MILLIS = 60_000;
 
   /**
    * Aging waits for this share of new links, or a fill that links did not cause would eat them all.
@@ -48,6 +51,9 @@ public final class PolicyRunner {
   private final Supplier<CompletableFuture<Status>> status;
   private final InstantSource calendar;
   private final BooleanSupplier leads;
+
+  /** Policies that were refused for a reason that lasts. Futures end on several threads. */
+  private final Set<StandingPolicy> resting = ConcurrentHashMap.newKeySet();
 
   public PolicyRunner(
       Loop loop,
@@ -120,20 +126,30 @@ public final class PolicyRunner {
         work =
             work.thenCompose(_ -> run(plan, policy.getKey(), policy.getValue()))
                 .thenAccept(_ -> {})
-                .exceptionallyCompose(failure -> putOff(policy.getKey(), failure));
+                .exceptionallyCompose(
+                    failure -> putOff(policy.getKey(), policy.getValue(), failure));
       }
     }
     work.thenRun(() -> loop.after(CHECK_EVERY_MILLIS, this::check));
   }
 
   /** One that fails must not keep the others from their turn. */
-  private static CompletableFuture<Void> putOff(String name, Throwable failure) {
-    LOG.info(
-        "The policy {} will be tried again: {}", name, PeerFailure.cause(failure).getMessage());
+  private CompletableFuture<Void> putOff(String name, StandingPolicy policy, Throwable failure) {
+    Throwable cause = PeerFailure.cause(failure);
+    if (cause instanceof Refusal refusal && !refusal.code().isTemporary()) {
+      LOG.warn("The policy {} deletes nothing: {}", name, refusal.getMessage());
+      resting.add(policy);
+      loop.after(REST_MILLIS, () -> resting.remove(policy));
+    } else {
+      LOG.info("The policy {} will be tried again: {}", name, cause.getMessage());
+    }
     return completedFuture(null);
   }
 
   private CompletableFuture<?> run(Plan plan, String name, StandingPolicy standing) {
+    if (resting.contains(standing)) {
+      return completedFuture(false);
+    }
     String by = StandingPolicy.author(name);
     List<Directive> earlier = plan.cutsOfPolicy(name);
     String id = freeId(plan, name, earlier.size() + 1);
@@ -182,6 +198,12 @@ public final class PolicyRunner {
         .thenCompose(
             findings -> {
               OptionalLong last = threshold(findings.shards(), 1 - keep);
+              if (last.isEmpty()
+                  && findings.shards().stream().anyMatch(shard -> shard.matching() > 0)) {
+                throw new Refusal(
+                    Code.CONFLICT,
+                    "Too many of the oldest links have the same time: order a cut by hand.");
+              }
               return last.isEmpty()
                   ? completedFuture(false)
                   : desk.place(

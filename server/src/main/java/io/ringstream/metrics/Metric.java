@@ -30,7 +30,9 @@ public enum Metric {
   RING_STAGES("The stages that are open in the answering ring."),
   RING_FILL_RATIO("The share of the forest's room that is used."),
   RING_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),
-  CUTS("The cuts ever ordered, by the state that they are in.", "state"),
+  CUTS(
+      "The cuts ever ordered (of many thousands, the newest), by the state that they are in.",
+      "state"),
   CUTS_UNPURGED("Cuts that are done, and whose links are still on some disk."),
   CUT_PROGRESS_RATIO("The share of the links that the running cut has gone through, or 0."),
   CUT_REMAINING_SECONDS("How long the running cut still needs, or 0.");
