@@ -220,6 +220,8 @@
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <!-- Its tests damage hundreds of files on purpose. -->
               <org.slf4j.simpleLogger.log.io.ringstream.store>off</org.slf4j.simpleLogger.log.io.ringstream.store>
+              <!-- Its tests break connections on purpose. -->
+              <org.slf4j.simpleLogger.log.io.ringstream.net.Detours>off</org.slf4j.simpleLogger.log.io.ringstream.net.Detours>
               <!-- The simulation brings about thousands of repairs. -->
               <org.slf4j.simpleLogger.log.io.ringstream.control>off</org.slf4j.simpleLogger.log.io.ringstream.control>
               <org.slf4j.simpleLogger.log.io.ringstream.node>off</org.slf4j.simpleLogger.log.io.ringstream.node>
