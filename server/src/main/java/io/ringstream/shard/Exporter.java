@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.link.Sheaf;
+import io.ringstream.net.Loop;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
@@ -14,8 +15,11 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /** Reads links for a backup: tagged and cut as they were at its watermark, muted ones too. */
-record Exporter(Briefing briefing, IntFunction<ShardMachine> copies) {
+record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies) {
   private static final int PAGE_LINKS = 131_072;
+
+  /** Many taggings make pages shorter, and not too late for whoever asked. */
+  private static final long MAX_PAGE_MILLIS = 500;
 
   Exported export(Export request) {
     Plan plan = briefing.atLeast(request.planVersion());
@@ -30,13 +34,19 @@ record Exporter(Briefing briefing, IntFunction<ShardMachine> copies) {
     List<StoredChunk> chunks = Feeder.read(copy.store(), span, PAGE_LINKS);
     requireNoLaterCut(request.watermark());
     var survivors = new Sheaf();
+    long reached = span.from();
+    long untilMillis = clock.nowMillis() + MAX_PAGE_MILLIS;
     for (StoredChunk stored : chunks) {
       if (stored.links() > 0) {
         Rules.Sifted sifted = rules.sift(stored, span);
         sifted.rows().stream().forEach(row -> survivors.add(sifted.chunk(), row));
       }
+      reached = Math.min(span.to(), stored.to());
+      if (clock.nowMillis() > untilMillis) {
+        break;
+      }
     }
-    return new Exported(Math.min(span.to(), chunks.getLast().to()), survivors.finish());
+    return new Exported(reached, survivors.finish());
   }
 
   private void requireNoLaterCut(long watermark) {

@@ -76,7 +76,7 @@ final class Feeder {
     feed.peers().serve(Feed.class, request -> (request.live() ? live : history).feed(request));
     feed.answer(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
-    scan.answer(Export.class, new Exporter(briefing, copies)::export);
+    scan.answer(Export.class, new Exporter(scan.loop(), briefing, copies)::export);
     scan.serve(Survey.class, request -> survey(scan.loop(), request));
     scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
