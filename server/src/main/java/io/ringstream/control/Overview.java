@@ -187,7 +187,7 @@ record Overview(
   private List<String> nodeWarnings(List<Status.Node> nodes) {
     var warnings = new ArrayList<String>();
     for (Status.Node node : nodes) {
-      if (!node.up()) {
+      if (roster.isDown(node.id())) {
         warnings.add(
             "Node "
                 + node.id()
@@ -220,7 +220,9 @@ record Overview(
                         + shard
                         + " has lost acknowledged links on all its copies, and takes no more: bring back one of its disks, or restore a backup."));
     for (Status.Shard shard : shards) {
-      if (shard.leader() == null && 2 * shard.copies() <= shard.members().size()) {
+      if (shard.leader() == null
+          && 2 * shard.copies() <= shard.members().size()
+          && shard.members().stream().anyMatch(roster::isDown)) {
         warnings.add(
             "Shard "
                 + shard.id()

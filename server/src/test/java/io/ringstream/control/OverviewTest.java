@@ -32,6 +32,12 @@ class OverviewTest {
   }
 
   @Test
+  void aLeaderThatHasHeardFromNobodyYetDoesNotCallAnythingLost() {
+    assertThat(describe(founded()).warnings())
+        .noneMatch(warning -> warning.contains("is down") || warning.contains("trust-disk"));
+  }
+
+  @Test
   void oneHeartbeatTellsHowFullTheRingIs() {
     roster.heard(0, new Vitals(1, 1, new Vitals.Disk(0, false), CAPACITY, 0, List.of(), List.of()));
 
