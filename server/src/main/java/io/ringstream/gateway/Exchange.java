@@ -202,8 +202,7 @@ final class Exchange {
   private Reply answer(Call call, Object value) {
     try {
       Reply reply = value instanceof Reply ready ? ready : Reply.json(call.route().status(), value);
-      // It is held until the client has read it. Only a request that changed nothing can be refused
-      // now.
+      // It is held until it has been read. Only what changed nothing can still be refused.
       if (reply.body().length > FREE_REPLY_BYTES && request.method().equals(HttpMethod.GET)) {
         call.claim().growTo(reply.body().length);
       }

@@ -70,7 +70,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
       new MultiThreadIoEventLoopGroup(
               1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
           .next();
-  // Looking a name up blocks, for seconds if DNS is in trouble. A lane starts one lookup at a time.
+  // Looking a name up blocks, for seconds if DNS is in trouble. Each connection makes one lookup.
   private final Executor lookups =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup").daemon().factory());
 

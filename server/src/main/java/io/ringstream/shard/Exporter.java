@@ -18,7 +18,6 @@ import java.util.function.IntFunction;
 record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies) {
   private static final int PAGE_LINKS = 131_072;
 
-  /** Many taggings make pages shorter, and not too late for whoever asked. */
   private static final long MAX_PAGE_MILLIS = 500;
 
   Exported export(Export request) {
@@ -34,18 +33,13 @@ record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies)
     List<StoredChunk> chunks = Feeder.read(copy.store(), span, PAGE_LINKS);
     requireNoLaterCut(request.watermark());
     var survivors = new Sheaf();
-    long reached = span.from();
     long untilMillis = clock.nowMillis() + MAX_PAGE_MILLIS;
-    for (StoredChunk stored : chunks) {
-      if (stored.links() > 0) {
-        Rules.Sifted sifted = rules.sift(stored, span);
-        sifted.rows().stream().forEach(row -> survivors.add(sifted.chunk(), row));
-      }
-      reached = Math.min(span.to(), stored.to());
-      if (clock.nowMillis() > untilMillis) {
-        break;
-      }
-    }
+    long reached =
+        rules.siftUntil(
+            () -> clock.nowMillis() > untilMillis,
+            chunks,
+            span,
+            sifted -> sifted.rows().stream().forEach(row -> survivors.add(sifted.chunk(), row)));
     return new Exported(reached, survivors.finish());
   }
 

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 
 /**
@@ -42,7 +43,6 @@ import java.util.function.IntFunction;
 final class Feeder {
   private static final int LEND_LINKS = 200_000;
 
-  /** A costly predicate makes stretches shorter, and not the loop's other work late. */
   private static final long MAX_STRETCH_MILLIS = 500;
 
   private static final ThreadLocal<Bundler> BUNDLER =
@@ -107,26 +107,23 @@ final class Feeder {
                 plan.key(),
                 Address.of(request.shard(), span.from()),
                 chunks.stream().mapToInt(StoredChunk::links).sum());
-    long links = 0;
-    long dropped = 0;
-    long reached = span.from();
+    var links = new LongAdder();
+    var dropped = new LongAdder();
     long untilMillis = clock.nowMillis() + MAX_STRETCH_MILLIS;
-    for (StoredChunk stored : chunks) {
-      if (stored.links() > 0) {
-        Rules.Sifted sifted = rules.sift(stored, span);
-        bundler.add(sifted.chunk(), rules.unmuted(sifted), sifted.positions());
-        links += sifted.rows().cardinality();
-        dropped += sifted.dropped();
-      }
-      reached = Math.min(span.to(), stored.to());
-      if (clock.nowMillis() > untilMillis) {
-        break;
-      }
-    }
+    long reached =
+        rules.siftUntil(
+            () -> clock.nowMillis() > untilMillis,
+            chunks,
+            span,
+            sifted -> {
+              bundler.add(sifted.chunk(), rules.unmuted(sifted), sifted.positions());
+              links.add(sifted.rows().cardinality());
+              dropped.add(sifted.dropped());
+            });
     Bundle bundle = bundler.bundle();
 
     sieves.thin(bundle, plan, request, reached, clock.nowMillis());
-    return new Stretch(reached, links, dropped, bundle.copy());
+    return new Stretch(reached, links.sum(), dropped.sum(), bundle.copy());
   }
 
   private Fetched fetch(Fetch request) {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,25 @@ final class Rules {
       dropped.andNot(sift(stored, stored.span()).rows());
     }
     return dropped;
+  }
+
+  /**
+   * Sifts chunks that were read for {@code span}, and returns the position that it reached. Rules
+   * can be so costly that a few chunks outlast anyone's patience, so it may stop after any of them.
+   */
+  long siftUntil(
+      BooleanSupplier isOutOfTime, List<StoredChunk> chunks, Span span, Consumer<Sifted> taker) {
+    long reached = span.from();
+    for (StoredChunk stored : chunks) {
+      if (stored.links() > 0) {
+        taker.accept(sift(stored, span));
+      }
+      reached = Math.min(span.to(), stored.to());
+      if (isOutOfTime.getAsBoolean()) {
+        break;
+      }
+    }
+    return reached;
   }
 
   /** The chunk must have links. */

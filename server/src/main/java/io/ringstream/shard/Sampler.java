@@ -4,7 +4,6 @@ import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.store.LinkStore;
 import io.ringstream.store.Span;
-import io.ringstream.store.StoredChunk;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -55,15 +54,19 @@ final class Sampler {
   }
 
   private void step(Consumer<Rules.Sifted> counter) {
-    if (slicesDone == slices || isOutOfTime()) {
+    if (slicesDone == slices || hasSeenEnough()) {
       result.complete(new Share(positionsDone, end));
       return;
     }
     long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
     long to = Math.min(end, from + SLICE_POSITIONS);
     try {
-      for (long at = from; at < to && !isOutOfTime(); ) {
-        at = count(new Span(at, to), counter);
+      for (long at = from; at < to && !hasSeenEnough(); ) {
+        var span = new Span(at, to);
+        at =
+            rules.siftUntil(
+                this::isOutOfTime, Feeder.read(store, span, Integer.MAX_VALUE), span, counter);
+        positionsDone += at - span.from();
       }
       loop.execute(() -> step(counter));
     } catch (PeerFailure incomplete) {
@@ -71,24 +74,11 @@ final class Sampler {
     }
   }
 
-  /** Returns how far it got. With a costly predicate, time may run out after any chunk. */
-  private long count(Span span, Consumer<Rules.Sifted> counter) {
-    long at = span.from();
-    for (StoredChunk stored : Feeder.read(store, span, Integer.MAX_VALUE)) {
-      if (stored.links() > 0) {
-        counter.accept(rules.sift(stored, span));
-      }
-      long next = Math.min(span.to(), stored.to());
-      positionsDone += next - at;
-      at = next;
-      if (isOutOfTime()) {
-        break;
-      }
-    }
-    return at;
+  private boolean hasSeenEnough() {
+    return positionsDone > 0 && isOutOfTime();
   }
 
   private boolean isOutOfTime() {
-    return positionsDone > 0 && loop.nowMillis() >= deadlineMillis;
+    return loop.nowMillis() >= deadlineMillis;
   }
 }
