@@ -30,7 +30,7 @@ refusal, which takes no time, would then wait for a third node that may be pause
 |---|---|---|
 | Batches refused | More and more, to the end | Only in the first 4 s |
 | Without a fresh answer, on the worst node | As long as the fault | 4.5 s |
-| Longest wait of a small batch | As long as the fault | 5.5 s, and 8.5 on a link that flapped |
+| Longest wait of a small batch | Not recorded | 5.5 s, and 8.5 on a link that flapped |
 
 The second column of figures is from 14 faults on eight nodes: silent and refused, both ways and one, two links at once, and
 the third node dying. The two checks had different loads. Of those seconds, 2.5 pass before a silent connection is given up.

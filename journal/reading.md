@@ -10,7 +10,7 @@ whether it had been the only one of its kind.
 |---|---|
 | More seeds, and longer runs of faults | They would repeat the same polite requests. The simulation has one thread, and its clock stands still within a task. |
 | A simulation with real threads | Not built. It would lose the replay of a seed. |
-| **Hostile reading, by people who wrote none of it, each with one question** | Chosen. Each finding had to name its input or interleaving, and most were then reproduced. |
+| **Hostile readers who wrote none of it, each with one question** | Chosen. Each finding had to name its input or interleaving, and most were then reproduced. |
 
 The questions were: which thread runs this; where does each byte of a request end up; what is still using this when it
 closes; and is this answer right. They found some twenty bugs. `6bd79f7` has them all.
