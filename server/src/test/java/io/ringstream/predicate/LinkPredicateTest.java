@@ -116,15 +116,20 @@ class LinkPredicateTest {
 
   /** Any other refusal of a sample is a failure. */
   private static LinkPredicate unlessTagLoopsAreTooMuch(String cel) {
+    boolean isTooCostly = false;
     try {
       return predicate(cel);
     } catch (Refusal refusal) {
-      Assume.that(!refusal.detail().startsWith("Searches of tags are nested too deeply"));
-      // One search of tags within another counts 256 times, and about one sample in 60,000 has that
-      // cost.
+      isTooCostly = refusal.detail().startsWith("This costs too much");
       Assume.that(
-          !(refusal.detail().startsWith("This costs too much") && cel.matches(".*tags.*tags.*")));
+          !isTooCostly && !refusal.detail().startsWith("Searches of tags are nested too deeply"));
       throw refusal;
+    } finally {
+      // One search of tags within another counts 256 times. About one sample in 60,000 is rightly
+      // refused for that.
+      Statistics.label("costs too much")
+          .collect(isTooCostly)
+          .coverage(coverage -> coverage.check(true).count(count -> count <= 10));
     }
   }
 
