@@ -44,3 +44,7 @@ then rests as long as that took, in which the loop serves open connections and l
 
 One run each, side by side. The cost is a millisecond on every handshake, and half the best rate of an otherwise idle
 node. A native TLS library would make each handshake cheaper but not end the storm, and was not tried.
+
+**The storm ends, but handshakes still wait.** The next check counted the time to connect, and found
+[hundreds of replies later than five seconds](../docs/promises.md#for-the-release), nearly all for that. Hanging up on whoever has waited a second
+would satisfy a stopwatch, and give those clients no reply at all, so it was not built. Cheaper handshakes are what is left to try.
