@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
-import io.ringstream.config.Member;
 import io.ringstream.consensus.ReplicatedLog;
-import io.ringstream.forest.Label;
 import io.ringstream.net.Wire;
-import io.ringstream.plan.Plan;
+import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.Text;
@@ -22,12 +20,7 @@ class OrderStewardTest {
   private final OrderSteward steward =
       new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0));
   private final Draft draft =
-      new Draft(
-          new ControlState(
-              1,
-              Plan.founding(List.of(new Member(0, "a", 1, 2)), new Label(1, 2)),
-              ControlState.Ledger.empty(1),
-              List.of()));
+      new Draft(new ControlState(1, Plans.founding(1), ControlState.Ledger.empty(1), List.of()));
 
   @Test
   void ordersAreRefusedLongBeforeTheyFillALogEntry() {
@@ -57,16 +50,6 @@ class OrderStewardTest {
   }
 
   private void placeLargeCut(int number) {
-    String predicate = "false // " + "x".repeat(100_000);
-    steward.place(
-        draft,
-        new Terms(
-            Order.Kind.CUT,
-            "cut-" + number,
-            predicate,
-            new Formula.Constant(false),
-            null,
-            "desk",
-            0));
+    steward.place(draft, Plans.largeCut(number));
   }
 }

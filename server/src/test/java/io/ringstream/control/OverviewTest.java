@@ -2,20 +2,16 @@ package io.ringstream.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.config.Security;
 import io.ringstream.forest.Extent;
 import io.ringstream.forest.Tally;
 import io.ringstream.plan.Checkpoint;
-import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
 import io.ringstream.plan.StandingPolicy;
-import io.ringstream.plan.Terms;
-import io.ringstream.predicate.Formula;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -55,19 +51,7 @@ class OverviewTest {
     var policy = new StandingPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", 0, 0);
     Plan plan = founded().withPolicies(Map.of("aging", policy));
     for (int number = 1; number <= failures; number++) {
-      var terms =
-          new Terms(
-              Order.Kind.CUT,
-              "aging." + number,
-              "true",
-              new Formula.Constant(true),
-              null,
-              StandingPolicy.author("aging"),
-              0);
-      plan =
-          plan.with(
-              new Directive(
-                  number, terms, number, new long[] {9}, new Directive.Failed("too much")));
+      plan = plan.with(Plans.failedAging(number, 0));
     }
     return describe(plan).warnings();
   }

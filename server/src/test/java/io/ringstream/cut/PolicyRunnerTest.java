@@ -3,7 +3,6 @@ package io.ringstream.cut;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.config.Configs;
@@ -16,12 +15,9 @@ import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.StandingPolicy;
-import io.ringstream.plan.Terms;
-import io.ringstream.predicate.Formula;
 import io.ringstream.shard.ShardMessages.Survey;
 import io.ringstream.shard.ShardMessages.Surveyed;
 import java.nio.file.Path;
@@ -85,7 +81,7 @@ class PolicyRunnerTest {
             new Policy.Aging(0.8, 0.5, List.of()), "desk", SET_AT_MILLIS, beforeThePolicy);
     Plan plan = Plans.founding(1).withPolicies(Map.of("aging", policy));
     for (int number = 1; number <= failures; number++) {
-      plan = plan.with(failedCut(number));
+      plan = plan.with(Plans.failedAging(number, FAILED_AT_MILLIS));
     }
     Briefing briefing = Plans.briefing(data, plan);
     NodeConfig config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
@@ -104,14 +100,6 @@ class PolicyRunnerTest {
     peers.reply(Survey.class, _ -> true, new Surveyed(100, 0, true, times));
     loop.runFor(0);
     return peers.waiting(Place.class).getFirst().terms().predicate();
-  }
-
-  private static Directive failedCut(int number) {
-    var all = new Formula.Constant(true);
-    var terms =
-        new Terms(
-            Order.Kind.CUT, "aging." + number, "true", all, null, "policy aging", FAILED_AT_MILLIS);
-    return new Directive(number, terms, number, new long[] {100}, new Directive.Failed("too much"));
   }
 
   private static Status full() {

@@ -1,7 +1,9 @@
 package io.ringstream.plan;
 
+import io.ringstream.api.Order;
 import io.ringstream.config.Member;
 import io.ringstream.forest.Label;
+import io.ringstream.predicate.Formula;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +20,21 @@ public final class Plans {
 
   public static Plan founding(int nodes) {
     return Plan.founding(members(nodes), new Label(1, 2));
+  }
+
+  /** A cut that drops nothing, in some 100 KB. */
+  public static Terms largeCut(int number) {
+    String predicate = "false // " + "x".repeat(100_000);
+    return new Terms(
+        Order.Kind.CUT, "cut-" + number, predicate, new Formula.Constant(false), null, "desk", 0);
+  }
+
+  /** The policy "aging" ordered it then, when the one shard had 100 links. */
+  public static Directive failedAging(int number, long atMillis) {
+    var all = new Formula.Constant(true);
+    var terms =
+        new Terms(Order.Kind.CUT, "aging." + number, "true", all, null, "policy aging", atMillis);
+    return new Directive(number, terms, number, new long[] {100}, new Directive.Failed("too much"));
   }
 
   /** That of a node which has heard of this plan and no other. */
