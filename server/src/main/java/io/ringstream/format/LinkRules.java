@@ -74,7 +74,9 @@ final class LinkRules {
       packer.skip(Skip.FAILED_LOGON);
       return;
     }
-    String client = host(logon.ends().client());
+    String address = host(logon.ends().client());
+    // Windows gives a logon at the console this address, which would join those of every machine.
+    String client = address != null && Names.isLoopback(address) ? null : address;
     String account = Names.account(logon.user(), logon.realm());
     join(account, client);
     joinToServer(Extra.ACCOUNT_TO_SERVER, account, logon.ends());

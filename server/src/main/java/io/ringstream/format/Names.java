@@ -17,6 +17,11 @@ final class Names {
         : null;
   }
 
+  /** Whether an entity that {@link #host} spelled is every machine's name for itself. */
+  static boolean isLoopback(String host) {
+    return host.startsWith("host:127.") || host.equals("host:::1");
+  }
+
   /** Only ASCII is folded, as in DNS itself: a look-alike must not become the name it imitates. */
   static @Nullable String domain(String name) {
     String bare = name.endsWith(".") ? name.substring(0, name.length() - 1) : name;

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The same happenings as each log writes them, between a client 10.0.0.1 and a server 10.0.0.2. */
 class JsonLogsTest {
@@ -139,6 +140,18 @@ class JsonLogsTest {
     assertGives(sample, ACCOUNT_CLIENT);
     assertThat(pairs(withExtras(sample)))
         .containsExactly(ACCOUNT_CLIENT, "account:ann@corp host:10.0.0.2", CLIENT_SERVER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "::1", "::ffff:127.0.0.1"})
+  void logonsAtTheConsolesOfTwoMachinesDoNotJoinTheirAccounts(String loopback) {
+    String logon =
+        "{'@timestamp':1,'event':{'category':'authentication','outcome':'success'},"
+            + "'source.ip':'%s','destination.ip':'10.0.0.%d','user.name':'%s'}";
+    String log = logon.formatted(loopback, 1, "ann") + logon.formatted(loopback, 2, "bob");
+    assertThat(read(as(ECS), json(log)).skipped()).isEqualTo(Map.of("no_address", 2L));
+    assertThat(pairs(withExtras(new Sample(ECS, log))))
+        .containsExactly("account:ann host:10.0.0.1", "account:bob host:10.0.0.2");
   }
 
   @ParameterizedTest
