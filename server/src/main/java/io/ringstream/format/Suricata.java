@@ -2,6 +2,8 @@ package io.ringstream.format;
 
 import io.ringstream.format.Event.Ends;
 import io.ringstream.format.Schema.Field;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Suricata's EVE log, with the DNS layouts from before version 8 and since. */
 final class Suricata implements Log {
@@ -13,8 +15,9 @@ final class Suricata implements Log {
   private static final Field DESTINATION = SCHEMA.field("dest_ip");
   private static final Field DNS_TYPE = SCHEMA.field("dns.type");
   private static final Field QUERIES = SCHEMA.field("dns.queries.rrname", "dns.rrname");
-  private static final Field ANSWERS =
-      SCHEMA.field("dns.answers.rdata", "dns.grouped.A", "dns.grouped.AAAA", "dns.rdata");
+  private static final Field ANSWERS = SCHEMA.field("dns.answers.rdata", "dns.rdata");
+  private static final Field GROUPED_IPV4 = SCHEMA.field("dns.grouped.A");
+  private static final Field GROUPED_IPV6 = SCHEMA.field("dns.grouped.AAAA");
   private static final Field TLS_NAME = SCHEMA.field("tls.sni", "quic.sni");
   private static final Field HTTP_HOST = SCHEMA.field("http.hostname");
   private static final Field KERBEROS_TYPE = SCHEMA.field("krb5.msg_type");
@@ -46,8 +49,17 @@ final class Suricata implements Log {
 
   private static Event dns(Values record, Ends ends) {
     return record.has(DNS_TYPE, "answer") || record.has(DNS_TYPE, "response")
-        ? new Event.Answer(ends, record.all(QUERIES), record.all(ANSWERS))
-        : new Event.Question(ends, record.all(QUERIES), record.all(ANSWERS));
+        ? new Event.Answer(ends, record.all(QUERIES), answers(record))
+        : new Event.Question(ends, record.all(QUERIES), answers(record));
+  }
+
+  private static List<String> answers(Values record) {
+    if (record.has(ANSWERS)) {
+      return record.all(ANSWERS);
+    }
+    var grouped = new ArrayList<>(record.all(GROUPED_IPV4));
+    grouped.addAll(record.all(GROUPED_IPV6));
+    return grouped;
   }
 
   private static Event kerberos(Values record, Ends ends) {

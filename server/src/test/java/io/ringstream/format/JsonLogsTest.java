@@ -188,6 +188,14 @@ class JsonLogsTest {
   }
 
   @Test
+  void suricatasGroupedAnswersGiveTheAddressesOfBothFamilies() {
+    String grouped = "'grouped':{'A':['192.0.2.7'],'AAAA':['2001:db8::7']}";
+    Sample answer = suricata("dns", "'dns':{'type':'answer','rrname':'a.example'," + grouped + "}");
+    assertThat(pairs(withExtras(answer)))
+        .containsExactly("domain:a.example host:192.0.2.7", "domain:a.example host:2001:db8::7");
+  }
+
+  @Test
   void everyRecordIsALinkOrIsCountedWithItsReason() {
     String log =
         String.join(
