@@ -77,8 +77,16 @@ All five TSV files give the same links with their `#` lines removed. The two for
 log agree only in giving nothing, as it has no successful logon. Some user names in the `ntlm` log
 have a password typed after them, and those become part of an account's name like anything else.
 
-OCSF, ECS, Suricata 8's DNS, Suricata's logons and Zeek's `ssl` and `http` have met only fixtures
-written for the tests, and no real log.
+Later, the samples in ocsf/examples, the expected output of the modules of elastic/beats, and most
+other logs of brimdata/zed-sample-data were read, and the links looked over by eye. Zeek's `ssl` gave
+15,070 links as JSON, as TSV and as bare rows. Two faults showed:
+
+- Winlogbeat gives a logon at the console the source `127.0.0.1` or `::1`, which joined the accounts
+  of unrelated machines. Such a logon now has no client.
+- Zeek's `loaded_scripts` has no `ts`, so it was refused. It is now `other_kind`.
+
+Suricata 8's DNS, Suricata's logons and Zeek's `http` have met only fixtures written for the tests,
+and no real log.
 
 ## Accounts
 

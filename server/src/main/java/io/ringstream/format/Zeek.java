@@ -35,7 +35,8 @@ final class Zeek implements Log {
 
   @Override
   public Event event(Values record) throws Unreadable {
-    if (!record.has(TIME)) {
+    // A log that states its kind need have no times: loaded_scripts, which every sensor writes.
+    if (!record.has(TIME) && !record.has(PATH)) {
       throw new Unreadable("ts is missing, so this is not a Zeek record");
     }
     var ends = new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER));

@@ -2,6 +2,7 @@ package io.ringstream.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import java.io.ByteArrayOutputStream;
@@ -111,10 +112,16 @@ final class ZeekTable implements Lines.Reader {
       return;
     }
     if (slot == answersSlot) {
-      Splitter.on(header.setSeparator).split(cell).forEach(one -> values.add(slot, unescape(one)));
+      Splitter.on(header.setSeparator).split(cell).forEach(one -> values.add(slot, text(one)));
     } else {
-      values.add(slot, unescape(cell));
+      values.add(slot, text(cell));
     }
+  }
+
+  /** Control bytes stay escaped, as in Zeek's JSON: or a sender could use one to go unrecorded. */
+  private static String text(String cell) {
+    String plain = unescape(cell);
+    return plain.equals(cell) || CharMatcher.javaIsoControl().matchesAnyOf(plain) ? cell : plain;
   }
 
   private int[] slots(List<String> columns) {

@@ -84,6 +84,22 @@ class TextFormatsTest {
   }
 
   @Test
+  void aControlByteInANameGivesTheSameLinkFromZeeksTsvAsFromItsJson() {
+    String tsv = "#fields\tts\tid.orig_h\tquery\n1\t10.0.0.1\ta\\x07\\x00.example\n";
+    String json = Bodies.json("{'ts':1,'id.orig_h':'10.0.0.1','query':'a\\\\x07\\\\x00.example'}");
+    for (String log : List.of(json, tsv)) {
+      assertThat(pairs(read(as(Format.ZEEK), log)))
+          .containsExactly("host:10.0.0.1 domain:a\\x07\\x00.example");
+    }
+  }
+
+  @Test
+  void aZeekLogThatHasNoTimesIsOfAnotherKindAndIsNotRefused() {
+    String log = "#path\tloaded_scripts\n#fields\tname\n/site/local.zeek\n";
+    assertThat(read(as(Format.ZEEK), log).skipped()).isEqualTo(Map.of("other_kind", 1L));
+  }
+
+  @Test
   void csvColumnsAreNamedByTheHeader() {
     String csv =
         "\ufeffnote,Target,Source,tags,time,sensor\r\n"
