@@ -41,8 +41,11 @@ final class OrderSteward {
   private static final long AMPLE_HISTORY_BYTES = 16 << 20;
   private static final int SHORT_TERMS_BYTES = 4 << 10;
 
+  private static final long MAX_LIST_BYTES = 4 << 20;
+
   private final Roster roster;
   private final RingWatch watch;
+  private final OrderWeights weights = new OrderWeights();
 
   OrderSteward(Roster roster, RingWatch watch) {
     this.roster = roster;
@@ -56,7 +59,13 @@ final class OrderSteward {
         .findFirst();
   }
 
-  static List<Directive> list(Plan plan, Order.Kind kind) {
+  /** As many of the newest as one reply should hold, oldest first. */
+  List<Directive> newest(Plan plan, Order.Kind kind) {
+    return Directive.asManyAsFit(list(plan, kind).reversed(), MAX_LIST_BYTES, weights::bytes)
+        .reversed();
+  }
+
+  private static List<Directive> list(Plan plan, Order.Kind kind) {
     return plan.orders().stream()
         .filter(
             order ->
@@ -170,7 +179,7 @@ final class OrderSteward {
     }
   }
 
-  private static void enqueue(Draft draft, Terms terms) {
+  private void enqueue(Draft draft, Terms terms) {
     Plan plan = draft.plan();
     if (plan.orders().size() - plan.endedOrders() >= MAX_WAITING) {
       throw new Refusal(Code.BACKPRESSURE, MAX_WAITING + " orders are waiting already.");
@@ -192,11 +201,11 @@ final class OrderSteward {
   }
 
   /** One may use half of what is left, so that a mistake never leaves nothing for the next. */
-  private static void requireRoomForTagging(Plan plan, Terms terms) {
+  private void requireRoomForTagging(Plan plan, Terms terms) {
     LongSummaryStatistics steps =
         list(plan, Order.Kind.TAGGING).stream()
             .filter(order -> order.counts() || !order.hasEnded())
-            .mapToLong(order -> LinkPredicate.stepsPerLink(order.terms().formula()))
+            .mapToLong(weights::stepsPerLink)
             .summaryStatistics();
     if (steps.getCount() >= MAX_TAGGINGS
         || 2 * LinkPredicate.stepsPerLink(terms.formula()) > MAX_TAGGING_STEPS - steps.getSum()) {
@@ -206,10 +215,10 @@ final class OrderSteward {
     }
   }
 
-  private static void requireRoomInHistory(Plan plan, Terms terms) {
+  private void requireRoomInHistory(Plan plan, Terms terms) {
     if (terms.kind() != Order.Kind.UNMUTE
         && Wire.encode(terms).length > SHORT_TERMS_BYTES
-        && Directive.asManyAsFit(plan.orders(), AMPLE_HISTORY_BYTES).size()
+        && Directive.asManyAsFit(plan.orders(), AMPLE_HISTORY_BYTES, weights::bytes).size()
             < plan.orders().size()) {
       throw new Refusal(
           Code.CONFLICT,

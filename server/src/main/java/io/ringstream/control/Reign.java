@@ -56,7 +56,6 @@ final class Reign implements Rounds.Listener {
   private static final long HOLD_MILLIS = 250;
   private static final long TEND_EVERY_MILLIS = 80;
   private static final long MAX_CREDIT_LINKS = 500_000;
-  private static final long MAX_LIST_BYTES = 4 << 20;
 
   private final int self;
   private final Loop loop;
@@ -310,8 +309,7 @@ final class Reign implements Rounds.Listener {
     Plan plan = state.plan();
     List<Directive> found =
         id == null
-            ? Directive.asManyAsFit(OrderSteward.list(plan, kind).reversed(), MAX_LIST_BYTES)
-                .reversed()
+            ? orders.newest(plan, kind)
             : List.of(
                 OrderSteward.find(plan, kind, id)
                     .orElseThrow(() -> OrderSteward.unknown(kind, id)));

@@ -3,6 +3,7 @@ package io.ringstream.plan;
 import io.ringstream.api.Order;
 import io.ringstream.net.Wire;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
  * An order as control keeps it. Orders run one at a time, by their numbers.
@@ -25,12 +26,18 @@ public record Directive(int number, Terms terms, long scope, long[] positions, S
   public record Failed(String reason) implements State {}
 
   /** The first of those orders, and as many more as a message of about that size holds. */
-  public static List<Directive> asManyAsFit(List<Directive> orders, long bytes) {
+  public static List<Directive> asManyAsFit(
+      List<Directive> orders, long bytes, ToIntFunction<Directive> size) {
     int count = 0;
     for (long left = bytes; count < orders.size() && left > 0; count++) {
-      left -= Wire.encode(orders.get(count)).length;
+      left -= size.applyAsInt(orders.get(count));
     }
     return List.copyOf(orders.subList(0, count));
+  }
+
+  /** Its size in a message, which takes as long to find as the message takes to make. */
+  public int bytes() {
+    return Wire.encode(this).length;
   }
 
   public Directive in(State next) {

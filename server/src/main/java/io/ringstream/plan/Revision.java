@@ -21,7 +21,7 @@ public record Revision(Plan plan, int ordersLeftOut, boolean partial) {
   public static Revision instalment(Plan plan, int settledOrdersKnown) {
     int settled = plan.settledOrders();
     List<Directive> missed = plan.orders().subList(Math.min(settledOrdersKnown, settled), settled);
-    List<Directive> next = Directive.asManyAsFit(missed, INSTALMENT_BYTES);
+    List<Directive> next = Directive.asManyAsFit(missed, INSTALMENT_BYTES, Directive::bytes);
     return next.size() == missed.size()
         ? of(plan, settledOrdersKnown)
         : new Revision(plan.withOrders(next), settledOrdersKnown, true);
