@@ -18,8 +18,6 @@ import java.util.function.IntFunction;
 record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies) {
   private static final int PAGE_LINKS = 131_072;
 
-  private static final long MAX_PAGE_MILLIS = 500;
-
   Exported export(Export request) {
     Plan plan = briefing.atLeast(request.planVersion());
     ShardMachine copy = copies.apply(request.shard());
@@ -33,10 +31,9 @@ record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies)
     List<StoredChunk> chunks = Feeder.read(copy.store(), span, PAGE_LINKS);
     requireNoLaterCut(request.watermark());
     var survivors = new Sheaf();
-    long untilMillis = clock.nowMillis() + MAX_PAGE_MILLIS;
     long reached =
-        rules.siftUntil(
-            () -> clock.nowMillis() > untilMillis,
+        rules.siftBriefly(
+            clock,
             chunks,
             span,
             sifted -> sifted.rows().stream().forEach(row -> survivors.add(sifted.chunk(), row)));

@@ -43,8 +43,6 @@ import java.util.function.IntFunction;
 final class Feeder {
   private static final int LEND_LINKS = 200_000;
 
-  private static final long MAX_STRETCH_MILLIS = 500;
-
   private static final ThreadLocal<Bundler> BUNDLER =
       ThreadLocal.withInitial(() -> new Bundler(Feed.MAX_LINKS + Chunk.MAX_LINKS));
 
@@ -109,10 +107,9 @@ final class Feeder {
                 chunks.stream().mapToInt(StoredChunk::links).sum());
     var links = new LongAdder();
     var dropped = new LongAdder();
-    long untilMillis = clock.nowMillis() + MAX_STRETCH_MILLIS;
     long reached =
-        rules.siftUntil(
-            () -> clock.nowMillis() > untilMillis,
+        rules.siftBriefly(
+            clock,
             chunks,
             span,
             sifted -> {

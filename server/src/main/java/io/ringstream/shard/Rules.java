@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import io.ringstream.api.Order;
 import io.ringstream.link.Chunk;
 import io.ringstream.link.PackedChunk;
+import io.ringstream.net.Loop;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
 import io.ringstream.predicate.LinkPredicate;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * cut always judges by the tags as they stood at its scope, and applying it twice is harmless.
  */
 final class Rules {
+  private static final long BRIEF_MILLIS = 500;
+
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
   private final int last;
@@ -103,6 +106,12 @@ final class Rules {
       }
     }
     return reached;
+  }
+
+  /** For a request that may be answered in part, and whose asker will come back for the rest. */
+  long siftBriefly(Loop clock, List<StoredChunk> chunks, Span span, Consumer<Sifted> taker) {
+    long untilMillis = clock.nowMillis() + BRIEF_MILLIS;
+    return siftUntil(() -> clock.nowMillis() > untilMillis, chunks, span, taker);
   }
 
   /** The chunk must have links. */
