@@ -10,6 +10,7 @@ public final class Refusal extends RuntimeException {
 
   private final Code code;
   private final transient Map<String, Object> where;
+  private final boolean inDoubt;
 
   public Refusal(Code code, String detail) {
     this(code, detail, Map.of());
@@ -19,13 +20,31 @@ public final class Refusal extends RuntimeException {
    * {@code where} holds further members of the problem, such as {@code line} and {@code column}.
    */
   public Refusal(Code code, String detail, Map<String, Object> where) {
+    this(code, detail, where, code.status() == 503);
+  }
+
+  private Refusal(Code code, String detail, Map<String, Object> where, boolean inDoubt) {
     super(detail, null, false, false);
     this.code = code;
     this.where = Map.copyOf(where);
+    this.inDoubt = inDoubt;
   }
 
   public static Refusal unavailable(String detail) {
     return new Refusal(Code.UNAVAILABLE, detail);
+  }
+
+  /**
+   * This refusal, of a request whose earlier try is in doubt. A token that is refused now may have
+   * been good then, but what is invalid always was.
+   */
+  public Refusal afterDoubt() {
+    return new Refusal(code, detail(), where, code.status() != 422);
+  }
+
+  /** Whether the request may have had its effect all the same. */
+  public boolean isInDoubt() {
+    return inDoubt;
   }
 
   public Code code() {

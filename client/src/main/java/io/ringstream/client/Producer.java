@@ -2,6 +2,7 @@ package io.ringstream.client;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,7 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Sends a body as one batch; it must not be changed afterwards. A refusal goes to the future
-   * alone. If that is a temporary one, patience ran out, and the batch may or may not be saved.
+   * alone. If that {@link Refusal#isInDoubt is in doubt}, the batch may or may not be saved.
    */
   public CompletableFuture<Receipt> send(byte[] body, BodyOptions options) {
     var receipt = new CompletableFuture<Receipt>();

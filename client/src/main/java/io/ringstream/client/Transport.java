@@ -62,6 +62,7 @@ final class Transport implements AutoCloseable {
   <T> T call(Request request, Class<T> type, Duration patience) {
     long startNanos = System.nanoTime();
     long backoffMillis = FIRST_BACKOFF_MILLIS;
+    boolean hasHadDoubt = false;
     try {
       while (true) {
         switch (attempt(request, type)) {
@@ -73,8 +74,9 @@ final class Transport implements AutoCloseable {
                 retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(backoffMillis));
             Duration spent = pause.plusNanos(System.nanoTime() - startNanos);
             if (!passesByItself(refusal.code()) || spent.compareTo(patience) >= 0) {
-              throw refusal;
+              throw hasHadDoubt ? refusal.afterDoubt() : refusal;
             }
+            hasHadDoubt |= refusal.isInDoubt();
             onRetry.accept(refusal);
             Thread.sleep(pause);
             backoffMillis = Math.min(2 * backoffMillis, LONGEST_BACKOFF_MILLIS);

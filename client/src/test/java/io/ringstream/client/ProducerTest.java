@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
 import io.ringstream.client.FakeNode.Heard;
 import io.ringstream.client.FakeNode.Reply;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,20 @@ class ProducerTest {
   }
 
   @Test
+  void refusedBatchIsInDoubtOnlyIfATryOfItsOwnWas() throws Exception {
+    var statuses = new ConcurrentLinkedQueue<>(List.of(503, 401, 401, 429, 401, 503, 422));
+    try (var node = new FakeNode(_ -> Reply.problem(statuses.remove(), "{}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      Producer producer = cluster.producer();
+      assertThat(refusalOfABatch(producer).isInDoubt()).as("503, then 401").isTrue();
+      assertThat(refusalOfABatch(producer).isInDoubt()).as("401 at once").isFalse();
+      assertThat(refusalOfABatch(producer).isInDoubt()).as("429, then 401").isFalse();
+      assertThat(refusalOfABatch(producer).isInDoubt()).as("503, then 422").isFalse();
+      assertThat(statuses).isEmpty();
+    }
+  }
+
+  @Test
   void bodyGoesAsItIsWithItsOptions() throws Exception {
     var options = new BodyOptions("zeek", "s 1", List.of("a", "b"), List.of(), true);
     try (var node = new FakeNode(_ -> SAVED);
@@ -101,6 +117,10 @@ class ProducerTest {
     int largest = (int) Window.MAX_BYTES;
     long sequence = window.enter(largest);
     assertBlockedUntil(window, () -> window.leave(sequence, largest));
+  }
+
+  private static Refusal refusalOfABatch(Producer producer) {
+    return (Refusal) producer.send(new byte[1], BodyOptions.LINKS).handle((_, why) -> why).join();
   }
 
   private static void assertBlockedUntil(Window window, Runnable release) throws Exception {

@@ -25,7 +25,6 @@ final class SendTotals {
   private long watermark;
   private int exitCode = Exit.OK;
   private @Nullable String holdUp;
-  private boolean hasHadDoubt;
 
   /**
    * @param problems the first few records that were skipped as unreadable
@@ -58,16 +57,13 @@ final class SendTotals {
   /** Errors are as few as the batches under way, because the first one stops the sending. */
   synchronized void refused(Input input, Excerpt excerpt, Refusal refusal) {
     fail(explain(input, excerpt, refusal), Exit.after(refusal));
-    // A token that is refused now may have been good for an earlier try.
-    boolean isInDoubt =
-        refusal.code().isTemporary() || (hasHadDoubt && refusal.code().status() != 422);
     errors.add(
         "Lines %d to %d of %s %s."
             .formatted(
                 excerpt.firstLine(),
                 excerpt.lastLine(),
                 input.name(),
-                isInDoubt ? "may or may not be saved" : "were not saved"));
+                refusal.isInDoubt() ? "may or may not be saved" : "were not saved"));
   }
 
   synchronized void fail(String sentence, int code) {
@@ -78,7 +74,6 @@ final class SendTotals {
   }
 
   synchronized void retrying(Refusal refusal) {
-    hasHadDoubt |= refusal.code().status() != 429;
     holdUp = refusal.code() == Code.BACKPRESSURE ? "slowed by the cluster" : refusal.detail();
   }
 
