@@ -17,15 +17,25 @@ final class GrowingFile extends InputStream {
 
   private final Path path;
   private final BooleanSupplier stopped;
-  private final Object identity;
-  private final InputStream file;
+  private Object identity;
+  private InputStream file;
   private long position;
 
   GrowingFile(Path path, BooleanSupplier stopped) throws IOException {
+    this(path, stopped, () -> Files.newInputStream(path));
+  }
+
+  /** An open file does not say which it is, so its path must name the same one before and after. */
+  GrowingFile(Path path, BooleanSupplier stopped, Uploader.Opener opener) throws IOException {
     this.path = path;
     this.stopped = stopped;
     this.identity = attributes().fileKey();
-    this.file = Files.newInputStream(path);
+    this.file = opener.open();
+    while (isReplaced()) {
+      file.close();
+      identity = attributes().fileKey();
+      file = opener.open();
+    }
   }
 
   @Override
@@ -52,6 +62,14 @@ final class GrowingFile extends InputStream {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private boolean isReplaced() throws IOException {
+    try {
+      return !Objects.equals(attributes().fileKey(), identity);
+    } catch (NoSuchFileException amidRotation) {
+      return false;
+    }
   }
 
   private boolean isSuperseded() throws IOException {

@@ -50,6 +50,31 @@ class GrowingFileTest {
   }
 
   @Test
+  void logThatTakesAnothersPlaceJustAsItIsOpenedDoesNotEndToBeSentAgain() throws IOException {
+    Path log = Files.writeString(dir.resolve("log"), "the last log");
+    Path rotated = dir.resolve("log.1");
+    Uploader.Opener rotatesFirst =
+        () -> {
+          if (!Files.exists(rotated)) {
+            Files.move(log, rotated);
+            Files.writeString(log, "a");
+          }
+          return Files.newInputStream(log);
+        };
+    var looks = new AtomicInteger();
+    BooleanSupplier writesLate =
+        () -> {
+          if (looks.incrementAndGet() == 3) {
+            append(log, "b");
+          }
+          return false;
+        };
+    try (var growing = new GrowingFile(log, writesLate, rotatesFirst)) {
+      assertThat(growing.readNBytes(2)).asString().isEqualTo("ab");
+    }
+  }
+
+  @Test
   void emptiedLogEnds() throws IOException {
     Path log = Files.writeString(dir.resolve("log"), "a");
     try (var growing = new GrowingFile(log, () -> false)) {
