@@ -90,17 +90,28 @@ final class DataFolder {
 
   /** The reserve is what a cut needs: the journals of a second generation, and a segment or two. */
   private void measure() {
+    // Unlike a FileStore, this needs no table of mounts, which a chroot lacks.
+    File folder = config.data().toFile();
+    long free = folder.getUsableSpace();
+    long unallocated = folder.getFreeSpace();
+    long size = folder.getTotalSpace();
+    if (size == 0) {
+      requireWorkingDisk();
+    }
+    // As df has it: blocks that the file system holds back count as neither used nor free.
+    long total = Math.max(1, size - unallocated + free);
+    if (config.diskLimitBytes() < total) {
+      total = config.diskLimitBytes();
+      free = Math.min(free, total - usedBytes(folder));
+    }
+    long reserve = Math.min(total / 4, MIN_RESERVE_BYTES + 3 * config.budget().forestBytes());
+    disk = new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < reserve);
+  }
+
+  /** A size of 0 stands for any failure, but some file systems truly give none. */
+  private void requireWorkingDisk() {
     try {
-      var store = Files.getFileStore(config.data());
-      long free = store.getUsableSpace();
-      // As df has it: blocks that the file system holds back count as neither used nor free.
-      long total = Math.max(1, store.getTotalSpace() - store.getUnallocatedSpace() + free);
-      if (config.diskLimitBytes() < total) {
-        total = config.diskLimitBytes();
-        free = Math.min(free, total - usedBytes(config.data().toFile()));
-      }
-      long reserve = Math.min(total / 4, MIN_RESERVE_BYTES + 3 * config.budget().forestBytes());
-      disk = new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < reserve);
+      Files.getFileStore(config.data()).getTotalSpace();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
