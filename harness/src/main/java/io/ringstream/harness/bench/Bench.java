@@ -96,7 +96,7 @@ public final class Bench implements Callable<Integer> {
     if (cluster.narrow != null && cluster.nodes > Network.MAX_NODES) {
       return Optional.of("--narrow has relays for " + Network.MAX_NODES + " nodes: use no more.");
     }
-    return Optional.empty();
+    return cluster.lackOfCores();
   }
 
   /** The figures of the best trial of the worst workload. */

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -85,21 +86,23 @@ final class ClusterOptions {
     return narrow == null ? spec : Saboteur.within(spec);
   }
 
+  Optional<String> lackOfCores() {
+    return pin != null && otherCores(pin).isEmpty()
+        ? Optional.of("--pin leaves no core for the generator: use fewer nodes.")
+        : Optional.empty();
+  }
+
   void moveOffTheNodesCores() {
-    if (pin == null) {
-      return;
+    if (pin != null) {
+      String self = Long.toString(ProcessHandle.current().pid());
+      Command.run(List.of("taskset", "-a", "-c", "-p", otherCores(pin), self)).requireSuccess();
     }
-    int first = pin;
-    String others =
-        Kernel.allowedCores()
-            .filter(core -> core < first || core >= first + nodes)
-            .mapToObj(Integer::toString)
-            .collect(Collectors.joining(","));
-    if (others.isEmpty()) {
-      throw new IllegalArgumentException(
-          "--pin leaves no core for the generator: use fewer nodes.");
-    }
-    String self = Long.toString(ProcessHandle.current().pid());
-    Command.run(List.of("taskset", "-a", "-c", "-p", others, self)).requireSuccess();
+  }
+
+  private String otherCores(int first) {
+    return Kernel.allowedCores()
+        .filter(core -> core < first || core >= first + nodes)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining(","));
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,11 @@ final class Investigation implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Optional<String> lack = cluster.lackOfCores();
+    if (lack.isPresent()) {
+      System.err.println(lack.get());
+      return 2;
+    }
     cluster.moveOffTheNodesCores();
     if (!cluster.urls.isEmpty()) {
       run(cluster.runningCluster());
