@@ -2,6 +2,7 @@ package io.ringstream.store;
 
 import io.ringstream.link.Chunk;
 import io.ringstream.link.ChunkBuilder;
+import io.ringstream.link.PackedChunk;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -54,7 +55,7 @@ final class Repacker {
 
   private void passOn(long to) {
     long[] gathered = Arrays.copyOf(positions, builder.size());
-    out.accept(StoredChunk.of(new Span(passedOn, to), gathered, builder.take()));
+    out.accept(StoredChunk.of(new Span(passedOn, to), gathered, PackedChunk.of(builder.take())));
     passedOn = to;
   }
 }

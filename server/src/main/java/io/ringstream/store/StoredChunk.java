@@ -1,6 +1,5 @@
 package io.ringstream.store;
 
-import io.ringstream.link.Chunk;
 import io.ringstream.link.ChunkBuilder;
 import io.ringstream.link.PackedChunk;
 import java.util.BitSet;
@@ -25,13 +24,13 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     return new StoredChunk(span.from(), span.to(), Survivors.DENSE, new byte[0]);
   }
 
-  /** Packs {@code links}, which may be none, given the position of each. */
-  static StoredChunk of(Span span, long[] positions, Chunk links) {
-    if (links.size() == 0) {
+  /** Those links, which may be none, given the position of each. */
+  static StoredChunk of(Span span, long[] positions, PackedChunk links) {
+    if (links.links() == 0) {
       return vacant(span);
     }
     byte[] survivors = Survivors.encode(span.from(), positions);
-    return new StoredChunk(span.from(), span.to(), survivors, PackedChunk.of(links).bytes());
+    return new StoredChunk(span.from(), span.to(), survivors, links.bytes());
   }
 
   public Span span() {
@@ -71,14 +70,7 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     for (int row = 0; row < positions.length; row++) {
       kept.set(row, span.contains(positions[row]) && !dropped.get(row));
     }
-    if (kept.isEmpty()) {
-      return vacant(span);
-    }
     long[] survivors = kept.stream().mapToLong(row -> positions[row]).toArray();
-    return new StoredChunk(
-        span.from(),
-        span.to(),
-        Survivors.encode(span.from(), survivors),
-        chunk().keeping(kept).bytes());
+    return of(span, survivors, kept.isEmpty() ? NO_LINKS : chunk().keeping(kept));
   }
 }

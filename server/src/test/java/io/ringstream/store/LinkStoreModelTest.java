@@ -156,8 +156,7 @@ class LinkStoreModelTest {
         var part = new Span(from, from + 1 + random.nextInt(700));
         NavigableMap<Long, Link> held = modelOf(part);
         long[] positions = held.keySet().stream().mapToLong(Long::longValue).toArray();
-        chunks.add(
-            StoredChunk.of(part, positions, Chunks.pack(List.copyOf(held.values())).unpack()));
+        chunks.add(StoredChunk.of(part, positions, Chunks.pack(List.copyOf(held.values()))));
         from = part.to();
       }
       store.fill(span, chunks);
