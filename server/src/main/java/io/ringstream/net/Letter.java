@@ -10,10 +10,10 @@ record Letter(int to, String name, boolean bulk, long timeoutMillis, Message bod
     implements Request<Message> {
   static Letter of(int to, Request<?> request, long timeoutMillis) {
     return new Letter(
-        to,
-        request.getClass().getSimpleName(),
-        request.bulk(),
-        timeoutMillis,
-        Message.encode(request));
+        to, nameOf(request.getClass()), request.bulk(), timeoutMillis, Message.encode(request));
+  }
+
+  static String nameOf(Class<?> request) {
+    return request.getSimpleName();
   }
 }

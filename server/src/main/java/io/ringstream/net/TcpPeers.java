@@ -130,7 +130,7 @@ public final class TcpPeers implements Peers, AutoCloseable {
   @Override
   public <R, Q extends Request<R>> void serve(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-    if (handlers.put(type.getSimpleName(), new Handler<>(type, handler)) != null) {
+    if (handlers.put(Letter.nameOf(type), new Handler<>(type, handler)) != null) {
       throw new IllegalStateException("two kinds of request are named " + type.getSimpleName());
     }
   }
@@ -138,11 +138,11 @@ public final class TcpPeers implements Peers, AutoCloseable {
   @Override
   @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
   public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
-    String name = request.getClass().getSimpleName();
     if (node == self) {
-      return (CompletableFuture<R>) callSelf(name, request, timeoutMillis);
+      return (CompletableFuture<R>) callSelf(request, timeoutMillis);
     }
     Letter letter = Letter.of(node, request, timeoutMillis);
+    String name = letter.name();
     int sentBytes = letter.body().bytes();
     var reply = new CompletableFuture<Message>();
     network.execute(
@@ -167,7 +167,8 @@ public final class TcpPeers implements Peers, AutoCloseable {
     strangers.forEach(Inbound::closeIfOverdue);
   }
 
-  private CompletableFuture<?> callSelf(String name, Request<?> request, long timeoutMillis) {
+  private CompletableFuture<?> callSelf(Request<?> request, long timeoutMillis) {
+    String name = Letter.nameOf(request.getClass());
     Handler<?> handler = handlers.get(name);
     return (handler == null ? notServed(name) : handler.handle(request))
         .copy()
