@@ -57,3 +57,8 @@ walk went along the whole chain, in no order in memory, without yielding. Now a 
 first put its ends together (`67841c8`), which about halves such a chain each time. Only where that goes 256 deep,
 as in a chain that grew at one end, are neighbours followed. A chain whose blocks came scattered but were joined
 from one end would still be slow.
+
+A path through many long sets was worse. Each round walked every gap to the limit, though the first might fill
+the answer alone. With 600 chains of 1,000 in one stage, joined end to end in the next, the first 1,000 links got 503
+three times of three, and held the ring for 4 s each time. Now the nth gap gets an nth of a longest answer in each
+round, and the same question takes 0.5 to 1 s (three pinned nodes of 1 GB; 3 s as the first after a restart).

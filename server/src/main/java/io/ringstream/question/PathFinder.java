@@ -1,5 +1,6 @@
 package io.ringstream.question;
 
+import static io.ringstream.service.Cluster.Questions.MAX_CHAIN;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -58,7 +59,8 @@ final class PathFinder {
     var walks = new ArrayList<CompletableFuture<List<Evidence.Hop>>>();
     for (int i = 0; i < Math.min(limit, legs.size()); i++) {
       if (legs.get(i) instanceof Gap) {
-        walks.add(walk(seen.get(2 * walks.size()), seen.get(2 * walks.size() + 1), limit - i));
+        int gap = walks.size();
+        walks.add(walk(seen.get(2 * gap), seen.get(2 * gap + 1), Math.min(limit - i, share(gap))));
       }
     }
     return Futures.all(walks)
@@ -78,6 +80,15 @@ final class PathFinder {
                   ? completedFuture(longer)
                   : witnesses.trace(ends).thenCompose(traced -> bridge(longer, traced));
             });
+  }
+
+  /**
+   * How far one round walks into a gap that has so many before it; the rest stays a gap. Those
+   * before it may fill the answer, and walking hundreds to the limit would hold a stage for
+   * seconds.
+   */
+  private static int share(int gapsBefore) {
+    return Math.ceilDiv(MAX_CHAIN, gapsBefore + 1);
   }
 
   private CompletableFuture<List<Evidence.Hop>> walk(Sighting from, Sighting to, int maxHops) {

@@ -1,6 +1,9 @@
 package io.ringstream.question;
 
 import static java.util.Comparator.reverseOrder;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -167,6 +170,33 @@ class ShapeTest {
 
       assertThat(path.links())
           .isEqualTo((backwards ? chain.reversed() : chain).subList(0, Math.min(limit, 600)));
+    }
+  }
+
+  /**
+   * The pieces are sets of the first stage, short ones and then long, and the second joins them.
+   */
+  @Example
+  void aPathThroughManyLongSetsWalksLittleMoreThanItShows() throws IOException {
+    List<Link> chain = IntStream.range(0, 15_000).mapToObj(i -> link(i, i + 1)).toList();
+    Map<Boolean, List<Link>> betweenPieces =
+        IntStream.range(0, chain.size())
+            .boxed()
+            .collect(
+                partitioningBy(i -> i % (i < 150 ? 3 : 150) == 2, mapping(chain::get, toList())));
+    var sent = new ArrayList<>(betweenPieces.get(false));
+    sent.add(link(-1, -2));
+    sent.addAll(betweenPieces.get(true));
+    try (var ring = new TinyRing(chain.size() + 1, sent, List.of())) {
+      Answer.Chain path =
+          ring.await(
+              new PathFinder(ring.witnesses(), 1_000)
+                  .find("e0", "e15000", List.of(ring.sight("e0"), ring.sight("e15000"))));
+
+      assertThat(ring.stages()).isEqualTo(2);
+      assertThat(path.links()).isEqualTo(chain.subList(0, 1_000));
+      assertThat(path.truncated()).isTrue();
+      assertThat(ring.hopsWalked()).isLessThan(5_000);
     }
   }
 

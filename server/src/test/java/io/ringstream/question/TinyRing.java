@@ -67,6 +67,7 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   private final List<Stage> stages = new ArrayList<>();
   private final List<Link> stored = new ArrayList<>();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private int hopsWalked;
 
   TinyRing(int capacity, List<Link> now, List<Link> later) {
     this.capacity = capacity;
@@ -77,6 +78,10 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
 
   int stages() {
     return stages.size();
+  }
+
+  int hopsWalked() {
+    return hopsWalked;
   }
 
   Witnesses witnesses() {
@@ -128,8 +133,7 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
                   .get(ask.stage())
                   .evidence()
                   .unfold(ask.portions(), ask.limit(), ask.withSeams()));
-      case Walk ask ->
-          new Walked(stages.get(ask.stage()).evidence().path(ask.from(), ask.to(), ask.limit()));
+      case Walk ask -> walk(ask);
       case FindSets ask ->
           new FoundSets(
               stages.get(ask.stage()).setsAt(ask.moment()).find(ask.search()).orElse(null));
@@ -140,6 +144,13 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
               LongStream.of(ask.positions()).mapToObj(at -> link(at, ask.watermark())).toList());
       default -> throw new AssertionError(request);
     };
+  }
+
+  private Walked walk(Walk ask) {
+    var walked =
+        new Walked(stages.get(ask.stage()).evidence().path(ask.from(), ask.to(), ask.limit()));
+    hopsWalked += walked.hops().size();
+    return walked;
   }
 
   private Link link(long position, long watermark) {
