@@ -1,15 +1,19 @@
 package io.ringstream.consensus;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -17,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentStartEnd;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.SizeInBytes;
 
@@ -35,6 +40,10 @@ public final class LogFiles {
       Pattern.compile("(#.*\n){0,2}term=\\d{1,18}\nvotedFor=\\d{0,10}\n");
 
   private record Stretch(long first, long last) {}
+
+  private interface Check {
+    void on(Path file) throws DamagedFile;
+  }
 
   private LogFiles() {}
 
@@ -58,21 +67,27 @@ public final class LogFiles {
 
   /** Verifies each entry's checksum, and that a closed file has all that its name promises. */
   public static void checkEntries(Path file) throws DamagedFile {
-    int entries;
+    checkEntries(file, _ -> false);
+  }
+
+  private static void checkEntries(Path file, LongPredicate wasBeingWritten) throws DamagedFile {
+    Stretch promised = stretchOf(file);
+    boolean isClosed = match(CLOSED, file).matches();
+    var next = new AtomicLong(promised.first());
     try {
-      entries =
-          LogSegment.readSegmentFile(
-              file.toFile(),
-              LogSegmentPath.matchLogSegment(file).getStartEnd(),
-              SizeInBytes.valueOf(2L * ReplicatedLog.MAX_ENTRY_BYTES),
-              CorruptionPolicy.EXCEPTION,
-              null,
-              _ -> {});
+      LogSegment.readSegmentFile(
+          file.toFile(),
+          asRatisStretch(promised.first(), isClosed ? promised.last() : Long.MAX_VALUE),
+          SizeInBytes.valueOf(2L * ReplicatedLog.MAX_ENTRY_BYTES),
+          CorruptionPolicy.EXCEPTION,
+          null,
+          _ -> next.incrementAndGet());
     } catch (IOException | RuntimeException unreadable) {
-      throw new DamagedFile(file, "one of its entries cannot be read");
+      if (!wasBeingWritten.test(next.get())) {
+        throw new DamagedFile(file, "one of its entries cannot be read");
+      }
     }
-    Matcher closed = match(CLOSED, file);
-    if (closed.matches() && entries != number(closed, 2) - number(closed, 1) + 1) {
+    if (isClosed && next.get() != promised.last() + 1) {
       throw new DamagedFile(file, "it is cut short");
     }
   }
@@ -92,20 +107,14 @@ public final class LogFiles {
     }
   }
 
-  /** Verifies the snapshots, and the log files if wanted. One being written may look damaged. */
-  static void check(Path log, boolean entriesToo) throws IOException {
-    for (Path folder : foldersIn(log)) {
-      for (Path file : list(folder.resolve(SNAPSHOTS))) {
-        if (isSnapshot(file)) {
-          readSnapshot(file);
-        }
-      }
-      for (Path file : entriesToo ? list(folder.resolve(ENTRIES)) : List.<Path>of()) {
-        if (holdsEntries(file)) {
-          checkEntries(file);
-        }
-      }
-    }
+  /** Of a log that is in use. */
+  static void checkSnapshots(Path log) throws IOException {
+    checkEach(log, SNAPSHOTS, LogFiles::isSnapshot, LogFiles::readSnapshot);
+  }
+
+  /** Of a log that is in use. An entry that is written while it is read looks like damage. */
+  static void checkAllEntries(Path log, LongPredicate wasBeingWritten) throws IOException {
+    checkEach(log, ENTRIES, LogFiles::holdsEntries, file -> checkEntries(file, wasBeingWritten));
   }
 
   /**
@@ -130,6 +139,27 @@ public final class LogFiles {
     }
   }
 
+  private static void checkEach(Path log, String part, Predicate<Path> wanted, Check check)
+      throws IOException {
+    for (Path folder : foldersIn(log)) {
+      for (Path file : list(folder.resolve(part)).stream().filter(wanted).toList()) {
+        try {
+          check.on(file);
+        } catch (DamagedFile | UncheckedIOException failure) {
+          // Otherwise it has been renamed or trimmed since it was listed.
+          if (Files.exists(file)) {
+            throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  /** From a made-up name: given a real open file that is still empty, Ratis would delete it. */
+  private static LogSegmentStartEnd asRatisStretch(long first, long last) {
+    return LogSegmentPath.matchLogSegment(Path.of("log_" + first + "-" + last)).getStartEnd();
+  }
+
   private static List<String> memberIds(byte[] entry) {
     try {
       return LogEntryProto.parseFrom(entry).getConfigurationEntry().getPeersList().stream()
@@ -141,18 +171,22 @@ public final class LogFiles {
   }
 
   private static List<Stretch> stretches(Path folder) throws IOException {
-    var all = new ArrayList<Stretch>();
-    for (Path file : list(folder)) {
-      Matcher closed = match(CLOSED, file);
-      Matcher open = match(OPEN, file);
-      if (closed.matches()) {
-        all.add(new Stretch(number(closed, 1), number(closed, 2)));
-      } else if (open.matches()) {
-        all.add(new Stretch(number(open, 1), number(open, 1)));
-      }
+    return list(folder).stream()
+        .filter(LogFiles::holdsEntries)
+        .map(LogFiles::stretchOf)
+        .sorted(Comparator.comparingLong(Stretch::first))
+        .toList();
+  }
+
+  /** An open file's name gives only its first entry. */
+  private static Stretch stretchOf(Path file) {
+    Matcher closed = match(CLOSED, file);
+    if (closed.matches()) {
+      return new Stretch(number(closed, 1), number(closed, 2));
     }
-    all.sort(Comparator.comparingLong(Stretch::first));
-    return all;
+    Matcher open = match(OPEN, file);
+    checkArgument(open.matches());
+    return new Stretch(number(open, 1), number(open, 1));
   }
 
   private static Matcher match(Pattern form, Path file) {

@@ -32,6 +32,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -230,7 +231,12 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   /** The machine has all that the files hold, so an erasure mends them: it replaces every one. */
   private boolean isSound(boolean entriesToo) {
     try {
-      LogFiles.check(folder, entriesToo);
+      LogFiles.checkSnapshots(folder);
+      if (entriesToo) {
+        RaftLog log = division().getRaftLog();
+        long written = log.getFlushIndex();
+        LogFiles.checkAllEntries(folder, index -> index > written && index < log.getNextIndex());
+      }
       return true;
     } catch (IOException | UncheckedIOException damage) {
       LOG.info("Group {} writes its log anew: {}", group, damage.getMessage());

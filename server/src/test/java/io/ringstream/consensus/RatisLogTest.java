@@ -2,36 +2,119 @@ package io.ringstream.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.control.ControlMachine;
+import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ratis itself, as the only member of its group, on a network where nobody ever replies. */
 @Timeout(60)
 class RatisLogTest {
-  @Test
-  void aLeaderThatWaitsForANewcomerDoesNotSayThatTheMembersAreSettled(@TempDir Path folder)
-      throws InterruptedException {
-    var logs = new RatisLogs(new Endpoint(new ManualPeers(), new ManualLoop()), false);
-    ReplicatedLog<Boolean> log =
-        logs.open(0, folder.resolve("log"), List.of(0), Long.MAX_VALUE, new ControlMachine());
-    try {
-      while (!log.isLeader() || log.members().isEmpty()) {
-        Thread.sleep(10);
-      }
-      assertThat(log.members()).containsExactly(0);
+  private final ManualPeers peers = new ManualPeers();
+  private Path folder;
+  private ReplicatedLog<Integer> log;
 
-      log.steer(List.of(0, 1), false);
-
-      assertThat(log.members()).isEmpty();
-    } finally {
-      log.close();
+  @BeforeEach
+  void lead(@TempDir Path parent) throws InterruptedException {
+    folder = parent.resolve("log");
+    var logs = new RatisLogs(new Endpoint(peers, new ManualLoop()), false);
+    log = logs.open(0, folder, List.of(0), 4 << 20, new Forgetful());
+    while (!log.isLeader() || log.members().isEmpty()) {
+      Thread.sleep(10);
     }
+  }
+
+  @AfterEach
+  void close() {
+    log.close();
+  }
+
+  @Test
+  void aLeaderThatWaitsForANewcomerDoesNotSayThatTheMembersAreSettled() {
+    assertThat(log.members()).containsExactly(0);
+
+    log.steer(List.of(0, 1), false);
+
+    assertThat(log.members()).isEmpty();
+  }
+
+  @Test
+  void aScrubFindsNoDamageInFilesThatAreWrittenClosedAndTrimmedAsItReads() {
+    var writing = CompletableFuture.runAsync(() -> append(1_000, 20_000));
+
+    while (!writing.isDone()) {
+      log.scrub();
+    }
+
+    writing.join();
+    assertThat(peers.waiting(AppendErasure.class)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "at byte {0}")
+  @ValueSource(ints = {1_500, 60_000})
+  void aScrubFindsDamageInTheOpenFileBeforeAndAfterItsLastEntry(int offset) throws IOException {
+    append(3, 1_000);
+    Path open = LogFiles.foldersIn(folder).getFirst().resolve("current/log_inprogress_0");
+    try (var file = FileChannel.open(open, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.wrap(new byte[] {1}), offset);
+    }
+
+    log.scrub();
+
+    assertThat(peers.waiting(AppendErasure.class)).hasSize(1);
+  }
+
+  @Test
+  void aFileThatHasJustBeenCreatedIsSoundAndStays(@TempDir Path elsewhere) throws IOException {
+    Path empty = Files.createFile(elsewhere.resolve("log_inprogress_7"));
+
+    LogFiles.checkEntries(empty);
+
+    assertThat(empty).exists();
+  }
+
+  private void append(int entries, int bytes) {
+    for (int i = 0; i < entries; i++) {
+      log.append(new byte[bytes]).join();
+    }
+  }
+
+  private static final class Forgetful implements Machine<Integer> {
+    @Override
+    public Integer apply(byte[] entry) {
+      return entry.length;
+    }
+
+    @Override
+    public boolean canSnapshot() {
+      return true;
+    }
+
+    @Override
+    public byte[] snapshot() {
+      return new byte[0];
+    }
+
+    @Override
+    public void open(byte @Nullable [] snapshot) {}
+
+    @Override
+    public void jumpTo(byte[] snapshot) {}
   }
 }
