@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -25,6 +26,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +44,7 @@ public final class Tls {
   private static final int PEER_READ_BYTES = 64 << 10;
 
   static {
-    // In TLS 1.2 a client could otherwise ask for one costly handshake after another.
+    // In TLS 1.2 the JDK would let a client ask for one costly handshake after another.
     System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
   }
 
@@ -87,6 +89,11 @@ public final class Tls {
     }
     try {
       requireCurrent(pem.certificate());
+      if (!OpenSsl.isAvailable()) {
+        LOG.warn(
+            "BoringSSL did not load ({}), so new connections will be slow: see SECURITY.md.",
+            OpenSsl.unavailabilityCause().getMessage());
+      }
       return new Tls(pem);
     } catch (IOException | CertificateException | IllegalArgumentException unusable) {
       throw new StartFailure(
@@ -97,21 +104,23 @@ public final class Tls {
 
   /** Each of these puts TLS at the front of the channel's pipeline. */
   public SslHandler acceptClient(Channel channel) {
-    return install(channel, toClients.newHandler(channel.alloc()), CLIENT_READ_BYTES);
+    return install(channel, toClients.newEngine(channel.alloc()), CLIENT_READ_BYTES);
   }
 
   void acceptPeer(Channel channel) {
-    install(channel, toCallingPeers.newHandler(channel.alloc()), PEER_READ_BYTES);
+    install(channel, toCallingPeers.newEngine(channel.alloc()), PEER_READ_BYTES);
   }
 
   void callPeer(Channel channel, Member peer) {
     install(
         channel,
-        toCalledPeers.newHandler(channel.alloc(), peer.host(), peer.peerPort()),
+        toCalledPeers.newEngine(channel.alloc(), peer.host(), peer.peerPort()),
         PEER_READ_BYTES);
   }
 
-  private static SslHandler install(Channel channel, SslHandler handler, int maxReadBytes) {
+  private static SslHandler install(Channel channel, SSLEngine engine, int maxReadBytes) {
+    // Made this way, it hands BoringSSL only whole records. Halves would wait in native memory.
+    var handler = new SslHandler(engine);
     channel
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, maxReadBytes));
@@ -135,8 +144,12 @@ public final class Tls {
     }
   }
 
+  /** The JDK's handshake costs several times as much, and far more before it has been compiled. */
   private static SslContext build(SslContextBuilder builder) throws SSLException {
-    return builder.sslProvider(SslProvider.JDK).sessionCacheSize(CACHED_SESSIONS).build();
+    return builder
+        .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+        .sessionCacheSize(CACHED_SESSIONS)
+        .build();
   }
 
   private static void requireCurrent(Path file) throws IOException, CertificateException {
