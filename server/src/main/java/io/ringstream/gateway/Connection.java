@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange arriving;
   private int unwrittenReplies;
   private int ticksLeft = IDLE_TICKS;
+  private long handshakeMillis;
   private boolean readWasUnderstood;
   private boolean closing;
 
@@ -56,6 +58,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
       arriving.abandon();
     }
     context.fireChannelInactive();
+  }
+
+  void greetedAfter(Duration handshake) {
+    handshakeMillis = handshake.toMillis();
+  }
+
+  /** The first request has waited for the handshake, and no later one has. */
+  long takeHandshakeMillis() {
+    long millis = handshakeMillis;
+    handshakeMillis = 0;
+    return millis;
   }
 
   /** Returns false if the request is not to be served. */

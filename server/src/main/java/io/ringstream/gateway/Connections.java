@@ -5,6 +5,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.ringstream.net.Tls;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +39,7 @@ final class Connections {
   private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
 
   private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
-  private final Hellos hellos = new Hellos();
+  private final Hellos hellos = new Hellos(System::nanoTime);
 
   /** Those with a request that is still arriving, by its token; under "" if it has shown none. */
   private final Map<String, SequencedSet<Connection>> arriving = new HashMap<>();
@@ -130,7 +131,14 @@ final class Connections {
 
   private void shakeHands(Connection connection, SslHandler handler) {
     handshakes.add(connection);
-    handler.handshakeFuture().addListener(_ -> handshakes.remove(connection));
+    long sinceNanos = System.nanoTime();
+    handler
+        .handshakeFuture()
+        .addListener(
+            _ -> {
+              handshakes.remove(connection);
+              connection.greetedAfter(Duration.ofNanos(System.nanoTime() - sinceNanos));
+            });
     if (handshakes.size() > MAX_HANDSHAKES) {
       handshakes.removeFirst().close();
     }

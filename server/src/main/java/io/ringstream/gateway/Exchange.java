@@ -38,13 +38,18 @@ final class Exchange {
   private @Nullable Future<Void> written;
 
   private long receivedBytes;
-  private long waitedAtDoorMillis;
+
+  /**
+   * For the handshake and at the door. The client counts that too, so it comes off the reply time.
+   */
+  private long waitedMillis;
 
   Exchange(HttpServerRequest request, Connection connection, Limits limits, Watching watching) {
     this.request = request;
     this.connection = connection;
     this.limits = limits;
     this.watching = watching;
+    this.waitedMillis = connection.takeHandshakeMillis();
   }
 
   void begin(Routes routes, Door door, Admission admission) {
@@ -108,7 +113,7 @@ final class Exchange {
     request.pause();
     token.whenCompleteAsync(
         (_, _) -> {
-          waitedAtDoorMillis = Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
+          waitedMillis += Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
           if (written == null && connection.isOpen()) {
             then.run();
           }
@@ -177,7 +182,10 @@ final class Exchange {
 
   /** The claim lasts as long as the work does, even if the client has gone or has been refused. */
   private void awaitOutcome(Call call, CompletableFuture<?> outcome) {
-    ScheduledFuture<?> deadline = afterReplyTime(() -> giveUp(call));
+    ScheduledFuture<?> deadline =
+        connection
+            .loop()
+            .schedule(() -> giveUp(call), limits.replyMillisAfter(waitedMillis), MILLISECONDS);
     outcome.whenCompleteAsync(
         (value, failure) -> {
           deadline.cancel(false);
@@ -190,13 +198,7 @@ final class Exchange {
   private void giveUp(Call call) {
     refuse(Refusal.unavailable("The cluster gave no answer in time. Send it again, to any node."));
     // Work that never ends must not keep its room for ever.
-    afterReplyTime(call.claim()::close);
-  }
-
-  private ScheduledFuture<?> afterReplyTime(Runnable task) {
-    return connection
-        .loop()
-        .schedule(task, limits.replyMillis() - waitedAtDoorMillis, MILLISECONDS);
+    connection.loop().schedule(call.claim()::close, limits.replyMillis(), MILLISECONDS);
   }
 
   private Reply answer(Call call, Object value) {

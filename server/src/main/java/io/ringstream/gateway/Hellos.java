@@ -11,12 +11,13 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets TLS handshakes begin one at a time, the newest first, in at most half of the event loop's
- * time. In order of arrival, a node that had fallen behind would greet only clients that had given
- * up already, and never catch up. Only the event loop touches it.
+ * Lets TLS handshakes begin in turns, the newest first, in at most half of the event loop's time.
+ * In order of arrival, a node that had fallen behind would greet only clients that had given up
+ * already, and never catch up. Only the event loop touches it.
  */
 final class Hellos {
   private static final int MAX_HELLO_BYTES = 16 << 10;
@@ -24,8 +25,16 @@ final class Hellos {
   /** Enough for the loop to look at its sockets, and so to learn who has hung up. */
   private static final long MIN_REST_NANOS = 1_000_000;
 
+  /** A busy loop comes round only a few times a second, so one handshake a round would not do. */
+  static final long TURN_NANOS = 20_000_000;
+
+  private final LongSupplier nanoTime;
   private final SequencedSet<Hello> waiting = new LinkedHashSet<>();
   private boolean resting;
+
+  Hellos(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
 
   /** For one connection, in front of its TLS. */
   ChannelHandler newHandler() {
@@ -40,9 +49,13 @@ final class Hellos {
   private void admitNewest(EventExecutor loop) {
     resting = false;
     if (!waiting.isEmpty()) {
-      long startNanos = System.nanoTime();
-      waiting.removeLast().passOn();
-      rest(loop, System.nanoTime() - startNanos);
+      long startNanos = nanoTime.getAsLong();
+      long spentNanos;
+      do {
+        waiting.removeLast().passOn();
+        spentNanos = nanoTime.getAsLong() - startNanos;
+      } while (!waiting.isEmpty() && spentNanos < TURN_NANOS);
+      rest(loop, spentNanos);
     }
   }
 

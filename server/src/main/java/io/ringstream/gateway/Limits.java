@@ -38,6 +38,11 @@ record Limits(
     return new Limits(room, (int) connections, 1024, 16, 1000, 4500);
   }
 
+  /** However long a request has waited, a cluster that is well gets a moment to answer it. */
+  long replyMillisAfter(long waitedMillis) {
+    return Math.max(replyMillis / 10, replyMillis - waitedMillis);
+  }
+
   /** The connections, and sockets that are on their way to becoming one or have ceased to be. */
   int sockets() {
     return connections + SOCKETS_IN_TRANSIT;

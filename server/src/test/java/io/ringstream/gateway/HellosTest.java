@@ -14,20 +14,21 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class HellosTest {
-  private final Hellos hellos = new Hellos();
+  private long nowNanos;
+  private final Hellos hellos = new Hellos(() -> nowNanos);
   private final List<String> greeted = new ArrayList<>();
 
   /** Its loop is the one that gives all their turns. */
   private final EmbeddedChannel first = call("first");
 
   @Test
-  void theNewestIsGreetedFirstAndOnlyOneInATurn() {
+  void theNewestAreGreetedFirstAndOnlyAsManyAsFitInATurn() {
     call("second");
     call("third");
 
     nextTurn();
-    assertThat(greeted).containsExactly("third");
-    nextTurn();
+    assertThat(greeted).containsExactly("third", "second");
+
     nextTurn();
     assertThat(greeted).containsExactly("third", "second", "first");
   }
@@ -69,6 +70,7 @@ class HellosTest {
               @Override
               protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
                 greeted.add(bytes.toString(UTF_8));
+                nowNanos += Hellos.TURN_NANOS / 2;
               }
             });
     channel.freezeTime();
