@@ -1,18 +1,23 @@
 package io.ringstream.net;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.config.Member;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Node 0's network, in which each request waits until a test replies to it. */
 public final class ManualPeers implements Peers {
-  private record Call(Request<?> request, CompletableFuture<Object> reply) {}
+  private record Call(Request<?> request, long timeoutMillis, CompletableFuture<Object> reply) {}
 
   private final List<Call> waiting = new ArrayList<>();
+  private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
 
   /** The requests of that type that have had no reply, oldest first. */
   public <Q> List<Q> waiting(Class<Q> type) {
@@ -21,13 +26,25 @@ public final class ManualPeers implements Peers {
 
   /** Replies to the oldest such request. There must be one. */
   public <R, Q extends Request<R>> void reply(Class<Q> type, Predicate<Q> which, R reply) {
-    Call call =
-        waiting.stream()
-            .filter(it -> type.isInstance(it.request()) && which.test(type.cast(it.request())))
-            .findFirst()
-            .orElseThrow(() -> new AssertionError("No such request among " + waiting));
+    Call call = oldest(type, which);
     waiting.remove(call);
     call.reply().complete(reply);
+  }
+
+  public void fail(Class<?> type, PeerFailure failure) {
+    Call call = oldest(type, _ -> true);
+    waiting.remove(call);
+    call.reply().completeExceptionally(failure);
+  }
+
+  public long timeoutMillis(Class<?> type) {
+    return oldest(type, _ -> true).timeoutMillis();
+  }
+
+  /** A request to node 0, which must serve its type. */
+  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+  public <R> CompletableFuture<R> ask(Request<R> request) {
+    return (CompletableFuture<R>) requireNonNull(handlers.get(request.getClass())).apply(request);
   }
 
   @Override
@@ -38,15 +55,24 @@ public final class ManualPeers implements Peers {
   @Override
   @SuppressWarnings("unchecked") // Only a request's own type of reply is ever given.
   public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
-    var call = new Call(request, new CompletableFuture<>());
+    var call = new Call(request, timeoutMillis, new CompletableFuture<>());
     waiting.add(call);
     return (CompletableFuture<R>) call.reply();
   }
 
   @Override
   public <R, Q extends Request<R>> void serve(
-      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    handlers.put(type, request -> handler.apply(type.cast(request)));
+  }
 
   @Override
   public void meet(Collection<Member> members) {}
+
+  private <Q> Call oldest(Class<Q> type, Predicate<Q> which) {
+    return waiting.stream()
+        .filter(it -> type.isInstance(it.request()) && which.test(type.cast(it.request())))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("No such request among " + waiting));
+  }
 }
