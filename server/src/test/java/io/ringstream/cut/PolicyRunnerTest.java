@@ -75,6 +75,17 @@ class PolicyRunnerTest {
         .isEmpty();
   }
 
+  @Test
+  void aPolicyThatIsRefusedRestsForAMinuteBeforeItSurveysAgain() {
+    run(0, 0);
+    survey(new long[100]);
+
+    loop.runFor(59_000);
+    assertThat(peers.waiting(Read.class)).isEmpty();
+    loop.runFor(2_000);
+    assertThat(peers.waiting(Read.class)).hasSize(1);
+  }
+
   private void run(int failures, int beforeThePolicy) {
     var policy =
         new StandingPolicy(
@@ -94,12 +105,15 @@ class PolicyRunnerTest {
   }
 
   private String nextCut() {
+    survey(LongStream.rangeClosed(1, 100).toArray());
+    return peers.waiting(Place.class).getFirst().terms().predicate();
+  }
+
+  private void survey(long[] times) {
     peers.reply(Read.class, _ -> true, new Present(9, new long[] {100}, 1));
     loop.runFor(0);
-    long[] times = LongStream.rangeClosed(1, 100).toArray();
     peers.reply(Survey.class, _ -> true, new Surveyed(100, 0, true, times));
     loop.runFor(0);
-    return peers.waiting(Place.class).getFirst().terms().predicate();
   }
 
   private static Status full() {
