@@ -165,6 +165,23 @@ class TcpPeersTest {
   }
 
   @Test
+  void aNameThatIsSlowToLookUpHoldsUpNoOtherNode() throws Exception {
+    start("ours").serve(Echo.class, CompletableFuture::completedFuture);
+    TcpPeers caller = start("ours");
+    caller.meet(List.of(new Member(7, SlowNames.HOST, 0, 1)));
+    CompletableFuture<Echo> stuck = caller.call(7, echo(0), FOR_EVER_MILLIS);
+    try {
+      SlowNames.ASKED.get(1, TimeUnit.MINUTES);
+
+      assertThat(caller.call(0, echo(1), FOR_EVER_MILLIS).get(1, TimeUnit.MINUTES).number())
+          .isOne();
+    } finally {
+      SlowNames.LET_GO.complete(null);
+    }
+    assertThat(kindOf(stuck)).isEqualTo(PeerFailure.Kind.DECLINED);
+  }
+
+  @Test
   void aNodeOfAnotherClusterIsNotServed() {
     start("ours").serve(Echo.class, CompletableFuture::completedFuture);
     assertThat(kindOf(start("theirs").call(0, echo(0), FOR_EVER_MILLIS)))
