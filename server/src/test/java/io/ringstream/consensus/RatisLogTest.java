@@ -1,12 +1,16 @@
 package io.ringstream.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.consensus.RaftMessages.AppendErasure;
+import io.ringstream.disk.Durably;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
+import io.ringstream.net.PeerFailure;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -87,6 +91,23 @@ class RatisLogTest {
     LogFiles.checkEntries(empty);
 
     assertThat(empty).exists();
+  }
+
+  /** A peer's call syncs the folder last of all, and a test has no way to hold it just before. */
+  @Test
+  void aCallThatOutlastsItsLogIsInDoubtAndIsNotTakenForAFailedDisk()
+      throws ReflectiveOperationException {
+    Field field = RatisLog.class.getDeclaredField("machine");
+    field.setAccessible(true);
+    var machine = (RatisMachine<?>) field.get(log);
+
+    log.close();
+    Durably.deleteTree(folder);
+
+    assertThatThrownBy(machine::syncLogFolder)
+        .isInstanceOfSatisfying(
+            PeerFailure.class,
+            failure -> assertThat(failure.kind()).isEqualTo(PeerFailure.Kind.UNKNOWN));
   }
 
   private void append(int entries, int bytes) {
