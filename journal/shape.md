@@ -62,3 +62,7 @@ A path through many long sets was worse. Each round walked every gap to the limi
 the answer alone. With 600 chains of 1,000 in one stage, joined end to end in the next, the first 1,000 links got 503
 three times of three, and held the ring for 4 s each time. Now the nth gap gets an nth of a longest answer in each
 round, and the same question takes 0.5 to 1 s (three pinned nodes of 1 GB; 3 s as the first after a restart).
+
+A page of members used to hold both names of each link until the last shard had answered. Sixteen pages of 10,000 names
+of 512 bytes, on a 1 GB node that was also taking links while another was paused, left 339 MB of its 359 alive after a full collection, and
+half of them got 503. With the other name let go on arrival, it is 200 MB, and all 64 were answered.

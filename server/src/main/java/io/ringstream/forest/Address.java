@@ -28,7 +28,7 @@ public final class Address {
     return address & ((1L << POSITION_BITS) - 1);
   }
 
-  static long dstOf(long link) {
+  public static long dstOf(long link) {
     return link | DST;
   }
 

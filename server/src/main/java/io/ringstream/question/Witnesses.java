@@ -27,12 +27,14 @@ import io.ringstream.shard.ShardMessages.Fetch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** The stages and shards that hold the evidence for one answer. */
 record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vantage) {
@@ -73,16 +75,30 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
 
   /** The links at those addresses, in the same order, with their tags as of that watermark. */
   CompletableFuture<List<Link>> links(List<Long> addresses, long watermark) {
-    return fetchAll(addresses, true, watermark);
+    return fetchAll(addresses, true, watermark, (_, link) -> link);
   }
 
-  /** Like {@link #links}, for when only the names at their ends are wanted. */
+  /**
+   * Like {@link #links}, for when only the names at those ends are wanted. The other names are let
+   * go as they arrive: full pages of long ones that wait for a slow shard would fill the heap.
+   */
   CompletableFuture<List<Link>> bareLinks(List<Long> addresses) {
-    return fetchAll(addresses, false, vantage.watermark());
+    var ends = new HashSet<>(addresses);
+    return fetchAll(
+        addresses,
+        false,
+        vantage.watermark(),
+        (at, link) ->
+            new Link(
+                ends.contains(at) ? link.src() : "",
+                ends.contains(Address.dstOf(at)) ? link.dst() : "",
+                link.time(),
+                "",
+                List.of()));
   }
 
   private CompletableFuture<List<Link>> fetchAll(
-      List<Long> addresses, boolean whole, long watermark) {
+      List<Long> addresses, boolean whole, long watermark, BiFunction<Long, Link, Link> keep) {
     var positionsByShard = new TreeMap<Integer, TreeSet<Long>>();
     for (long address : addresses) {
       positionsByShard
@@ -95,22 +111,24 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
           for (List<Long> some : Iterables.partition(positions, Fetch.MAX_LINKS)) {
             fetches.add(
                 fetch(
-                    new Fetch(
-                        shard, Longs.toArray(some), whole, watermark, vantage.planVersion())));
+                    new Fetch(shard, Longs.toArray(some), whole, watermark, vantage.planVersion()),
+                    keep));
           }
         });
     return Futures.all(fetches).thenApply(fetched -> inOrder(addresses, fetched));
   }
 
   /** Some of one shard's links, by their addresses. */
-  private CompletableFuture<Map<Long, Link>> fetch(Fetch request) {
+  private CompletableFuture<Map<Long, Link>> fetch(
+      Fetch request, BiFunction<Long, Link, Link> keep) {
     long[] positions = request.positions();
     return askShard(request.shard(), request)
         .thenApply(
             fetched -> {
               var links = new HashMap<Long, Link>();
               for (int i = 0; i < positions.length; i++) {
-                links.put(Address.of(request.shard(), positions[i]), fetched.links().get(i));
+                long address = Address.of(request.shard(), positions[i]);
+                links.put(address, keep.apply(address, fetched.links().get(i)));
               }
               return links;
             });

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
+import io.ringstream.forest.Address;
 import io.ringstream.forest.Census;
 import java.io.IOException;
 import java.time.Instant;
@@ -197,6 +198,17 @@ class ShapeTest {
       assertThat(path.links()).isEqualTo(chain.subList(0, 1_000));
       assertThat(path.truncated()).isTrue();
       assertThat(ring.hopsWalked()).isLessThan(5_000);
+    }
+  }
+
+  @Example
+  void aPageHoldsOnlyTheNamesThatItLists() throws IOException {
+    try (var ring = new TinyRing(9, List.of(link(1, 2), link(2, 3), link(4, 2)), List.of())) {
+      List<Long> members = List.of(0L, Address.dstOf(0), Address.dstOf(1), 2L);
+
+      assertThat(ring.await(ring.witnesses().bareLinks(members)))
+          .extracting(link -> link.src() + "-" + link.dst())
+          .containsExactly("e1-e2", "e1-e2", "-e3", "e4-");
     }
   }
 
