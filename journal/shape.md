@@ -56,7 +56,7 @@ much load; `8db3238` has that walk) the scattered chain took 1770 and 3204 ms, a
 walk went along the whole chain, in no order in memory, without yielding. Now a path is split at the join that
 first put its ends together (`67841c8`), which about halves such a chain each time. Only where that goes 256 deep,
 as in a chain that grew at one end, are neighbours followed. A chain whose blocks came scattered but were joined
-from one end would still be slow.
+from one end is still slow: with five million blocks, one path held its stage for up to 2.9 s.
 
 A path through many long sets was worse. Each round walked every gap to the limit, though the first might fill
 the answer alone. With 600 chains of 1,000 in one stage, joined end to end in the next, the first 1,000 links got 503
