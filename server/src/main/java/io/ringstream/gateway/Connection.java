@@ -1,5 +1,10 @@
 package io.ringstream.gateway;
 
+import static io.netty.handler.codec.ByteToMessageDecoder.MERGE_CUMULATOR;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,10 +28,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Connections all;
   private final Channel channel;
+  private ByteBuf undecoded = Unpooled.EMPTY_BUFFER;
   private @Nullable Exchange arriving;
   private int unwrittenReplies;
   private int ticksLeft = IDLE_TICKS;
   private long handshakeMillis;
+  private int ticksSinceHandshake;
   private boolean readWasUnderstood;
   private boolean closing;
 
@@ -50,6 +57,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!readWasUnderstood && isOpen() && all.markBulkyHead(this) && unwrittenReplies == 0) {
       allow(HEAD_TICKS);
     }
+    all.noteRemnant(this, undecoded.isReadable() && isOpen());
+  }
+
+  /**
+   * Gathers the HTTP decoder's input, so as to see what it leaves unread. A slice has positions of
+   * its own, which can still be asked for once the buffer has gone back to its pool.
+   */
+  ByteBuf gather(ByteBufAllocator allocator, ByteBuf earlier, ByteBuf read) {
+    undecoded = MERGE_CUMULATOR.cumulate(allocator, earlier, read).slice();
+    return undecoded;
   }
 
   @Override
@@ -62,11 +79,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void greetedAfter(Duration handshake) {
     handshakeMillis = handshake.toMillis();
+    ticksSinceHandshake = 0;
   }
 
-  /** The first request has waited for the handshake, and no later one has. */
+  /** Only the first request has waited for the handshake, and only if it follows at once. */
   long takeHandshakeMillis() {
-    long millis = handshakeMillis;
+    long millis = ticksSinceHandshake > 1 ? 0 : handshakeMillis;
     handshakeMillis = 0;
     return millis;
   }
@@ -107,6 +125,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void tick() {
+    ticksSinceHandshake++;
     if (arriving != null && !closing) {
       arriving.tick();
     } else if (--ticksLeft <= 0) {

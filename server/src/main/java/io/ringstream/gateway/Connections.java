@@ -1,6 +1,7 @@
 package io.ringstream.gateway;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.ringstream.net.Tls;
 import io.vertx.core.http.HttpConnection;
@@ -26,6 +27,12 @@ final class Connections {
   private static final int MAX_BULKY_HEADS = 128;
 
   /**
+   * A read that ends in the middle of a line, be it a chunk's size or the start of the next
+   * request, stays in direct memory until the rest has come. Here too the oldest is hung up on.
+   */
+  static final int MAX_REMNANTS = 128;
+
+  /**
    * A handshake holds buffers and half-made keys, and anyone may begin one. The oldest gives way.
    */
   private static final int MAX_HANDSHAKES = 512;
@@ -37,6 +44,7 @@ final class Connections {
   private final Map<HttpConnection, Connection> open = new HashMap<>();
   private final SequencedSet<Connection> idle = new LinkedHashSet<>();
   private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
+  private final SequencedSet<Connection> remnants = new LinkedHashSet<>();
 
   private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
   private final Hellos hellos = new Hellos(System::nanoTime);
@@ -55,6 +63,7 @@ final class Connections {
   void accept(HttpConnection http) {
     Channel channel = ((ConnectionBase) http).channel();
     Connection connection = new Connection(this, channel);
+    channel.pipeline().get(HttpRequestDecoder.class).setCumulator(connection::gather);
     if (tls != null) {
       shakeHands(connection, tls.acceptClient(channel));
       channel.pipeline().addFirst(hellos.newHandler());
@@ -117,6 +126,14 @@ final class Connections {
     bulkyHeads.remove(connection);
   }
 
+  void noteRemnant(Connection connection, boolean hasOne) {
+    if (!hasOne) {
+      remnants.remove(connection);
+    } else if (remnants.add(connection) && remnants.size() > MAX_REMNANTS) {
+      remnants.removeFirst().close();
+    }
+  }
+
   /**
    * Hoarding sockets must lock nobody out, whether they are idle or dribble their bodies. So a
    * token that keeps half of them busy loses its oldest; and otherwise the longest idle makes way.
@@ -147,6 +164,7 @@ final class Connections {
   private void forget(HttpConnection http, Connection connection) {
     unmarkArriving(connection);
     open.remove(http);
+    remnants.remove(connection);
     idle.remove(connection);
     bulkyHeads.remove(connection);
   }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadOverHttpTest extends GatewayFixture {
   private static final int ROOM = 1 << 20;
@@ -90,6 +92,23 @@ class OverloadOverHttpTest extends GatewayFixture {
       connect().write("GET /v1/summ");
     }
     assertThat(first.isHungUpOn()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Transfer-Encoding: chunked\r\n\r\n1", "Content-Length: 0\r\n\r\nGET"})
+  void halfLinesBehindAWholeHeadCannotPileUp(String rest) throws Exception {
+    start();
+    Wire finished = connect().write("POST /nothing HTTP/1.1\r\nContent-Length: 0\r\n\r\nGET");
+    assertThat(finished.read().status()).isEqualTo(404);
+    assertThat(finished.write(" /nothing HTTP/1.1\r\n\r\n").read().status()).isEqualTo(404);
+    List<Wire> unfinished = new ArrayList<>();
+    while (unfinished.size() <= Connections.MAX_REMNANTS) {
+      unfinished.add(connect().write("POST /nothing HTTP/1.1\r\n" + rest));
+      assertThat(unfinished.getLast().read().status()).isEqualTo(404);
+    }
+
+    assertThat(unfinished.getFirst().isHungUpOn()).isTrue();
+    assertThat(finished.get("/v1/summary").status()).isEqualTo(200);
   }
 
   @Test
