@@ -143,7 +143,7 @@ class AccessIT {
     Await.until(
         "the refusal to be logged",
         () -> cluster.log(0),
-        text -> text.contains("Empty client certificate chain"));
+        text -> text.contains("PEER_DID_NOT_RETURN_A_CERTIFICATE"));
   }
 
   private static Reply send(Endpoint node, String secret, Request request) {

@@ -1,5 +1,6 @@
 package io.ringstream.net;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -100,10 +101,13 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException) && COMPLAINTS.tryAcquire()) {
+      // Why a certificate was refused is said only by the innermost exception.
       LOG.warn(
           "Closing the connection with {}: {}",
           context.channel().remoteAddress(),
-          cause instanceof IllegalArgumentException ? cause.getMessage() : cause.toString());
+          cause instanceof IllegalArgumentException
+              ? cause.getMessage()
+              : Throwables.getRootCause(cause).toString());
     }
     context.close();
   }

@@ -24,8 +24,10 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class Tls {
   private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
   private static final Duration WARN_BEFORE_EXPIRY = Duration.ofDays(60);
   private static final int CACHED_SESSIONS = 256;
+  private static final int MAX_CURVE_BITS = 384;
 
   /** A record that has not all arrived pins the read that brought its start. */
   private static final int CLIENT_READ_BYTES = 16 << 10;
@@ -52,23 +55,26 @@ public final class Tls {
   private final SslContext toCallingPeers;
   private final SslContext toCalledPeers;
 
-  private Tls(Security.Pem pem) throws SSLException {
+  private Tls(Security.Pem pem, SslProvider provider) throws SSLException {
     File certificate = pem.certificate().toFile();
     File key = pem.key().toFile();
     File authority = pem.authority().toFile();
     toClients =
         build(
+            provider,
             SslContextBuilder.forServer(certificate, key)
                 .trustManager(authority)
                 .protocols("TLSv1.3", "TLSv1.2"));
     toCallingPeers =
         build(
+            provider,
             SslContextBuilder.forServer(certificate, key)
                 .trustManager(authority)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols("TLSv1.3"));
     toCalledPeers =
         build(
+            provider,
             SslContextBuilder.forClient()
                 .keyManager(certificate, key)
                 .trustManager(authority)
@@ -88,13 +94,9 @@ public final class Tls {
       return null;
     }
     try {
-      requireCurrent(pem.certificate());
-      if (!OpenSsl.isAvailable()) {
-        LOG.warn(
-            "BoringSSL did not load ({}), so new connections will be slow: see SECURITY.md.",
-            OpenSsl.unavailabilityCause().getMessage());
-      }
-      return new Tls(pem);
+      List<X509Certificate> chain = readChain(pem.certificate());
+      requireCurrent(pem.certificate(), chain.getFirst());
+      return new Tls(pem, providerFor(chain));
     } catch (IOException | CertificateException | IllegalArgumentException unusable) {
       throw new StartFailure(
           "Cannot use the files for TLS (%s): check tls-certificate, tls-key and tls-ca."
@@ -144,27 +146,48 @@ public final class Tls {
     }
   }
 
-  /** The JDK's handshake costs several times as much, and far more before it has been compiled. */
-  private static SslContext build(SslContextBuilder builder) throws SSLException {
-    return builder
-        .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
-        .sessionCacheSize(CACHED_SESSIONS)
-        .build();
+  private static SslContext build(SslProvider provider, SslContextBuilder builder)
+      throws SSLException {
+    return builder.sslProvider(provider).sessionCacheSize(CACHED_SESSIONS).build();
   }
 
-  private static void requireCurrent(Path file) throws IOException, CertificateException {
+  /** The JDK's handshake costs several times as much, and far more before it has been compiled. */
+  private static SslProvider providerFor(List<X509Certificate> chain) {
+    String obstacle;
+    if (!OpenSsl.isAvailable()) {
+      obstacle = "did not load (" + OpenSsl.unavailabilityCause().getMessage() + ")";
+    } else if (chain.getFirst().getPublicKey() instanceof ECKey key
+        && key.getParams().getOrder().bitLength() > MAX_CURVE_BITS) {
+      obstacle = "takes no P-521 key from a peer";
+    } else if (chain.stream().anyMatch(link -> link.getSigAlgName().startsWith("Ed"))) {
+      obstacle = "takes no certificate that was signed with EdDSA";
+    } else {
+      return SslProvider.OPENSSL_REFCNT;
+    }
+    LOG.warn("BoringSSL {}, so new connections will be slow: see SECURITY.md.", obstacle);
+    return SslProvider.JDK;
+  }
+
+  private static List<X509Certificate> readChain(Path file)
+      throws IOException, CertificateException {
     try (InputStream pem = Files.newInputStream(file)) {
-      var certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-      Instant expiry = certificate.getNotAfter().toInstant();
-      String advice = "renew it with \"ringstream init --renew\".";
-      if (expiry.isBefore(Instant.now())) {
-        throw new StartFailure(
-            "The certificate %s expired at %s: %s".formatted(file, expiry, advice));
+      var chain = CertificateFactory.getInstance("X.509").generateCertificates(pem);
+      if (chain.isEmpty()) {
+        throw new CertificateException(file + " holds no certificate");
       }
-      if (expiry.isBefore(Instant.now().plus(WARN_BEFORE_EXPIRY))) {
-        LOG.warn("The certificate {} expires at {}: {}", file, expiry, advice);
-      }
+      return chain.stream().map(X509Certificate.class::cast).toList();
+    }
+  }
+
+  private static void requireCurrent(Path file, X509Certificate certificate) {
+    Instant expiry = certificate.getNotAfter().toInstant();
+    String advice = "renew it with \"ringstream init --renew\".";
+    if (expiry.isBefore(Instant.now())) {
+      throw new StartFailure(
+          "The certificate %s expired at %s: %s".formatted(file, expiry, advice));
+    }
+    if (expiry.isBefore(Instant.now().plus(WARN_BEFORE_EXPIRY))) {
+      LOG.warn("The certificate {} expires at {}: {}", file, expiry, advice);
     }
   }
 
