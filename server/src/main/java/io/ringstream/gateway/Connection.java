@@ -6,8 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Watches one client's socket, and closes it if the client wastes it. It sits in front of the HTTP
  * decoder, because nothing behind the decoder can see a head that is still unfinished.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelDuplexHandler {
   private static final int IDLE_TICKS = 120;
   private static final int HEAD_TICKS = 10;
   private static final int REPLY_TICKS = 30;
@@ -30,6 +31,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private ByteBuf undecoded = Unpooled.EMPTY_BUFFER;
   private @Nullable Exchange arriving;
+  private @Nullable ChannelPromise unflushed;
+  private int stalledFlushes;
   private int unwrittenReplies;
   private int ticksLeft = IDLE_TICKS;
   private long handshakeMillis;
@@ -67,6 +70,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   ByteBuf gather(ByteBufAllocator allocator, ByteBuf earlier, ByteBuf read) {
     undecoded = MERGE_CUMULATOR.cumulate(allocator, earlier, read).slice();
     return undecoded;
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object bytes, ChannelPromise written) {
+    unflushed = written.unvoid();
+    context.write(bytes, unflushed);
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    ChannelPromise last = unflushed;
+    unflushed = null;
+    context.flush();
+    if (last != null && !last.isDone()) {
+      stalledFlushes++;
+      last.addListener(_ -> flushEnded());
+      all.noteStalled(this, true);
+    }
   }
 
   @Override
@@ -147,6 +168,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ChannelHandlerContext front = channel.pipeline().context(this);
     if (front != null) {
       front.close();
+    }
+  }
+
+  private void flushEnded() {
+    if (--stalledFlushes == 0) {
+      all.noteStalled(this, false);
     }
   }
 

@@ -33,6 +33,12 @@ final class Connections {
   static final int MAX_REMNANTS = 128;
 
   /**
+   * What a socket will not take waits in direct memory as well. Far fewer long answers than this
+   * are admitted at once, but anyone can earn a long refusal and leave it unread.
+   */
+  static final int MAX_STALLED = 128;
+
+  /**
    * A handshake holds buffers and half-made keys, and anyone may begin one. The oldest gives way.
    */
   private static final int MAX_HANDSHAKES = 512;
@@ -45,6 +51,7 @@ final class Connections {
   private final SequencedSet<Connection> idle = new LinkedHashSet<>();
   private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
   private final SequencedSet<Connection> remnants = new LinkedHashSet<>();
+  private final SequencedSet<Connection> stalled = new LinkedHashSet<>();
 
   private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
   private final Hellos hellos = new Hellos(System::nanoTime);
@@ -127,10 +134,19 @@ final class Connections {
   }
 
   void noteRemnant(Connection connection, boolean hasOne) {
-    if (!hasOne) {
-      remnants.remove(connection);
-    } else if (remnants.add(connection) && remnants.size() > MAX_REMNANTS) {
-      remnants.removeFirst().close();
+    note(connection, hasOne, remnants, MAX_REMNANTS);
+  }
+
+  void noteStalled(Connection connection, boolean isStalled) {
+    note(connection, isStalled, stalled, MAX_STALLED);
+  }
+
+  private static void note(
+      Connection connection, boolean isOne, SequencedSet<Connection> such, int most) {
+    if (!isOne) {
+      such.remove(connection);
+    } else if (such.add(connection) && such.size() > most) {
+      such.removeFirst().close();
     }
   }
 

@@ -2,14 +2,17 @@ package io.ringstream.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionTest {
   private final Limits limits = new Limits(1 << 20, 10, 10, 1, 1000, 4500);
-  private final Connection connection =
-      new Connection(new Connections(10, null), new EmbeddedChannel());
+  private final Connections all = new Connections(1000, null);
+  private final Connection connection = new Connection(all, new EmbeddedChannel());
 
   @Test
   void onlyTheFirstRequestHasWaitedForTheHandshake() {
@@ -38,7 +41,37 @@ class ConnectionTest {
     assertThat(nextReplyMillis()).isEqualTo(450);
   }
 
+  @Test
+  void ofTooManyThatDoNotReadTheOldestIsHungUpOnButNotOneThatHasCaughtUp() {
+    var caughtUp = new Client();
+    caughtUp.writeAndFlush("more of the reply");
+    caughtUp.isReading = true;
+    caughtUp.flush();
+
+    List<Client> deaf = Stream.generate(Client::new).limit(Connections.MAX_STALLED + 1).toList();
+
+    assertThat(deaf).filteredOn(client -> !client.isOpen()).containsExactly(deaf.getFirst());
+    assertThat(caughtUp.isOpen()).isTrue();
+  }
+
   private long nextReplyMillis() {
     return limits.replyMillisAfter(connection.takeHandshakeMillis());
+  }
+
+  /** One that has been sent a reply, and whose socket takes nothing until it reads. */
+  private final class Client extends EmbeddedChannel {
+    boolean isReading;
+
+    Client() {
+      pipeline().addFirst(new Connection(all, this));
+      writeAndFlush("a reply");
+    }
+
+    @Override
+    protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
+      if (isReading) {
+        super.doWrite(unsent);
+      }
+    }
   }
 }
