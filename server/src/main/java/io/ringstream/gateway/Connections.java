@@ -22,13 +22,13 @@ final class Connections {
   /**
    * A head is bulky while it is unfinished, since it then pins a read buffer of up to 64 KiB, or
    * while it is long and waits for its body. Admission counts neither, and honest clients seldom
-   * cause either, so the oldest is hung up on when there are too many.
+   * cause either.
    */
   private static final int MAX_BULKY_HEADS = 128;
 
   /**
    * A read that ends in the middle of a line, be it a chunk's size or the start of the next
-   * request, stays in direct memory until the rest has come. Here too the oldest is hung up on.
+   * request, stays in direct memory until the rest has come.
    */
   static final int MAX_REMNANTS = 128;
 
@@ -38,9 +38,7 @@ final class Connections {
    */
   static final int MAX_STALLED = 128;
 
-  /**
-   * A handshake holds buffers and half-made keys, and anyone may begin one. The oldest gives way.
-   */
+  /** A handshake holds buffers and half-made keys, and anyone may begin one. */
   private static final int MAX_HANDSHAKES = 512;
 
   private static final int MIN_HOARD = 8;
@@ -49,11 +47,10 @@ final class Connections {
   private final @Nullable Tls tls;
   private final Map<HttpConnection, Connection> open = new HashMap<>();
   private final SequencedSet<Connection> idle = new LinkedHashSet<>();
-  private final SequencedSet<Connection> bulkyHeads = new LinkedHashSet<>();
-  private final SequencedSet<Connection> remnants = new LinkedHashSet<>();
-  private final SequencedSet<Connection> stalled = new LinkedHashSet<>();
-
-  private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
+  private final Crowd bulkyHeads = new Crowd(MAX_BULKY_HEADS);
+  private final Crowd remnants = new Crowd(MAX_REMNANTS);
+  private final Crowd stalled = new Crowd(MAX_STALLED);
+  private final Crowd handshakes = new Crowd(MAX_HANDSHAKES);
   private final Hellos hellos = new Hellos(System::nanoTime);
 
   /** Those with a request that is still arriving, by its token; under "" if it has shown none. */
@@ -122,11 +119,7 @@ final class Connections {
 
   /** Returns false if it was marked already. */
   boolean markBulkyHead(Connection connection) {
-    boolean first = bulkyHeads.add(connection);
-    if (bulkyHeads.size() > MAX_BULKY_HEADS) {
-      bulkyHeads.removeFirst().close();
-    }
-    return first;
+    return bulkyHeads.add(connection);
   }
 
   void unmarkBulkyHead(Connection connection) {
@@ -134,20 +127,11 @@ final class Connections {
   }
 
   void noteRemnant(Connection connection, boolean hasOne) {
-    note(connection, hasOne, remnants, MAX_REMNANTS);
+    remnants.set(connection, hasOne);
   }
 
   void noteStalled(Connection connection, boolean isStalled) {
-    note(connection, isStalled, stalled, MAX_STALLED);
-  }
-
-  private static void note(
-      Connection connection, boolean isOne, SequencedSet<Connection> such, int most) {
-    if (!isOne) {
-      such.remove(connection);
-    } else if (such.add(connection) && such.size() > most) {
-      such.removeFirst().close();
-    }
+    stalled.set(connection, isStalled);
   }
 
   /**
@@ -172,9 +156,6 @@ final class Connections {
               handshakes.remove(connection);
               connection.greetedAfter(Duration.ofNanos(System.nanoTime() - sinceNanos));
             });
-    if (handshakes.size() > MAX_HANDSHAKES) {
-      handshakes.removeFirst().close();
-    }
   }
 
   private void forget(HttpConnection http, Connection connection) {
