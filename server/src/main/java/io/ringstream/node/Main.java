@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import com.github.luben.zstd.util.Native;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -42,6 +43,7 @@ public final class Main {
   }
 
   private static void start(NodeConfig config) {
+    requireZstd();
     Tls tls = Tls.of(config);
     Loops loops = ThreadLoop.forNode();
     Watchdog.watch(loops.main(), new ThreadLoop("watchdog"));
@@ -61,5 +63,18 @@ public final class Main {
     Gateway.start(config, tls, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
+  }
+
+  /** Without it a node would seem well, until the first batch that is worth compressing. */
+  private static void requireZstd() {
+    try {
+      Native.load();
+    } catch (LinkageError failure) {
+      throw new StartFailure(
+          "Cannot run zstd from %s: name a folder that is not mounted noexec, with RINGSTREAM_JAVA_OPTS=-Djava.io.tmpdir=FOLDER. (%s)"
+              .formatted(
+                  System.getProperty("java.io.tmpdir"),
+                  String.valueOf(failure.getMessage()).lines().findFirst().orElse("")));
+    }
   }
 }
