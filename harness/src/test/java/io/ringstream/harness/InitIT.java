@@ -59,7 +59,7 @@ class InitIT {
     Await.until(
         "the stranger to be refused",
         () -> Io.get(() -> Files.readString(dir.resolve("node-0/log"))),
-        log -> log.contains("SSLHandshakeException"));
+        log -> log.contains("TLS failed") && log.contains("PEER_DID_NOT_RETURN_A_CERTIFICATE"));
     assertThat(asAdmin("nodes").output()).contains(host(2)).doesNotContain(host(4));
   }
 

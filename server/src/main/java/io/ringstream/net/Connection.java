@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,15 +102,23 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException) && COMPLAINTS.tryAcquire()) {
-      // Why a certificate was refused is said only by the innermost exception.
       LOG.warn(
           "Closing the connection with {}: {}",
           context.channel().remoteAddress(),
-          cause instanceof IllegalArgumentException
-              ? cause.getMessage()
-              : Throwables.getRootCause(cause).toString());
+          reasonFor(cause));
     }
     context.close();
+  }
+
+  private static String reasonFor(Throwable failure) {
+    if (failure.getCause() instanceof SSLException) {
+      // Why a certificate was refused is said only by the innermost exception.
+      return "TLS failed (%s): check both nodes' certificates and clocks."
+          .formatted(Throwables.getRootCause(failure).getMessage());
+    }
+    return failure instanceof IllegalArgumentException
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
   }
 
   private void drain() {
