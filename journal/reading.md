@@ -47,7 +47,16 @@ were compared with a model once more, and no answer was wrong.
   refused a plain pattern for CVE numbers, while forty small ones added up to the same trouble. A second reading, of the
   cures alone, found that and five lesser faults. Their sum is now bounded.
 
-## What follows
+## A second reading
 
-A rate of twenty in one reading means that there are more. The parts read only once, or not for this purpose, are the
-forest's data structures, the log formats and the harness.
+Twenty in one reading meant that there were more. So the forest, the log formats and the gateway's memory were read in the same way (`0956a12` has these).
+
+| Kind | Bug | Cure |
+|---|---|---|
+| **Wrong links** | A logon at a machine's own console comes from `127.0.0.1`, and that one host joined accounts across machines. | `10cf6ea` |
+| | Zeek's tables lost names with a control byte, and Suricata's grouped answers their IPv6 addresses. | `16a43ca`, `15c03e8` |
+| **No bound, and no token needed** | Two thousand connections that each sent half a line, or left a long 404 unread, used up direct memory. The node stopped answering. | `21d20ee`, `76825eb` |
+| **No bound** | A path through many long sets held the ring for 4 s. Sixteen pages of long names nearly filled the heap. | `229fc94`, `9776367` |
+| **A bad start** | With `/tmp` mounted `noexec`, a node seemed well but refused every batch that was worth compressing. | `897f3eb` |
+
+The forest gave no wrong answer. [One slow walk](shape.md#what-the-benchmark-found) is not cured. The harness has still not been read in this way.

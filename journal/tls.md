@@ -3,12 +3,12 @@
 **The problem.** Links, tokens and Raft's messages cross a network that an intruder may be on, and a
 node has one core and 64 MB of direct memory.
 
-**Chosen.** The JDK's own TLS, through Netty's handler, on both ports. All traffic between nodes
+**Chosen.** Netty's handler on both ports: at first with the JDK's own TLS, and [now with BoringSSL](#cheaper-handshakes). All traffic between nodes
 shares one transport, so one handler covers Raft and the ring. The gateway adds the handler itself
 and does not leave it to Vert.x, so that its limits on connections hold from before the handshake.
 Half-arrived records are kept on the heap, where slow senders cannot use up direct memory.
 
-**The cost.** `bin/bench --nodes 3 --rate 50k --warm-up 30 --duration 25 --analysts 10`, without and
+**The cost of the JDK's.** `bin/bench --nodes 3 --rate 50k --warm-up 30 --duration 25 --analysts 10`, without and
 with `--tls`. One run each, at the same time, on a busy shared machine, with JVMs that were still
 warming up. So only the difference means something, and it is rough.
 
@@ -17,7 +17,7 @@ warming up. So only the difference means something, and it is rough.
 | Plain | 35.5 µs | 188 ms | 454 MiB |
 | TLS | 38.1 µs | 215 ms | 479 MiB |
 
-That is 7% more CPU. BoringSSL was not tried: it would add a native library, and memory that the
+That is 7% more CPU. BoringSSL was not tried then: it would add a native library, and memory that the
 budget cannot count. An idle TLS connection holds 8.6 KB of heap (measured with 1,000 of them). Each
 is allowed 40 KB, for records that have half arrived; a first guess of 48 left a 2 GB node short of 2,500.
 
@@ -34,8 +34,8 @@ again, about 150 times a second a node. Five nodes finished almost none in time 
 well as soon as the client stopped (`9f1236b`). They greeted callers in order of arrival, so all their work went to
 clients that had left. The limit of 512 handshakes bounded the memory, and I had taken that for the whole problem.
 
-`gateway.Hellos` now holds each client's first bytes, and lets one handshake begin at a time, the newest first. It
-then rests as long as that took, in which the loop serves open connections and learns who has hung up (`f418c88`).
+`gateway.Hellos` holds each client's first bytes. At `f418c88` it let one handshake begin at a time, the newest first, and
+then rested as long as that took, in which the loop served open connections and learnt who had hung up.
 
 | 300 such calls a second to a cold node on a shared core | Done in time, a second, in each 5 s |
 |---|---|
@@ -43,8 +43,66 @@ then rests as long as that took, in which the loop serves open connections and l
 | Newest first | 22, 53, 48, 61, 65, 63 |
 
 One run each, side by side. The cost is a millisecond on every handshake, and half the best rate of an otherwise idle
-node. A native TLS library would make each handshake cheaper but not end the storm, and was not tried.
+node. A native TLS library would make each handshake cheaper but not end the storm, and was not tried yet.
 
-**The storm ends, but handshakes still wait.** The next check counted the time to connect, and found
-[hundreds of replies later than five seconds](../docs/promises.md#for-the-release), nearly all for that. Hanging up on whoever has waited a second
-would satisfy a stopwatch, and give those clients no reply at all, so it was not built. Cheaper handshakes are what is left to try.
+## Cheaper handshakes
+
+The storm ended, but handshakes still waited. The next check counted the time to connect, and found 13,506 replies later than
+the promised five seconds, nearly all for that (`ce3f8a9`). Hanging up on whoever has waited a second would satisfy a stopwatch,
+and give those clients no reply at all, so it was not built.
+
+Four hundred clients called one pinned node at once, and each asked one question. The cells count those that had no reply in
+5 s, in three runs, with the four versions side by side. A *turn* greets as many clients as fit in 20 ms.
+
+| | Just started | Flooded with links | Idle | CPU for the 400 when idle, s |
+|---|---|---|---|---|
+| JDK, one at a time (`ce3f8a9`) | 357, 346, 340 | 327, 289, 328 | 218, 193, 208 | 6.8 to 7.7 |
+| JDK, in turns | 358, 354, 358 | 288, 285, 260 | 222, 226, 161 | 5.8 to 8.2 |
+| BoringSSL, one at a time (`6f777b1`) | 0, 35, 139 | 0, 0, 0 | 0, 0, 0 | 0.8 to 1.1 |
+| **BoringSSL, in turns** | 0, 145, 0 | 0, 0, 0 | 0, 0, 0 | 0.6 to 1.2 |
+
+Turns matter only to a busy loop: in the flood, the slowest reply took 0.9 to 1.3 s with them and 2.0 to 3.0 without.
+**The table flatters BoringSSL.** These clients offered the curve P-384 first. The JDK accepts it, while BoringSSL asks for
+a second hello with a cheaper curve, which `Hellos` does not pace. Clients that offer X25519 first were not timed.
+
+The handshake's time now also comes off the first request's patience (`8ef05bb`). Before, 2 s of handshake and an orderly refusal after
+3.5 s made a late reply.
+
+**What it costs.** A native library; and keys that only the JDK takes, for which a node falls back to it. The memory that we had feared is
+5.7 KB a connection outside the heap, as long as BoringSSL is handed only whole records. After 100,000 connections, many of them
+broken off, resident memory was level. The cost of a link over TLS was not measured again.
+
+## A node that has just started
+
+With that, eight one-core machines had no late reply from a node older than 20 s, but still 1,105 and 1,529 from younger ones (`f71f177`). A cold JVM
+has some ten seconds of work for its core, and the gateway's loop is one thread of many that want it.
+
+Three pinned nodes were started three times, under clients that went on calling whatever they were told. Only rows in one block compare.
+
+| Requests a second | Option | Late replies | First fresh answer, s |
+|---|---|---|---|
+| 400 | As it was | 0, 0, 0 | 8.5, 12.3, 11.9 |
+| | Open the port only when the node is ready | **190, 301**, 0 | 8.9, 11.4, 10.2 |
+| 400, on cores shared with the rival, twice | As it was | 560 to 1,175 | 20 to over 25 |
+| | `Hellos` rests only 1 ms | 625 to 1,140 | 19 to over 25 |
+| The same | As it was | 618 to 742 | 25 to 28 |
+| | An archive of classes, of 47 MB | 532 to 927 | 15 to 25 |
+| 1,200 | As it was (`897f3eb`) | 243, 754, 412 | 11.3, 12.8, 16.7 |
+| | The gateway's loop at niceness -3 | 132, 490, 430 | 12.5, 19.0, 16.5 |
+| | At -5 | 0, 20, 382 | 13.1, 18.3, 19.7 |
+| | At -10, set from outside | 0, 0, 0 | 17.5, 22.7, 22.8 |
+| | **At -10, set by the node, for 30 s** (`b13c1f4`) | 0, 0, 0 | 12.7, 19.6, 18.4 |
+
+**This is a trade.** Time spent on refusals is not spent on recovering, so under such a crowd the first fresh answer comes 1 to 10 s later.
+The five seconds are promised and the speed of a restart is not, so the refusals won. After half a minute the loop steps back, or
+a flood of requests without a token could starve the ring for good. It takes a privilege, which the service's unit
+grants; without it a node behaves as before. Lowering all other threads instead would need none, but cannot be undone, and would
+put the node behind everything else on its machine.
+
+The options that lost were a line or a flag each, and were not committed.
+
+## Wrong guesses
+
+- That the 7% told the cost of TLS. It was measured on connections that stayed open.
+- That a closed port would spare a starting node. The gateway was then cold at the very moment that the ring was busiest.
+- That loading classes was what made replies late. An archive brought the first answer sooner, and as many replies were late.

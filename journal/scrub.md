@@ -1,0 +1,36 @@
+# Scrubbing a log that is being written
+
+## The problem
+
+In four runs of five, the independent check saw a node call a sound log damaged and write it anew (`ce3f8a9`). No harm was seen, and
+it looked like noise. Every such line named the open file.
+
+Ratis fills the end of that file with zeros, and writes entries over them. A reader that has seen the zeros and then meets a new
+entry finds bytes after the end, or half an entry. A file can also be renamed or trimmed between being listed and being opened.
+
+| Option | Verdict |
+|---|---|
+| Leave out the open file | A quiet log may have no other for months. |
+| Read again, and believe only a second failure | Not built. On one core, the writer can be stopped in mid-entry for both readings. |
+| **Ask the log which entries it was writing** | Chosen (`d8d59a6`). An entry that was on disk before the reading began must be readable, and so must the zeros if nothing was appended. |
+
+## What the test found
+
+The test scrubs in a loop while a thousand entries are appended. With the cure in place, its first run failed in another way: the log's
+writer had died, because the file that it had just created was gone.
+
+**The scrub had deleted it.** To learn the range in a file's name, it called Ratis's `matchLogSegment`, which also deletes an open
+file that is empty; and a new one is, for a moment. By Ratis's code, with other timing the member would have gone on acknowledging entries into a file without
+a name, until the next file was due. So a link could have had one copy fewer than promised. No run had shown that. Ratis is now given a made-up name.
+
+Each of the three cures has a test that fails without it, in `RatisLogTest`.
+
+## Wrong guesses
+
+- That a false alarm which does no harm can wait. The race behind it had a sibling that did.
+- That a method named for matching only matches. Its documentation says otherwise.
+
+## Limits
+
+The scrub does not notice an open file that is cut short, until more is written to it. A restart does no harm then, since
+[no member trusts its own disk](old-disks.md). A follower that drops entries during a scrub may still write a sound log anew.
