@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A node's folder: locked, known to be this node's own, and watched for space. */
@@ -24,6 +25,7 @@ final class DataFolder {
 
   private static final long MEASURE_EVERY_MILLIS = 500;
   private static final long MIN_RESERVE_BYTES = 128 * MemoryBudget.MIB;
+  private static final Vitals.Disk UNMEASURED = new Vitals.Disk(0, false);
 
   private final NodeConfig config;
 
@@ -31,7 +33,7 @@ final class DataFolder {
   @SuppressWarnings("UnusedVariable")
   private final FileLock lock;
 
-  private volatile Vitals.Disk disk = new Vitals.Disk(0, false);
+  private volatile Vitals.Disk disk = UNMEASURED;
 
   DataFolder(NodeConfig config, Loop upkeep) {
     this.config = config;
@@ -62,7 +64,7 @@ final class DataFolder {
               + failure.getMessage()
               + "): mend that, or empty it.");
     }
-    upkeep.every(MEASURE_EVERY_MILLIS, this::measure);
+    upkeep.every(MEASURE_EVERY_MILLIS, () -> disk = measure(data.toFile(), config));
   }
 
   Vitals.Disk disk() {
@@ -88,16 +90,18 @@ final class DataFolder {
     }
   }
 
-  /** The reserve is what a cut needs: the journals of a second generation, and a segment or two. */
-  private void measure() {
-    // Unlike a FileStore, this needs no table of mounts, which a chroot lacks.
-    File folder = config.data().toFile();
-    long free = folder.getUsableSpace();
-    long unallocated = folder.getFreeSpace();
-    long size = folder.getTotalSpace();
+  /**
+   * The reserve is what a cut needs: the journals of a second generation, and a segment or two.
+   * Unlike a FileStore, a File needs no table of mounts, which a chroot lacks.
+   */
+  static Vitals.Disk measure(File folder, NodeConfig config) {
+    long size = askAgainIfZero(folder::getTotalSpace);
     if (size == 0) {
-      requireWorkingDisk();
+      requireWorkingDisk(config.data());
+      return UNMEASURED;
     }
+    long free = askAgainIfZero(folder::getUsableSpace);
+    long unallocated = askAgainIfZero(folder::getFreeSpace);
     // As df has it: blocks that the file system holds back count as neither used nor free.
     long total = Math.max(1, size - unallocated + free);
     if (config.diskLimitBytes() < total) {
@@ -105,13 +109,19 @@ final class DataFolder {
       free = Math.min(free, total - usedBytes(folder));
     }
     long reserve = Math.min(total / 4, MIN_RESERVE_BYTES + 3 * config.budget().forestBytes());
-    disk = new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < reserve);
+    return new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < reserve);
+  }
+
+  /** A File gives 0 if it fails, and a disk that passed for full could set off aging. */
+  private static long askAgainIfZero(LongSupplier bytes) {
+    long first = bytes.getAsLong();
+    return first == 0 ? bytes.getAsLong() : first;
   }
 
   /** A size of 0 stands for any failure, but some file systems truly give none. */
-  private void requireWorkingDisk() {
+  private static void requireWorkingDisk(Path data) {
     try {
-      Files.getFileStore(config.data()).getTotalSpace();
+      Files.getFileStore(data).getTotalSpace();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.config.Configs;
+import io.ringstream.control.Vitals;
 import io.ringstream.disk.Durably;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.plan.Plans;
+import java.io.File;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
   @Test
@@ -26,5 +30,45 @@ class DataFolderTest {
     Durably.deleteTree(data);
 
     assertThatThrownBy(() -> loop.runFor(1_000)).isInstanceOf(UncheckedIOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneFailedReadingDoesNotMakeADiskFuller(int failing, @TempDir Path data) {
+    var config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
+
+    assertThat(DataFolder.measure(new HalfFull(failing), config))
+        .isEqualTo(new Vitals.Disk(0.5, false));
+  }
+
+  @SuppressWarnings("serial")
+  private static final class HalfFull extends File {
+    private static final long SIZE = 1L << 40;
+
+    private int callsBeforeFailure;
+
+    HalfFull(int callsBeforeFailure) {
+      super("half-full");
+      this.callsBeforeFailure = callsBeforeFailure;
+    }
+
+    @Override
+    public long getTotalSpace() {
+      return give(SIZE);
+    }
+
+    @Override
+    public long getFreeSpace() {
+      return give(SIZE / 2);
+    }
+
+    @Override
+    public long getUsableSpace() {
+      return give(SIZE / 2);
+    }
+
+    private long give(long bytes) {
+      return callsBeforeFailure-- == 0 ? 0 : bytes;
+    }
   }
 }
