@@ -235,7 +235,9 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       if (entriesToo) {
         RaftLog log = division().getRaftLog();
         long written = log.getFlushIndex();
-        LogFiles.checkAllEntries(folder, index -> index > written && index < log.getNextIndex());
+        // A log that has closed meanwhile would throw if it were asked.
+        LogFiles.checkAllEntries(
+            folder, index -> index > written && (!isAlive() || index < log.getNextIndex()));
       }
       return true;
     } catch (IOException | UncheckedIOException damage) {
