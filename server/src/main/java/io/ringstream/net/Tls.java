@@ -1,5 +1,7 @@
 package io.ringstream.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -14,9 +16,9 @@ import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.Security;
 import io.ringstream.config.StartFailure;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
@@ -27,7 +29,10 @@ import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +45,8 @@ public final class Tls {
   private static final Duration WARN_BEFORE_EXPIRY = Duration.ofDays(60);
   private static final int CACHED_SESSIONS = 256;
   private static final int MAX_CURVE_BITS = 384;
+  private static final Pattern CERTIFICATE =
+      Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
   /** A record that has not all arrived pins the read that brought its start. */
   private static final int CLIENT_READ_BYTES = 16 << 10;
@@ -170,13 +177,17 @@ public final class Tls {
 
   private static List<X509Certificate> readChain(Path file)
       throws IOException, CertificateException {
-    try (InputStream pem = Files.newInputStream(file)) {
-      var chain = CertificateFactory.getInstance("X.509").generateCertificates(pem);
-      if (chain.isEmpty()) {
-        throw new CertificateException(file + " holds no certificate");
-      }
-      return chain.stream().map(X509Certificate.class::cast).toList();
+    var factory = CertificateFactory.getInstance("X.509");
+    var chain = new ArrayList<X509Certificate>();
+    // The file may hold the key as well.
+    for (Matcher block = CERTIFICATE.matcher(Files.readString(file, ISO_8859_1)); block.find(); ) {
+      var pem = new ByteArrayInputStream(block.group().getBytes(ISO_8859_1));
+      chain.add((X509Certificate) factory.generateCertificate(pem));
     }
+    if (chain.isEmpty()) {
+      throw new CertificateException(file + " holds no certificate");
+    }
+    return chain;
   }
 
   private static void requireCurrent(Path file, X509Certificate certificate) {

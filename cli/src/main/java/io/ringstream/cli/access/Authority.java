@@ -83,8 +83,11 @@ public final class Authority {
 
   /** Gives a node a new key and certificate in the folder of its settings, and names them there. */
   public ConfigFile certify(ConfigFile settings, Path folder) throws IOException {
+    return certify(settings, folder, newKeys());
+  }
+
+  ConfigFile certify(ConfigFile settings, Path folder, KeyPair keys) throws IOException {
     try {
-      KeyPair keys = newKeys();
       OwnerOnly.write(folder.resolve(NODE_KEY), pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
       Files.writeString(
           folder.resolve(NODE_CERTIFICATE),
@@ -156,10 +159,14 @@ public final class Authority {
         draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)).getEncoded());
   }
 
-  private static KeyPair newKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
+  static KeyPair newKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException missing) {
+      throw new IllegalStateException("every JDK has P-256", missing);
+    }
   }
 
   private static String pem(String type, byte[] der) {

@@ -1,12 +1,14 @@
 package io.ringstream.cli.access;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
+import io.ringstream.config.Security;
 import io.ringstream.config.Setting;
 import io.ringstream.config.StartFailure;
 import io.ringstream.net.Request;
@@ -15,6 +17,9 @@ import io.ringstream.net.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +57,40 @@ class PeerTrustTest {
     assertThat(reachesTheFirst(start("theirs", HOST))).isFalse();
   }
 
+  /** The stranger above shows no certificate, since its signer is not the one that is asked for. */
+  @Test
+  void aCallerWhoseSignerOnlyBearsOurAuthoritysNameIsNotServed() throws Exception {
+    start("ours", HOST);
+    Path forger = Files.createDirectory(dir.resolve("forger"));
+    Authority.in(forger);
+    Files.copy(
+        Authority.certificateIn(dir.resolve("ours")),
+        Authority.certificateIn(forger),
+        REPLACE_EXISTING);
+
+    assertThat(reachesTheFirst(start("forger", HOST))).isFalse();
+  }
+
+  @Test
+  void aCertificateMayShareItsFileWithItsKey() throws Exception {
+    start("ours", HOST);
+    ConfigFile settings = certify(HOST, "ours", Authority.newKeys());
+    Security.Pem pem = requireNonNull(settings.config().security().tls());
+    Files.writeString(
+        pem.certificate(), Files.readString(pem.key()) + Files.readString(pem.certificate()));
+
+    assertThat(reachesTheFirst(start(settings))).isTrue();
+  }
+
+  @Test
+  void nodesWithKeysThatOnlyTheJdkTakesServeEachOther() throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp521r1"));
+    start(certify(HOST, "ours", generator.generateKeyPair()));
+
+    assertThat(reachesTheFirst(start(certify(HOST, "ours", generator.generateKeyPair())))).isTrue();
+  }
+
   @Test
   void aNodeFromAnotherAuthorityIsAskedNothing() throws Exception {
     start("theirs", HOST);
@@ -72,8 +111,11 @@ class PeerTrustTest {
 
   /** Starts the next node, which knows of all before it. */
   private TcpPeers start(String signer, String certifiedHost) throws IOException {
+    return start(certify(certifiedHost, signer, Authority.newKeys()));
+  }
+
+  private TcpPeers start(ConfigFile settings) {
     int id = members.size();
-    ConfigFile settings = certify(new Member(id, certifiedHost, 1, 2), signer);
     for (int tries = 1; started.size() == id; tries++) {
       members.add(
           new Member(id, HOST, 1 + id, ThreadLocalRandom.current().nextInt(20_000, 32_000)));
@@ -89,7 +131,8 @@ class PeerTrustTest {
     return started.getLast();
   }
 
-  private ConfigFile certify(Member node, String signer) throws IOException {
+  private ConfigFile certify(String host, String signer, KeyPair keys) throws IOException {
+    var node = new Member(members.size(), host, 1, 2);
     Path folder = Files.createDirectory(dir.resolve("node-" + node.id()));
     ConfigFile settings =
         ConfigFile.blank(folder.resolve("node.conf"))
@@ -99,7 +142,7 @@ class PeerTrustTest {
     Path ours = Files.createDirectories(dir.resolve("ours"));
     Authority.in(ours);
     ConfigFile certified =
-        Authority.in(Files.createDirectories(dir.resolve(signer))).certify(settings, folder);
+        Authority.in(Files.createDirectories(dir.resolve(signer))).certify(settings, folder, keys);
     Files.copy(Authority.certificateIn(ours), Authority.certificateIn(folder), REPLACE_EXISTING);
     return certified;
   }
