@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
 import io.ringstream.metrics.Counters;
+import io.ringstream.net.Deference;
 import io.ringstream.net.Tls;
 import io.ringstream.service.Cluster;
 import io.vertx.core.Vertx;
@@ -28,6 +29,8 @@ public final class Gateway implements AutoCloseable {
   private static final int MAX_PIECE_BYTES = 64 << 10;
 
   private static final int ACCEPT_BACKLOG = 4096;
+
+  private static final long COLD_MILLIS = 30_000;
 
   static {
     // Neither is needed, and Vert.x has no other way to leave them out.
@@ -113,6 +116,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void listen(String host, int port) {
+    vertx.runOnContext(_ -> goFirstWhileCold());
     tickLater();
     vertx
         .createHttpServer(serverOptions())
@@ -124,6 +128,15 @@ public final class Gateway implements AutoCloseable {
         .toCompletionStage()
         .toCompletableFuture()
         .join();
+  }
+
+  /**
+   * A node that has just started has far more to do than its core can, and all its clients call at
+   * once. With an even share, this loop could not even refuse them in five seconds.
+   */
+  private void goFirstWhileCold() {
+    Runnable stepBack = Deference.goFirst();
+    vertx.setTimer(COLD_MILLIS, _ -> stepBack.run());
   }
 
   /** Not a periodic timer, whose missed ticks would come in a burst before any socket is read. */

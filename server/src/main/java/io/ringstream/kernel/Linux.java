@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +17,7 @@ public final class Linux {
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;
   private static final int HUGE_PAGES = 14;
+  private static final int RESET_ON_FORK = 0x40000000;
 
   /** Linked at the first call, which never comes on another system. */
   private static final class Libc {
@@ -28,7 +30,9 @@ public final class Linux {
         link("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
     static final MethodHandle MUNMAP =
         link("munmap", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG));
-    static final MethodHandle NICE = link("nice", FunctionDescriptor.ofVoid(JAVA_INT));
+    static final MethodHandle NICE = link("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    static final MethodHandle SET_SCHEDULER =
+        link("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
 
     private static MethodHandle link(String name, FunctionDescriptor signature) {
       Linker linker = Linker.nativeLinker();
@@ -59,9 +63,20 @@ public final class Linux {
     call(Libc.MUNMAP, mapped, mapped.byteSize());
   }
 
-  /** Lowers the priority of the calling thread alone. */
-  public static void nice(int niceness) {
-    call(Libc.NICE, niceness);
+  /** Adds to the niceness of the calling thread alone. Only a privileged one can lessen it. */
+  public static void nice(int more) {
+    call(Libc.NICE, more);
+  }
+
+  public static int niceness() {
+    return (int) requireNonNull(call(Libc.NICE, 0));
+  }
+
+  /** Threads that the calling one starts will not inherit a niceness below zero. */
+  public static void keepPrivilegeToItself() {
+    try (Arena arena = Arena.ofConfined()) {
+      call(Libc.SET_SCHEDULER, 0, RESET_ON_FORK, arena.allocate(JAVA_INT));
+    }
   }
 
   private static @Nullable Object call(MethodHandle function, Object... arguments) {
