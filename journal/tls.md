@@ -91,19 +91,20 @@ Three pinned nodes were started three times, under clients that went on calling 
 | | The gateway's loop at niceness -3 | 132, 490, 430 | 12.5, 19.0, 16.5 |
 | | At -5 | 0, 20, 382 | 13.1, 18.3, 19.7 |
 | | At -10, set from outside | 0, 0, 0 | 17.5, 22.7, 22.8 |
-| | At -10, set by the node, for 30 s (`b13c1f4`) | 0, 0, 0 | 12.7, 19.6, 18.4 |
+| | **At -10, set by the node, for 30 s** (`b13c1f4`) | 0, 0, 0 | 12.7, 19.6, 18.4 |
 
 **This is a trade.** Time spent on refusals is not spent on recovering, so under such a crowd the first fresh answer came 1 to 10 s later.
 Both versions then met the independent check's heaviest run, once each, on the same eight slow machines, which it saturated:
 
 | | Late replies, node older than 30 s | Younger | Without a fresh answer after power failed on all |
 |---|--:|--:|--:|
-| At -10 for 30 s (`80f1f53`) | 1,629 | 84 | 61 s |
-| **No precedence** (`1f6a777`) | 4,670 | 4,479 | 45 s |
+| **At -10 for 30 s** (`80f1f53`) | 1,629 | 84 | 61 s |
+| No precedence (`1f6a777`) | 4,670 | 4,479 | 45 s |
 
-Precedence made fewer replies late, but did not keep the promise. It needs a privilege and slows recovery, and in that run a revoked
-token was served for 2.5 s. So it is out, and that is a close call. The message of the commit that removed it says that it made *more* replies
-late. That is wrong: I had compared runs on two sets of machines, and the second set was much slower.
+Neither keeps the promise there, and with precedence a revoked token was once served for 2.5 s. But the five seconds are promised and
+the speed of a restart is not, so the refusals won. After half a minute the loop steps back, or a flood of requests without a token
+could starve the ring for good. It takes a privilege, which the service's unit grants; without it a node behaves as before. Lowering
+all other threads instead would need none, but cannot be undone, and would put the node behind everything else on its machine.
 
 The other options that lost were a line or a flag each, and were not committed.
 
@@ -112,3 +113,5 @@ The other options that lost were a line or a flag each, and were not committed.
 - That the 7% told the cost of TLS. It was measured on connections that stayed open.
 - That a closed port would spare a starting node. The gateway was then cold at the very moment that the ring was busiest.
 - That loading classes was what made replies late. An archive brought the first answer sooner, and as many replies were late.
+- That precedence made *more* replies late, for which `1f6a777` took it out. I had compared runs on two sets of machines, and the
+  second set was much slower. The table above is the control that should have come first.
