@@ -22,7 +22,7 @@ final class Csv implements Lines.Reader {
   private final LinkField sensor = LinkField.sensor();
   private final LinkField tag = LinkField.tag();
   private @Nullable List<String> header;
-  private boolean isFirstRow = true;
+  private @Nullable String firstLine;
 
   Csv(Packer packer, long nowMillis) {
     this.packer = packer;
@@ -32,12 +32,13 @@ final class Csv implements Lines.Reader {
   @Override
   public void read(String line) throws Unreadable {
     List<String> cells = cells(line);
-    if (isFirstRow) {
-      isFirstRow = false;
+    if (firstLine == null) {
+      firstLine = line;
       header = asHeader(cells);
-      if (header != null) {
-        return;
-      }
+    }
+    // Files that were joined end to end have it more than once.
+    if (header != null && line.equals(firstLine)) {
+      return;
     }
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
       throw new Unreadable("with no header, a row has at most the columns " + DEFAULT_COLUMNS);

@@ -40,6 +40,10 @@ final class Names {
    * a domain have in common. A realm written into {@code user} wins over {@code realm}.
    */
   static @Nullable String account(String user, String realm) {
+    if (user.startsWith("arn:")) {
+      // What follows the last slash of an AWS name is no realm, and its dots tell people apart.
+      return "account:" + user.toLowerCase(Locale.ROOT);
+    }
     int backslash = user.indexOf('\\');
     if (backslash >= 0) {
       return accountIn(user.substring(backslash + 1), user.substring(0, backslash));

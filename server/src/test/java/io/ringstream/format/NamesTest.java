@@ -45,6 +45,7 @@ class NamesTest {
     "ann, Corp, account:ann@corp",
     "ann, -, account:ann",
     "host/pc.corp.local@CORP.LOCAL, '', account:host/pc.corp.local@corp",
+    "arn:aws:iam::7:user/Ann.Lee, '', account:arn:aws:iam::7:user/ann.lee",
     "/CORP, '',",
     "-, CORP,"
   })

@@ -117,6 +117,13 @@ class TextFormatsTest {
   }
 
   @Test
+  void csvThatRepeatsItsHeaderMakesNoLinkOfIt() {
+    assertThat(links(read(as(Format.CSV), "src,dst\na,b\nsrc,dst\nc,d\n")))
+        .extracting(Link::src)
+        .containsExactly("a", "c");
+  }
+
+  @Test
   void csvWithoutAHeaderHasTheColumnsInTheContractsOrder() {
     assertThat(links(read(as(Format.CSV), "a,b\nc,d,7,s,t\nsrc,dst\nlonely\n")))
         .containsExactly(
