@@ -59,4 +59,8 @@ Twenty in one reading meant that there were more. So the forest, the log formats
 | **No bound** | A path through many long sets held the ring for 4 s. Sixteen pages of long names nearly filled the heap. | `229fc94`, `9776367` |
 | **A bad start** | With `/tmp` mounted `noexec`, a node seemed well but refused every batch that was worth compressing. | `897f3eb` |
 
+A third, of those cures alone, found that one of them had brought a bug. To run in a chroot, a node had begun to measure its disk with
+calls that give 0 when they fail. One such reading looked like a full disk, on which aging would have cut (`9eb5bc0`). Two suspicions of the second
+were true as well: a CSV header that came again became a link, and AWS names that differed only after a dot became one account (`841e74b`).
+
 The forest gave no wrong answer. [One slow walk](shape.md#what-the-benchmark-found) is not cured. The harness has still not been read in this way.
