@@ -70,7 +70,8 @@ public final class LogFiles {
     checkEntries(file, _ -> false);
   }
 
-  private static void checkEntries(Path file, LongPredicate wasBeingWritten) throws DamagedFile {
+  /** Returns the index after the file's last entry. */
+  private static long checkEntries(Path file, LongPredicate wasBeingWritten) throws DamagedFile {
     Stretch promised = stretchOf(file);
     boolean isClosed = match(CLOSED, file).matches();
     var next = new AtomicLong(promised.first());
@@ -90,6 +91,7 @@ public final class LogFiles {
     if (isClosed && next.get() != promised.last() + 1) {
       throw new DamagedFile(file, "it is cut short");
     }
+    return next.get();
   }
 
   /** Ratis gives this file no checksum, so only its form can be verified. */
@@ -121,11 +123,7 @@ public final class LogFiles {
    * Verifies that the entries follow on from the newest snapshot, without a hole, and have a vote.
    */
   public static void checkComplete(Path folder) throws IOException {
-    long next = 0;
-    for (Path file : list(folder.resolve(SNAPSHOTS))) {
-      Matcher snapshot = match(SNAPSHOT, file);
-      next = snapshot.matches() ? Math.max(next, number(snapshot, 1) + 1) : next;
-    }
+    long next = afterSnapshot(folder);
     List<Stretch> stretches = stretches(folder.resolve(ENTRIES));
     if (!stretches.isEmpty() && !Files.exists(folder.resolve(VOTE))) {
       throw new DamagedFile(folder, "its term and vote are missing");
@@ -137,6 +135,38 @@ public final class LogFiles {
       }
       next = Math.max(next, stretch.last() + 1);
     }
+  }
+
+  /**
+   * Of a log that is about to be opened. A crash while the leader's snapshot is taken in leaves an
+   * open file that ends before the snapshot. Ratis would keep it, and could never append again.
+   */
+  static void dropOvertakenFile(Path log) throws IOException {
+    for (Path folder : foldersIn(log)) {
+      for (Path file : list(folder.resolve(ENTRIES))) {
+        if (match(OPEN, file).matches() && endsBefore(afterSnapshot(folder), file)) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** A file that cannot be read to its end may hold later entries, so it stays. */
+  private static boolean endsBefore(long index, Path file) {
+    try {
+      return stretchOf(file).first() < index && checkEntries(file, _ -> false) < index;
+    } catch (DamagedFile unreadable) {
+      return false;
+    }
+  }
+
+  private static long afterSnapshot(Path folder) throws IOException {
+    long next = 0;
+    for (Path file : list(folder.resolve(SNAPSHOTS))) {
+      Matcher snapshot = match(SNAPSHOT, file);
+      next = snapshot.matches() ? Math.max(next, number(snapshot, 1) + 1) : next;
+    }
+    return next;
   }
 
   private static void checkEach(Path log, String part, Predicate<Path> wanted, Check check)

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +38,10 @@ class RatisLogTest {
   @BeforeEach
   void lead(@TempDir Path parent) throws InterruptedException {
     folder = parent.resolve("log");
+    open();
+  }
+
+  private void open() throws InterruptedException {
     var logs = new RatisLogs(new Endpoint(peers, new ManualLoop()), false);
     log = logs.open(0, folder, List.of(0), 4 << 20, new Forgetful());
     while (!log.isLeader() || log.members().isEmpty()) {
@@ -91,6 +96,24 @@ class RatisLogTest {
     LogFiles.checkEntries(empty);
 
     assertThat(empty).exists();
+  }
+
+  /** As after a crash between taking in a leader's snapshot and trimming the log. */
+  @Test
+  void aLogThatEndsBeforeItsSnapshotGoesOnFromTheSnapshot() throws Exception {
+    append(3, 1_000);
+    Path entries = LogFiles.foldersIn(folder).getFirst().resolve(LogFiles.ENTRIES);
+    byte[] early = Files.readAllBytes(entries.resolve("log_inprogress_0"));
+    append(300, 20_000);
+    log.close();
+    try (Stream<Path> files = Files.list(entries)) {
+      files.filter(LogFiles::holdsEntries).forEach(Durably::deleteTree);
+    }
+    Files.write(entries.resolve("log_inprogress_0"), early);
+
+    open();
+
+    assertThat(log.append(new byte[7]).join()).isEqualTo(7);
   }
 
   /** A peer's call syncs the folder last of all, and a test has no way to hold it just before. */
