@@ -32,6 +32,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Thread reaper = new Thread(this::killAll);
   private volatile Client client;
   private final Map<Long, Usage> usageByPid = new ConcurrentHashMap<>();
+
+  /** The kernel gives ids out again, so whatever starts a node must take its id out of here. */
   private final Set<Long> endedOnPurpose = ConcurrentHashMap.newKeySet();
 
   /** What {@code cluster.json} holds. */
@@ -146,12 +148,14 @@ public final class LocalCluster implements AutoCloseable {
   public void restart(int node) {
     kill(node);
     launch("restart", List.of("--node", Integer.toString(node)));
+    endedOnPurpose.remove(pid(node));
     endpoint(node).hangUp();
   }
 
   /** Starts and adds one more node, which {@link #client} knows from now on. Returns its id. */
   public int add() {
     launch("add", List.of());
+    endedOnPurpose.remove(listing().nodes().getLast().pid());
     var nodes = new ArrayList<>(client.nodes());
     nodes.add(reach(listing().nodes().getLast()));
     client = new Client(nodes);
@@ -221,6 +225,7 @@ public final class LocalCluster implements AutoCloseable {
     options.addAll(List.of("--nodes", Integer.toString(spec.nodes()), "--memory", spec.memory()));
     options.addAll(List.of("--base-port", Integer.toString(ports.first())));
     launch("start", options);
+    pids().forEach(endedOnPurpose::remove);
   }
 
   private void launch(String verb, List<String> options) {
