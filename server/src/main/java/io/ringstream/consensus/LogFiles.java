@@ -145,6 +145,8 @@ public final class LogFiles {
     for (Path folder : foldersIn(log)) {
       for (Path file : list(folder.resolve(ENTRIES))) {
         if (match(OPEN, file).matches() && endsBefore(afterSnapshot(folder), file)) {
+          // If the snapshot is damaged, the log is set aside, and should then be all there.
+          checkSnapshots(log);
           Files.delete(file);
         }
       }

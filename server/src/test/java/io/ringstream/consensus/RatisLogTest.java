@@ -116,6 +116,18 @@ class RatisLogTest {
     assertThat(log.append(new byte[7]).join()).isEqualTo(7);
   }
 
+  @Test
+  void aLogThatGoesBeyondItsSnapshotKeepsItsOpenFile() throws IOException {
+    append(250, 20_000);
+    log.close();
+    Path entries = LogFiles.foldersIn(folder).getFirst().resolve(LogFiles.ENTRIES);
+    String[] before = entries.toFile().list();
+
+    LogFiles.dropOvertakenFile(folder);
+
+    assertThat(entries.toFile().list()).containsExactlyInAnyOrder(before);
+  }
+
   /** A peer's call syncs the folder last of all, and a test has no way to hold it just before. */
   @Test
   void aCallThatOutlastsItsLogIsInDoubtAndIsNotTakenForAFailedDisk()
