@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
@@ -33,8 +32,10 @@ public final class LocalCluster implements AutoCloseable {
   private volatile Client client;
   private final Map<Long, Usage> usageByPid = new ConcurrentHashMap<>();
 
-  /** The kernel gives ids out again, so whatever starts a node must take its id out of here. */
-  private final Set<Long> endedOnPurpose = ConcurrentHashMap.newKeySet();
+  /**
+   * By node, the last process that was ended on purpose. Older ids may have been given out again.
+   */
+  private final Map<Integer, Node> lastEnded = new ConcurrentHashMap<>();
 
   /** What {@code cluster.json} holds. */
   private record Listing(@Nullable String token, @Nullable String ca, List<Node> nodes) {}
@@ -120,12 +121,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void kill(int node) {
-    kill(List.of(pid(node)));
+    kill(List.of(listing().nodes().get(node)));
   }
 
   /** Kills every node at the same moment. */
   public void killAll() {
-    kill(pids());
+    kill(listing().nodes());
   }
 
   public void pause(int node) {
@@ -148,14 +149,12 @@ public final class LocalCluster implements AutoCloseable {
   public void restart(int node) {
     kill(node);
     launch("restart", List.of("--node", Integer.toString(node)));
-    endedOnPurpose.remove(pid(node));
     endpoint(node).hangUp();
   }
 
   /** Starts and adds one more node, which {@link #client} knows from now on. Returns its id. */
   public int add() {
     launch("add", List.of());
-    endedOnPurpose.remove(listing().nodes().getLast().pid());
     var nodes = new ArrayList<>(client.nodes());
     nodes.add(reach(listing().nodes().getLast()));
     client = new Client(nodes);
@@ -165,7 +164,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops every node in good order. */
   public void stopAll() {
     usage();
-    endedOnPurpose.addAll(pids());
+    listing().nodes().forEach(node -> lastEnded.put(node.id(), node));
     launch("stop", List.of());
   }
 
@@ -178,14 +177,15 @@ public final class LocalCluster implements AutoCloseable {
   /** The nodes that have died although nobody killed or stopped them. */
   public List<Integer> crashed() {
     return listing().nodes().stream()
-        .filter(node -> !Kernel.isAlive(node.pid()) && !endedOnPurpose.contains(node.pid()))
+        .filter(node -> !Kernel.isAlive(node.pid()) && !wasEnded(node))
         .map(Node::id)
         .toList();
   }
 
   public Usage usage() {
-    for (long pid : pids()) {
-      if (!endedOnPurpose.contains(pid)) {
+    for (Node node : listing().nodes()) {
+      if (!wasEnded(node)) {
+        long pid = node.pid();
         var now = new Usage(Kernel.cpuNanos(pid), Kernel.peakResidentBytes(pid));
         usageByPid.merge(pid, now, Usage::orLater);
       }
@@ -213,11 +213,20 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().removeShutdownHook(reaper);
   }
 
-  private void kill(List<Long> pids) {
+  private void kill(List<Node> nodes) {
     usage();
-    List<Long> victims = pids.stream().filter(Kernel::isAlive).filter(endedOnPurpose::add).toList();
-    victims.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
-    Await.until("the kill", () -> victims, all -> all.stream().noneMatch(Kernel::isAlive));
+    List<Node> victims =
+        nodes.stream().filter(node -> !wasEnded(node) && Kernel.isAlive(node.pid())).toList();
+    for (Node victim : victims) {
+      lastEnded.put(victim.id(), victim);
+      ProcessHandle.of(victim.pid()).ifPresent(ProcessHandle::destroyForcibly);
+    }
+    Await.until(
+        "the kill", () -> victims, all -> all.stream().map(Node::pid).noneMatch(Kernel::isAlive));
+  }
+
+  private boolean wasEnded(Node node) {
+    return node.equals(lastEnded.get(node.id()));
   }
 
   private void launchAll() {
@@ -225,7 +234,6 @@ public final class LocalCluster implements AutoCloseable {
     options.addAll(List.of("--nodes", Integer.toString(spec.nodes()), "--memory", spec.memory()));
     options.addAll(List.of("--base-port", Integer.toString(ports.first())));
     launch("start", options);
-    pids().forEach(endedOnPurpose::remove);
   }
 
   private void launch(String verb, List<String> options) {
@@ -238,10 +246,6 @@ public final class LocalCluster implements AutoCloseable {
   private Endpoint reach(Node node) {
     SSLContext trust = authority().map(file -> Io.get(() -> Trust.in(Path.of(file)))).orElse(null);
     return new Endpoint(URI.create(node.url()), listing().token(), trust);
-  }
-
-  private List<Long> pids() {
-    return listing().nodes().stream().map(Node::pid).toList();
   }
 
   private Listing listing() {
