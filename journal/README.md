@@ -18,7 +18,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
 - [The seconds after a loss](after-a-loss.md), and [which copy the head asks](sources.md)
 - [Getting round a broken link](detours.md)
-- [Scrubbing a log that is being written](scrub.md)
+- [Scrubbing a log that is being written](scrub.md), and [one that its snapshot has overtaken](overtaken-log.md)
 - [The bugs that only reading found](reading.md)
 - [The oracle](oracle.md), [the fault suite](faults.md) and [the seeded simulation](simulation.md)
 
