@@ -106,6 +106,17 @@ the speed of a restart is not, so the refusals won. After half a minute the loop
 could starve the ring for good. It takes a privilege, which the service's unit grants; without it a node behaves as before. Lowering
 all other threads instead would need none, but cannot be undone, and would put the node behind everything else on its machine.
 
+**The price is higher than that one run showed.** The two then took turns on one set of eight machines, at 300 batches a second, with power failing on all:
+
+| | Late replies | Without an acknowledgement, s | Without a fresh answer, s |
+|---|---|---|---|
+| **At -10 for 30 s** (`841e74b`) | 1,024; 1,215; 2,512 | 39, 37, 53 | 62, 97, 61 |
+| No precedence (`1f6a777`) | 3,762; 4,576; 3,428 | 22, 33, 29 | 39, 36, 35 |
+
+So it saves three fifths of the late replies, and nearly doubles the outage. An operator who prefers the other side can take `LimitNICE` out of the unit.
+Neither is a cure, which would have to make a refusal cheap. A node that knows that it cannot serve yet still holds many requests for seconds, so its clients
+open more connections. Refusing at once has not been tried.
+
 The other options that lost were a line or a flag each, and were not committed.
 
 ## Wrong guesses
