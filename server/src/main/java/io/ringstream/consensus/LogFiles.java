@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.Durably;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -19,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentStartEnd;
@@ -32,7 +37,7 @@ public final class LogFiles {
   public static final String VOTE = ENTRIES + "/raft-meta";
   public static final String MEMBERS = ENTRIES + "/raft-meta.conf";
 
-  private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
+  private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.(\\d{1,18})_(\\d{1,18})");
   private static final Pattern CLOSED = Pattern.compile("log_(\\d{1,18})-(\\d{1,18})");
   private static final Pattern OPEN = Pattern.compile("log_inprogress_(\\d{1,18})");
 
@@ -67,11 +72,11 @@ public final class LogFiles {
 
   /** Verifies each entry's checksum, and that a closed file has all that its name promises. */
   public static void checkEntries(Path file) throws DamagedFile {
-    checkEntries(file, _ -> false);
+    checkEntries(file, _ -> false, _ -> {});
   }
 
-  /** Returns the index after the file's last entry. */
-  private static long checkEntries(Path file, LongPredicate wasBeingWritten) throws DamagedFile {
+  private static void checkEntries(
+      Path file, LongPredicate wasBeingWritten, Consumer<TermIndex> seen) throws DamagedFile {
     Stretch promised = stretchOf(file);
     boolean isClosed = match(CLOSED, file).matches();
     var next = new AtomicLong(promised.first());
@@ -82,7 +87,10 @@ public final class LogFiles {
           SizeInBytes.valueOf(2L * ReplicatedLog.MAX_ENTRY_BYTES),
           CorruptionPolicy.EXCEPTION,
           null,
-          _ -> next.incrementAndGet());
+          entry -> {
+            seen.accept(TermIndex.valueOf(entry));
+            next.incrementAndGet();
+          });
     } catch (IOException | RuntimeException unreadable) {
       if (!wasBeingWritten.test(next.get())) {
         throw new DamagedFile(file, "one of its entries cannot be read");
@@ -91,7 +99,6 @@ public final class LogFiles {
     if (isClosed && next.get() != promised.last() + 1) {
       throw new DamagedFile(file, "it is cut short");
     }
-    return next.get();
   }
 
   /** Ratis gives this file no checksum, so only its form can be verified. */
@@ -116,15 +123,16 @@ public final class LogFiles {
 
   /** Of a log that is in use. An entry that is written while it is read looks like damage. */
   static void checkAllEntries(Path log, LongPredicate wasBeingWritten) throws IOException {
-    checkEach(log, ENTRIES, LogFiles::holdsEntries, file -> checkEntries(file, wasBeingWritten));
+    checkEach(
+        log, ENTRIES, LogFiles::holdsEntries, file -> checkEntries(file, wasBeingWritten, _ -> {}));
   }
 
   /**
    * Verifies that the entries follow on from the newest snapshot, without a hole, and have a vote.
    */
   public static void checkComplete(Path folder) throws IOException {
-    long next = afterSnapshot(folder);
-    List<Stretch> stretches = stretches(folder.resolve(ENTRIES));
+    long next = newestSnapshot(folder).map(file -> takenAt(file).getIndex() + 1).orElse(0L);
+    List<Stretch> stretches = filesOfEntries(folder).stream().map(LogFiles::stretchOf).toList();
     if (!stretches.isEmpty() && !Files.exists(folder.resolve(VOTE))) {
       throw new DamagedFile(folder, "its term and vote are missing");
     }
@@ -138,37 +146,55 @@ public final class LogFiles {
   }
 
   /**
-   * Of a log that is about to be opened. A crash while the leader's snapshot is taken in leaves an
-   * open file that ends before the snapshot. Ratis would keep it, and could never append again.
+   * Of a log that is about to be opened. Entries that do not lead up to the snapshot's own must go.
+   * If they end before it, Ratis could never append again. If they pass it in another term, they
+   * are a deposed leader's, and Ratis would hand them on as committed.
+   *
+   * <p>A file holds one term, so none of these has a later entry that was rightly acknowledged.
    */
-  static void dropOvertakenFile(Path log) throws IOException {
+  static void dropOvertakenFiles(Path log) throws IOException {
     for (Path folder : foldersIn(log)) {
-      for (Path file : list(folder.resolve(ENTRIES))) {
-        if (match(OPEN, file).matches() && endsBefore(afterSnapshot(folder), file)) {
-          // If the snapshot is damaged, the log is set aside, and should then be all there.
-          checkSnapshots(log);
-          Files.delete(file);
-        }
+      Path snapshot = newestSnapshot(folder).orElse(null);
+      if (snapshot == null) {
+        continue;
+      }
+      TermIndex at = takenAt(snapshot);
+      List<Path> earlier =
+          filesOfEntries(folder).stream()
+              .filter(file -> stretchOf(file).first() <= at.getIndex())
+              .toList();
+      if (!earlier.isEmpty() && lacks(earlier.getLast(), at)) {
+        // If the snapshot is damaged, the log is set aside, and should then be all there.
+        readSnapshot(snapshot);
+        Durably.sync(snapshot);
+        Durably.syncTree(folder);
+        // Oldest first, so that a crash leaves no gap, and leaves the file that shows the fault.
+        earlier.forEach(Durably::deleteTree);
       }
     }
   }
 
-  /** A file that cannot be read to its end may hold later entries, so it stays. */
-  private static boolean endsBefore(long index, Path file) {
+  /** A file that cannot be read to its end may hold the entry, so it stays. */
+  private static boolean lacks(Path file, TermIndex entry) {
+    var held = new ArrayList<TermIndex>();
     try {
-      return stretchOf(file).first() < index && checkEntries(file, _ -> false) < index;
+      checkEntries(file, _ -> false, held::add);
+      return !held.contains(entry);
     } catch (DamagedFile unreadable) {
       return false;
     }
   }
 
-  private static long afterSnapshot(Path folder) throws IOException {
-    long next = 0;
-    for (Path file : list(folder.resolve(SNAPSHOTS))) {
-      Matcher snapshot = match(SNAPSHOT, file);
-      next = snapshot.matches() ? Math.max(next, number(snapshot, 1) + 1) : next;
-    }
-    return next;
+  private static Optional<Path> newestSnapshot(Path folder) throws IOException {
+    return list(folder.resolve(SNAPSHOTS)).stream()
+        .filter(LogFiles::isSnapshot)
+        .max(Comparator.comparingLong(file -> takenAt(file).getIndex()));
+  }
+
+  private static TermIndex takenAt(Path snapshot) {
+    Matcher name = match(SNAPSHOT, snapshot);
+    checkArgument(name.matches());
+    return TermIndex.valueOf(number(name, 1), number(name, 2));
   }
 
   private static void checkEach(Path log, String part, Predicate<Path> wanted, Check check)
@@ -202,11 +228,10 @@ public final class LogFiles {
     }
   }
 
-  private static List<Stretch> stretches(Path folder) throws IOException {
-    return list(folder).stream()
+  private static List<Path> filesOfEntries(Path folder) throws IOException {
+    return list(folder.resolve(ENTRIES)).stream()
         .filter(LogFiles::holdsEntries)
-        .map(LogFiles::stretchOf)
-        .sorted(Comparator.comparingLong(Stretch::first))
+        .sorted(Comparator.comparingLong(file -> stretchOf(file).first()))
         .toList();
   }
 

@@ -94,7 +94,7 @@ public final class RatisLogs implements ReplicatedLog.Factory {
       int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine)
       throws IOException {
     Durably.createDirectories(folder);
-    LogFiles.dropOvertakenFile(folder);
+    LogFiles.dropOvertakenFiles(folder);
     var log = new RatisLog<>(group, folder, members, snapshotBytes, machine, endpoint, blocking);
     try {
       log.start(trustDisk);

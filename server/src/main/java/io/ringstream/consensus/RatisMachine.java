@@ -39,6 +39,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   private final Snapshots storage = new Snapshots();
   private @Nullable Path logFolder;
   private @Nullable RaftServer server;
+  private @Nullable IncomingSnapshot incoming;
   private long bytesSinceSnapshot;
   private long syncedFolderMillis;
   private boolean folderIsReleased;
@@ -104,14 +105,22 @@ final class RatisMachine<R> extends BaseStateMachine {
     }
   }
 
+  /** Comes before each part of a snapshot, on the thread that hands the part to Ratis. */
+  void expect(IncomingSnapshot snapshot) {
+    incoming = snapshot;
+  }
+
+  /** Ratis has accepted the last part of the leader's snapshot, and puts it in place next. */
   @Override
   public void pause() {
+    requireNonNull(incoming).makeWay();
+    incoming = null;
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
   }
 
-  /** Ratis has put the leader's snapshot in place, without syncing it. */
+  /** Ratis has put the leader's snapshot in place, without syncing the folder above it. */
   @Override
   public void reinitialize() throws IOException {
     byte[] snapshot = requireNonNull(load());

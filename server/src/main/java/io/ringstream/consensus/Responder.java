@@ -105,6 +105,7 @@ final class Responder {
       throw new IOException("still loading the leader's last snapshot");
     }
     installed = false;
+    machine.expect(new IncomingSnapshot(server.getDivision(machine.getGroupId()), request));
     // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
     synchronized (machine.getStateMachineStorage()) {
       InstallSnapshotReplyProto reply = server.installSnapshot(request);

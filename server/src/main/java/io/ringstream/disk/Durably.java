@@ -56,6 +56,15 @@ public final class Durably {
     syncDirectory(parentOf(directory));
   }
 
+  /** Makes a file or a directory last that was written by other means. */
+  public static void sync(Path path) {
+    try (var channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot sync " + path, e);
+    }
+  }
+
   /** Makes the creations, renamings and deletions in a directory last. */
   public static void syncDirectory(Path directory) {
     try (var channel = FileChannel.open(directory, READ)) {

@@ -118,14 +118,41 @@ class RatisLogTest {
 
   @Test
   void aLogThatGoesBeyondItsSnapshotKeepsItsOpenFile() throws IOException {
-    append(250, 20_000);
+    Path own = closeWithAnOpenFileThatSpansTheSnapshot();
+    List<Path> before = filesOfEntries(own);
+
+    LogFiles.dropOvertakenFiles(folder);
+
+    assertThat(filesOfEntries(own)).isEqualTo(before);
+  }
+
+  @Test
+  void entriesThatPassTheSnapshotInAnotherTermGoOnceTheSnapshotIsSynced() throws Exception {
+    Path own = closeWithAnOpenFileThatSpansTheSnapshot();
+    Path snapshot =
+        snapshotIn(own).resolveSibling("snapshot.99_" + numberAtTheEndOf(snapshotIn(own)));
+    Files.move(snapshotIn(own), snapshot);
+
+    List<String> synced = Syncs.below(own, () -> LogFiles.dropOvertakenFiles(folder));
+
+    assertThat(filesOfEntries(own)).isEmpty();
+    assertThat(synced).startsWith(own.relativize(snapshot).toString());
+  }
+
+  /** As earlier versions left it: a deposed leader's entries, and then the true leader's. */
+  @Test
+  void entriesThatFollowTheSnapshotStayWhenThoseBeforeThemGo() throws Exception {
+    Path own = closeWithAnOpenFileThatSpansTheSnapshot();
+    open();
+    append(3, 1_000);
     log.close();
-    Path entries = LogFiles.foldersIn(folder).getFirst().resolve(LogFiles.ENTRIES);
-    String[] before = entries.toFile().list();
+    Path later = filesOfEntries(own).getLast();
+    long first = numberAtTheEndOf(later);
+    Files.move(snapshotIn(own), snapshotIn(own).resolveSibling("snapshot.2_" + (first - 1)));
 
-    LogFiles.dropOvertakenFile(folder);
+    LogFiles.dropOvertakenFiles(folder);
 
-    assertThat(entries.toFile().list()).containsExactlyInAnyOrder(before);
+    assertThat(filesOfEntries(own)).containsExactly(later);
   }
 
   /** A peer's call syncs the folder last of all, and a test has no way to hold it just before. */
@@ -143,6 +170,37 @@ class RatisLogTest {
         .isInstanceOfSatisfying(
             PeerFailure.class,
             failure -> assertThat(failure.kind()).isEqualTo(PeerFailure.Kind.UNKNOWN));
+  }
+
+  private Path closeWithAnOpenFileThatSpansTheSnapshot() throws IOException {
+    Path own = LogFiles.foldersIn(folder).getFirst();
+    // An entry is confirmed only after the snapshot that it sets off.
+    while (own.resolve(LogFiles.SNAPSHOTS).toFile().list().length == 0) {
+      append(1, 20_000);
+    }
+    append(3, 1_000);
+    log.close();
+    assertThat(numberAtTheEndOf(filesOfEntries(own).getLast()))
+        .as("the first entry of the open file")
+        .isLessThan(numberAtTheEndOf(snapshotIn(own)));
+    return own;
+  }
+
+  /** The open file comes last. */
+  private static List<Path> filesOfEntries(Path own) throws IOException {
+    try (Stream<Path> files = Files.list(own.resolve(LogFiles.ENTRIES))) {
+      return files.filter(LogFiles::holdsEntries).sorted().toList();
+    }
+  }
+
+  private static Path snapshotIn(Path own) throws IOException {
+    try (Stream<Path> files = Files.list(own.resolve(LogFiles.SNAPSHOTS))) {
+      return files.filter(LogFiles::isSnapshot).findAny().orElseThrow();
+    }
+  }
+
+  private static long numberAtTheEndOf(Path file) {
+    return Long.parseLong(file.toString().replaceAll(".*_", ""));
   }
 
   private void append(int entries, int bytes) {

@@ -1,0 +1,214 @@
+package io.ringstream.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.config.Member;
+import io.ringstream.disk.Durably;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Peers;
+import io.ringstream.net.Request;
+import io.ringstream.net.ThreadLoop;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Three real members in one process. One has led while cut off, and its entries, which were never
+ * committed, reach beyond the snapshot that the others have taken since.
+ */
+@Timeout(120)
+class DeposedLeaderTest {
+  private static final List<Integer> MEMBERS = List.of(0, 1, 2);
+  private static final int LOST_ENTRIES = 100;
+
+  private final Map<List<?>, Function<Object, CompletableFuture<?>>> handlers =
+      new ConcurrentHashMap<>();
+  private final Map<Integer, Text> machines = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicatedLog<String>> logs = new ConcurrentHashMap<>();
+  private volatile int cutOff = PeerFailure.NOBODY;
+  private Path folder;
+  private int deposed;
+  private int successor;
+
+  @BeforeEach
+  void depose(@TempDir Path parent) throws InterruptedException {
+    folder = parent;
+    MEMBERS.forEach(this::open);
+    await(() -> logs.values().stream().allMatch(ReplicatedLog::isCaughtUp));
+    deposed = leader();
+    append("first ");
+
+    cutOff = deposed;
+    for (int entry = 0; entry < LOST_ENTRIES; entry++) {
+      logs.get(deposed).append("lost ".getBytes(UTF_8));
+    }
+    append("second ");
+    others().map(node -> logs.get(node).erase()).toList().forEach(CompletableFuture::join);
+    // The next leader still offers its first entry, which would cut the lost ones off. Not so the
+    // one after it, which has only the snapshot to offer.
+    int next = leader();
+    successor = others().filter(node -> node != next).findAny().orElseThrow();
+    handOver(successor);
+  }
+
+  @AfterEach
+  void stop() {
+    logs.values().forEach(ReplicatedLog::close);
+  }
+
+  @Test
+  void whenItLeadsAgainItDoesNotPassOnWhatWasNeverCommitted() throws InterruptedException {
+    rejoin();
+    handOver(deposed);
+
+    logs.get(successor).close();
+    Durably.deleteTree(logOf(successor));
+    open(successor);
+    append("third");
+
+    await(() -> machines.get(successor).text.endsWith("third"));
+    assertThat(machines.get(successor).text).isEqualTo("first second third");
+  }
+
+  @Test
+  void theMembersAndTheSnapshotAreSyncedBeforeTheSnapshotIsPutInPlace() throws Exception {
+    Path own = LogFiles.foldersIn(logOf(deposed)).getFirst();
+
+    List<String> synced = Syncs.below(own, this::rejoin);
+
+    // Ratis receives a snapshot in this folder, and puts it in place by renaming.
+    assertThat(
+            synced.stream().map(file -> file.replaceAll("^tmp/.*/snapshot[._\\d]+$", "received")))
+        .containsSubsequence(LogFiles.MEMBERS + Durably.TEMPORARY_SUFFIX, "received");
+  }
+
+  private void rejoin() throws InterruptedException {
+    cutOff = PeerFailure.NOBODY;
+    await(() -> machines.get(deposed).hasJumped);
+  }
+
+  private void open(int node) {
+    machines.put(node, new Text());
+    var endpoint = new Endpoint(new Wires(node), new ThreadLoop("member-" + node));
+    logs.put(
+        node,
+        new RatisLogs(endpoint, false)
+            .open(0, logOf(node), MEMBERS, Long.MAX_VALUE, machines.get(node)));
+  }
+
+  private Path logOf(int node) {
+    return folder.resolve(node + "/log");
+  }
+
+  private Stream<Integer> others() {
+    return MEMBERS.stream().filter(node -> node != cutOff);
+  }
+
+  private int leader() throws InterruptedException {
+    while (true) {
+      for (int node : others().toList()) {
+        if (logs.get(node).isLeader()) {
+          return node;
+        }
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private void append(String word) throws InterruptedException {
+    logs.get(leader()).append(word.getBytes(UTF_8)).join();
+  }
+
+  private void handOver(int to) throws InterruptedException {
+    List<Integer> wanted = Stream.concat(Stream.of(to), MEMBERS.stream()).distinct().toList();
+    for (int leader = leader(); leader != to; leader = leader()) {
+      logs.get(leader).steer(wanted, true);
+      Thread.sleep(100);
+    }
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** Joins its entries. */
+  private static final class Text implements Machine<String> {
+    private volatile String text = "";
+    private volatile boolean hasJumped;
+
+    @Override
+    public String apply(byte[] entry) {
+      String longer = text + new String(entry, UTF_8);
+      text = longer;
+      return longer;
+    }
+
+    @Override
+    public boolean canSnapshot() {
+      return true;
+    }
+
+    @Override
+    public byte[] snapshot() {
+      return text.getBytes(UTF_8);
+    }
+
+    @Override
+    public void open(byte[] snapshot) {
+      text = snapshot == null ? "" : new String(snapshot, UTF_8);
+    }
+
+    @Override
+    public void jumpTo(byte[] snapshot) {
+      open(snapshot);
+      hasJumped = true;
+    }
+  }
+
+  private final class Wires implements Peers {
+    private final int self;
+
+    Wires(int self) {
+      this.self = self;
+    }
+
+    @Override
+    public int self() {
+      return self;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+    public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+      var handler = handlers.get(List.of(node, request.getClass()));
+      return handler == null || self == cutOff || node == cutOff
+          ? failedFuture(PeerFailure.declined("out of reach"))
+          : (CompletableFuture<R>) handler.apply(request);
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(List.of(self, type), request -> handler.apply(type.cast(request)));
+    }
+
+    @Override
+    public void meet(Collection<Member> members) {}
+  }
+}
