@@ -105,7 +105,13 @@ final class Responder {
       throw new IOException("still loading the leader's last snapshot");
     }
     installed = false;
-    machine.expect(new IncomingSnapshot(server.getDivision(machine.getGroupId()), request));
+    RaftServer.Division member = server.getDivision(machine.getGroupId());
+    if (request.getLeaderTerm() < member.getInfo().getCurrentTerm()) {
+      // Ratis refuses a deposed leader's snapshot, yet would take over its list of members.
+      return server.installSnapshot(
+          request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    }
+    machine.expect(new IncomingSnapshot(member, request));
     // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
     synchronized (machine.getStateMachineStorage()) {
       InstallSnapshotReplyProto reply = server.installSnapshot(request);

@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.config.Member;
+import io.ringstream.consensus.RaftMessages.AskStanding;
+import io.ringstream.consensus.RaftMessages.RaftCall;
+import io.ringstream.consensus.RaftMessages.Verb;
 import io.ringstream.disk.Durably;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.PeerFailure;
@@ -15,11 +18,14 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +100,30 @@ class DeposedLeaderTest {
     assertThat(
             synced.stream().map(file -> file.replaceAll("^tmp/.*/snapshot[._\\d]+$", "received")))
         .containsSubsequence(LogFiles.MEMBERS + Durably.TEMPORARY_SUFFIX, "received");
+  }
+
+  @Test
+  void aSnapshotFromAnEarlierTermDoesNotBringItsMembersBack() {
+    var wires = new Wires(successor);
+    Probation.Standing before = wires.call(successor, new AskStanding(0), 0).join();
+    var offer = InstallSnapshotRequestProto.newBuilder().setLeaderTerm(before.term() - 1);
+    offer
+        .getServerRequestBuilder()
+        .setRequestorId(RatisTransport.peerId(deposed).toByteString())
+        .getRaftGroupIdBuilder()
+        .setId(RaftGroupId.valueOf(new UUID(1, 0)).toByteString());
+    offer.getSnapshotChunkBuilder().setDone(true);
+    offer
+        .getLastRaftConfigurationLogEntryProtoBuilder()
+        .getConfigurationEntryBuilder()
+        .addPeers(Steering.peers(List.of(deposed)).getFirst().getRaftPeerProto());
+
+    wires
+        .call(successor, new RaftCall(0, Verb.INSTALL_SNAPSHOT, offer.build().toByteArray()), 0)
+        .join();
+
+    assertThat(wires.call(successor, new AskStanding(0), 0).join().electorates())
+        .isEqualTo(before.electorates());
   }
 
   private void rejoin() throws InterruptedException {
