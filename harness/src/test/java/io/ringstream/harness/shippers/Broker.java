@@ -1,6 +1,7 @@
 package io.ringstream.harness.shippers;
 
 import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.PortBlock;
@@ -72,19 +73,37 @@ final class Broker implements AutoCloseable {
   void create(String topic, int partitions, Map<String, String> settings) {
     var wanted = new NewTopic(topic, partitions, (short) 1).configs(settings);
     join(admin.createTopics(List.of(wanted)).all());
+    // The broker opens the partitions later. If it refuses a producer's first batch and takes the
+    // second, it never takes the first (KAFKA-15591). Only an open partition tells its end.
+    ends(topic);
   }
 
   void write(String topic, int partition, List<String> values) {
-    values.forEach(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)));
+    var receipts =
+        values.stream()
+            .map(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)))
+            .toList();
     producer.flush();
+    receipts.forEach(receipt -> assertThat(receipt).succeedsWithin(Await.LIMIT));
+  }
+
+  /** How many messages each partition holds. */
+  Map<TopicPartition, Long> ends(String topic) {
+    try (var consumer = consumer()) {
+      return consumer.endOffsets(
+          Await.until(
+                  "the topic " + topic, () -> consumer.partitionsFor(topic), all -> !all.isEmpty())
+              .stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList());
+    }
   }
 
   /** All that a topic of one partition holds now. */
   List<ConsumerRecord<String, String>> read(String topic) {
     var partition = new TopicPartition(topic, 0);
     var records = new ArrayList<ConsumerRecord<String, String>>();
-    try (var consumer =
-        new KafkaConsumer<>(client, new StringDeserializer(), new StringDeserializer())) {
+    try (var consumer = consumer()) {
       consumer.assign(Set.of(partition));
       consumer.seek(partition, 0);
       long end = consumer.endOffsets(Set.of(partition)).get(partition);
@@ -101,11 +120,16 @@ final class Broker implements AutoCloseable {
 
   /** How many messages the group has committed, over all partitions. */
   long committed(String group) {
-    return join(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-        .values()
-        .stream()
-        .mapToLong(OffsetAndMetadata::offset)
-        .sum();
+    return sum(offsets(group));
+  }
+
+  /** What the group has committed for each partition. */
+  Map<TopicPartition, OffsetAndMetadata> offsets(String group) {
+    return join(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+  }
+
+  static long sum(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    return offsets.values().stream().mapToLong(OffsetAndMetadata::offset).sum();
   }
 
   /** How many partitions each member of a group has, by its {@code client.id}. */
@@ -124,6 +148,10 @@ final class Broker implements AutoCloseable {
     admin.close(Duration.ZERO);
     process.kill();
     ports.close();
+  }
+
+  private KafkaConsumer<String, String> consumer() {
+    return new KafkaConsumer<>(client, new StringDeserializer(), new StringDeserializer());
   }
 
   private static <T> T join(KafkaFuture<T> future) {
