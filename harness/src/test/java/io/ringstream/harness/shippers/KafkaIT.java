@@ -10,6 +10,7 @@ import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.shippers.Doorman.Mood;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,9 +37,6 @@ class KafkaIT {
 
   private static final int PARTITIONS = 4;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path folder;
-
   private static LocalCluster cluster;
   private static Broker broker;
   private static int topics;
@@ -53,8 +49,8 @@ class KafkaIT {
 
   @BeforeAll
   static void start() throws IOException {
-    broker = new Broker(folder);
     cluster = clusters.start(ClusterSpec.ofNodes(3));
+    broker = new Broker(folder("kafka"));
   }
 
   @AfterAll
@@ -189,8 +185,14 @@ class KafkaIT {
     if (!words.contains("-Xgroup.protocol=consumer")) {
       words.addAll(List.of("-Xsession.timeout.ms=6000", "-Xheartbeat.interval.ms=500"));
     }
-    members.add(new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), folder));
+    Path logs = folder(topic + "-" + name);
+    members.add(new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), logs));
     return members.getLast();
+  }
+
+  /** Within the cluster's folder, which stays if any test fails. */
+  private static Path folder(String name) throws IOException {
+    return Files.createDirectories(cluster.dir().resolve(name));
   }
 
   private static String protocol(String name) {
@@ -232,7 +234,11 @@ class KafkaIT {
   }
 
   private void assertEachCountsOnceBut(int unreadable) {
-    Await.until("all offsets", () -> broker.committed(topic), sum -> sum == written + unreadable);
+    int messages = written + unreadable;
+    Await.until(
+        "all %d offsets, of partitions that end at %s".formatted(messages, broker.ends(topic)),
+        () -> broker.offsets(topic),
+        offsets -> Broker.sum(offsets) == messages);
     assertThat(cluster.client().group(topic).size()).isEqualTo(written + 1);
     assertThat(cluster.client().summary().links() - linksBefore).isEqualTo(written);
   }
