@@ -30,6 +30,32 @@ for each partition.
 through and loses the replies, and the kill or the rebalance comes once every partition has such a
 batch. Both of Kafka's group protocols are run.
 
+## Offsets that stayed short
+
+At `f23b97e` the case in which a paused member wakes, under the `consumer` protocol, failed in CI, and in one of
+forty further runs. It waited two minutes for offsets that never came, and took 251 s for its usual 12. We suspected
+the member that woke. The second failure left the broker's log and files, and they clear it:
+
+| Partition | Written by the test | Held by Kafka | Committed by the group |
+|---|--:|--:|--:|
+| 0 | 15,840 | 15,474 | 15,474 |
+| 1 to 3, each | 15,840 | 15,840 | 15,840 |
+
+The other two minutes had passed before any member started. Kafka 4.4.0 says that a topic is created before the broker
+has opened its partitions, and the test wrote at once: 500 messages, in batches of 366 and 134. The broker took
+only the second, as it lets an unknown producer begin at any sequence. It then refused the first 122 times as out of
+order, until the producer gave up. That is [KAFKA-15591](https://github.com/apache/kafka/pull/23234), where the first
+batch arrives just before its partition opens. The test never looked at what became of a write.
+
+The failure in CI left no logs, but it took as long, and its sum fits: 62,914 is 62,000, and 32 rounds of 40, less 366.
+
+With no member and no cluster, a loop that creates a topic and writes those 500 lost the same 366 at its third topic.
+`Broker` now waits until every partition is open, and the loop lost nothing in 400. A write that Kafka does not take now
+fails the test there and then. `BrokerIT` holds it to both. `ringstream kafka` was not changed: it writes only dead
+letters, and stops if one is not taken.
+
+The logs were lost because JUnit deletes a static `@TempDir` though a test has failed. They are now in the cluster's folder.
+
 ## Dead letters
 
 A node's reply names only five bad lines, and by then it has saved the good lines of the same
