@@ -8,6 +8,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
 import io.ringstream.api.Status;
+import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.http.Await;
@@ -19,16 +20,18 @@ import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Traffic;
 import io.ringstream.harness.workload.Workload;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** One story, since each part needs the ring as the last left it. The oracle judges it all. */
 class FullRingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   private static final Freshness STALE = new Freshness(true, 0);
   private static final Pace PACE = Pace.of(100_000).withoutProbes();
 
+  /** One story, since each part needs the ring as the last left it. The oracle judges it all. */
   @Test
   void warnsThenRefusesButKeepsSavingUntilACutRescuesIt() {
     Client client = clusters.start(Ring.withTinyStages(3)).client();
@@ -39,6 +42,34 @@ class FullRingIT {
       savesLinksAndAnswersOnlyStale(client, recorder);
       failsACutThatLeavesTooMuch(client, recorder);
       isRescuedByACutThatLeavesLittle(client, recorder);
+      assertKept(recorder);
+    }
+  }
+
+  /** They queue up, so that the last is still waiting when the links arrive that it cannot hold. */
+  @Test
+  void cutsThatFittedWhenOrderedTakeEffectThoughTheRingFillsWhileANodeIsAway() {
+    LocalCluster cluster = clusters.start(Ring.withTinyStages(3));
+    List<Instruction> cuts =
+        IntStream.range(0, 40)
+            .mapToObj(sensor -> Instruction.cut("sensor-" + sensor, Rule.seenBy(sensor)))
+            .toList();
+
+    try (var recorder = new Recorder(cluster.client(), Traffic.SCAN.of(52, 5 * Ring.TINY_STAGE))) {
+      recorder.hireAnalysts(4);
+      recorder.sendUpTo(0.15, PACE);
+      recorder.awaitSent(0.15);
+      cuts.forEach(recorder::order);
+      cluster.kill(2);
+      recorder.sendUpTo(0.9, PACE);
+      cluster.restart(2);
+
+      cuts.forEach(cut -> assertDone(recorder, cut));
+      assertThat(Ring.serving(cluster.client().status()).state())
+          .as("the ring when the last had ended")
+          .isEqualTo(Status.RingState.FULL);
+      assertThat(recorder.askAt(0, Question.summary(STALE)).status()).isEqualTo(503);
+      isRescuedByACutThatLeavesLittle(cluster.client(), recorder);
       assertKept(recorder);
     }
   }

@@ -47,6 +47,9 @@ final class OrderSteward {
   private final RingWatch watch;
   private final OrderWeights weights = new OrderWeights();
 
+  /** Every member is known to have been in good order since this watermark. */
+  private long calmSince = Long.MAX_VALUE;
+
   OrderSteward(Roster roster, RingWatch watch) {
     this.roster = roster;
     this.watch = watch;
@@ -142,6 +145,24 @@ final class OrderSteward {
     }
   }
 
+  /**
+   * Whether an order whose generation has overflowed is a cut that fitted at its scope, and that a
+   * machine's failure may have kept from ending in time. A failure must not fail it. Any other is
+   * better failed, since the serving ring can then go on giving stale answers.
+   */
+  boolean isOwedEffect(Draft draft, Generation building, Checkpoint last) {
+    Directive order = running(draft);
+    return order.kind() == Order.Kind.CUT
+        && last.hasReached(order.positions())
+        && (order.scope() <= calmSince || building.layout() > 1);
+  }
+
+  /** What is yet to be fed arrived after the scope, so all of it is kept. */
+  void takeEffectThoughFull(Draft draft, Checkpoint last) {
+    long saved = LongStream.of(draft.positions()).sum();
+    takeEffect(draft, last.dropped(), last.links() + saved - last.fed());
+  }
+
   /** The building generation has no room for what the running order leaves. */
   void overflowed(Draft draft, Checkpoint last) {
     Plan plan = draft.plan();
@@ -153,7 +174,7 @@ final class OrderSteward {
             room + 1, Math.round(last.stages().stream().mapToLong(Tally::blocks).sum() / share));
     end(
         draft,
-        plan.orders().get(plan.endedOrders()),
+        running(draft),
         new Failed(
             String.format(
                 Locale.ROOT,
@@ -167,6 +188,8 @@ final class OrderSteward {
   void tend(Draft draft) {
     markPurged(draft);
     Plan plan = draft.plan();
+    boolean calm = plan.memberIds().stream().allMatch(roster::isReady);
+    calmSince = calm ? Math.min(calmSince, draft.watermark()) : Long.MAX_VALUE;
     if (plan.endedOrders() < plan.orders().size()) {
       Directive next = plan.orders().get(plan.endedOrders());
       Generation building = plan.building();
@@ -174,7 +197,8 @@ final class OrderSteward {
         start(draft, next);
       } else if (draft.checkpoint(building).hasReached(next.positions())
           && watch.hasCaughtUp(building, draft.watermark())) {
-        takeEffect(draft, next, building);
+        Checkpoint reached = watch.progress(building).orElse(draft.checkpoint(building));
+        takeEffect(draft, draft.checkpoint(building).dropped(), reached.links());
       }
     }
   }
@@ -241,12 +265,16 @@ final class OrderSteward {
     }
   }
 
-  private void takeEffect(Draft draft, Directive order, Generation building) {
+  private static Directive running(Draft draft) {
+    return draft.plan().orders().get(draft.plan().endedOrders());
+  }
+
+  private static void takeEffect(Draft draft, long dropped, long kept) {
     long watermark = draft.nextWatermark();
-    Checkpoint reached = watch.progress(building).orElse(draft.checkpoint(building));
-    var done = new Done(watermark, draft.checkpoint(building).dropped(), reached.links(), false);
+    Plan plan = draft.plan();
     draft.revise(
-        draft.plan().with(order.in(done)).withGenerations(building.withFloor(watermark), null));
+        plan.with(running(draft).in(new Done(watermark, dropped, kept, false)))
+            .withGenerations(Objects.requireNonNull(plan.building()).withFloor(watermark), null));
   }
 
   private static void end(Draft draft, Directive order, Directive.State outcome) {

@@ -206,9 +206,13 @@ final class Reign implements Rounds.Listener {
   CompletableFuture<Done> overflowed(Overflowed report) {
     return rounds.petition(
         draft -> {
-          if (draft.plan().serving().layoutId().equals(report.layout())) {
-            ring.full(draft, report.lastExact());
-          } else if (draft.plan().generation(report.layout()).isPresent()) {
+          Generation generation = draft.plan().generation(report.layout()).orElse(null);
+          if (generation == draft.plan().serving()) {
+            ring.full(draft, generation, report.lastExact());
+          } else if (generation != null && orders.isOwedEffect(draft, generation, report.last())) {
+            ring.full(draft, generation, draft.checkpoint(generation));
+            orders.takeEffectThoughFull(draft, report.last());
+          } else if (generation != null) {
             orders.overflowed(draft, report.last());
           }
         },

@@ -96,11 +96,10 @@ final class RingSteward {
                         "no copy of a stage is left, so the shards rebuild it")));
   }
 
-  /** Sets the serving ring back to the last watermark that fitted, and leaves it there. */
-  void full(Draft draft, Checkpoint lastExact) {
-    Plan plan = draft.plan();
-    require(
-        layOut(draft, plan.serving().withFullAt(roster.room(plan)), lastExact, "the ring is full"));
+  /** Sets a ring back to a point that fitted, and leaves it there. */
+  void full(Draft draft, Generation generation, Checkpoint fitted) {
+    long room = roster.room(draft.plan());
+    require(layOut(draft, generation.withFullAt(room), fitted, "the ring is full"));
   }
 
   /** False, with nothing changed, if too few nodes are up. */

@@ -90,6 +90,9 @@ final class Head {
     this.questions = new Questions(generation);
     this.lastExact = generation.base();
     this.lastSent = generation.base();
+    if (generation.id() != plan.serving().id()) {
+      pump.stopFirstAt(plan.orders().get(plan.endedOrders()).positions());
+    }
     // The first parcel is empty, and comes back when every stage has loaded.
     send(List.of());
     poll();
@@ -168,6 +171,7 @@ final class Head {
           pump.isAtRest() ? questions.board(pump.watermark(), now) : List.of();
       boolean arrived = pump.isAtRest() && pump.watermark() > lastSent.watermark();
       if (arrived
+          || pump.isAtScope()
           || !boarding.isEmpty()
           || !tracings.isEmpty()
           || pump.heldBytes() >= FULL_PARCEL_BYTES) {

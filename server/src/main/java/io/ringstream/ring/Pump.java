@@ -38,6 +38,10 @@ final class Pump {
   private final Sources sources;
   private List<byte[]> bundles = new ArrayList<>();
   private @Nullable Horizon target;
+
+  /** Where the order that is being carried out ends, until a load has ended there. */
+  private long @Nullable [] scope;
+
   private long watermark;
   private long links;
   private long dropped;
@@ -66,6 +70,18 @@ final class Pump {
         base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
     this.links = base.links();
     this.dropped = base.dropped();
+  }
+
+  /**
+   * No shard will go beyond these positions until all have reached them. So if the ring overflows,
+   * it is known whether what the order leaves was too much, or only what arrived later.
+   */
+  void stopFirstAt(long[] scope) {
+    this.scope = scope;
+  }
+
+  boolean isAtScope() {
+    return scope != null && point().hasReached(scope);
   }
 
   /** The watermark that the links pulled so far make up, unless it is between two. */
@@ -97,19 +113,18 @@ final class Pump {
         turn++) {
       int shard = nextShard;
       nextShard = (nextShard + 1) % positions.length;
-      if (!busy[shard] && positions[shard] < horizon.positions()[shard]) {
-        feedTowards(shard, horizon.positions()[shard], horizon.leaders()[shard], serving);
+      long end = (scope == null ? horizon.positions() : scope)[shard];
+      if (!busy[shard] && positions[shard] < end) {
+        feedTowards(shard, end, horizon.leaders()[shard], serving);
       }
     }
   }
 
   Load take() {
-    var load =
-        new Load(
-            bundles,
-            heldLinks,
-            heldBytes,
-            new Checkpoint(watermark, positions.clone(), links, dropped, List.of()));
+    var load = new Load(bundles, heldLinks, heldBytes, point());
+    if (isAtScope()) {
+      scope = null;
+    }
     bundles = new ArrayList<>();
     heldLinks = 0;
     heldBytes = 0;
@@ -118,6 +133,10 @@ final class Pump {
 
   void close() {
     closed = true;
+  }
+
+  private Checkpoint point() {
+    return new Checkpoint(watermark, positions.clone(), links, dropped, List.of());
   }
 
   private void feedTowards(int shard, long end, int leader, boolean serving) {

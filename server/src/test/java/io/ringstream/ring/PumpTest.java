@@ -59,6 +59,24 @@ class PumpTest {
     assertThat(pull()).isEqualTo(10_000);
   }
 
+  @Test
+  void aLoadEndsAtAnOrdersScopeBeforeAnyLaterLinkIsRead() {
+    pump.stopFirstAt(new long[] {60});
+
+    pull();
+    peers.reply(Feed.class, feed -> feed.to() == 60, new Fed(60, 0, 0, 0, List.of()));
+    loop.runFor(0);
+    pump.pull(Long.MAX_VALUE, true);
+
+    assertThat(pump.isAtScope()).isTrue();
+    assertThat(pump.take().point().positions()).containsExactly(60);
+    assertThat(pump.isAtScope()).isFalse();
+    pull();
+    peers.reply(Feed.class, feed -> feed.to() == 100, new Fed(100, 0, 0, 0, List.of()));
+    loop.runFor(0);
+    assertThat(pump.watermark()).isEqualTo(1);
+  }
+
   /** Returns how long the pump will wait for the links. */
   private long pull() {
     pump.pull(Long.MAX_VALUE, true);
