@@ -1427,7 +1427,9 @@ components:
         id: {type: integer}
         url: {type: string}
         up: {type: boolean}
-        caught_up: {type: boolean, description: "All its copies are complete, and may vote."}
+        caught_up:
+          type: boolean
+          description: All its copies are complete, may vote, and hold nothing that a purged cut dropped.
         control: {type: boolean}
         disk_fill: {type: number}
     Shard:

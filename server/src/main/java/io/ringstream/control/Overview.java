@@ -65,8 +65,10 @@ record Overview(
   private Status.Node node(Member member) {
     Plan plan = state.plan();
     int id = member.id();
+    // A cut is declared purged once every member has purged it, so only an older disk lags here.
     boolean caughtUp =
         roster.isReady(id)
+            && roster.hasPurged(id, plan.lastPurgedCut())
             && plan.groups().stream()
                 .allMatch(
                     group ->
@@ -107,7 +109,9 @@ record Overview(
     boolean serving = generation.id() == state.plan().serving().id();
     boolean running =
         watch.progress(generation).isPresent()
-            && (!serving || watch.stoodAt(generation) >= generation.floor());
+            && (!serving
+                || watch.wasBuiltForAnOrder(generation)
+                || watch.stoodAt(generation) >= generation.floor());
     return new Status.Generation(
         generation.id(),
         serving,
@@ -186,12 +190,15 @@ record Overview(
 
   private List<String> nodeWarnings(List<Status.Node> nodes) {
     var warnings = new ArrayList<String>();
+    boolean hasNodeToSpare =
+        state.plan().workers().stream().filter(node -> !roster.isDown(node)).count() >= Plan.COPIES;
     for (Status.Node node : nodes) {
       if (roster.isDown(node.id())) {
         warnings.add(
             "Node "
                 + node.id()
-                + " is down: start it again. If it stays away, its copies are made elsewhere.");
+                + " is down: start it again."
+                + (hasNodeToSpare ? " If it stays away, its copies are made elsewhere." : ""));
       } else if (roster.vitals(node.id()).filter(vitals -> vitals.disk().full()).isPresent()) {
         warnings.add(
             "The disk of node "

@@ -4,9 +4,11 @@ import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ final class RingWatch {
   private final Map<LayoutId, Heard> heard = new HashMap<>();
   private final Map<LayoutId, Heard> first = new HashMap<>();
   private final Map<LayoutId, Checkpoint> awaitingCopies = new HashMap<>();
+  private final Set<LayoutId> builtForOrders = new HashSet<>();
   private final TreeMap<Long, Long> millisByWatermark = new TreeMap<>();
 
   private record Heard(Checkpoint progress, long stoodAt, long atMillis) {}
@@ -50,9 +53,22 @@ final class RingWatch {
     if (millisByWatermark.size() > MAX_RECENT) {
       millisByWatermark.pollFirstEntry();
     }
-    for (Map<LayoutId, ?> byLayout : List.of(heard, first, awaitingCopies)) {
-      byLayout.keySet().removeIf(layout -> state.plan().generation(layout).isEmpty());
+    Generation building = state.plan().building();
+    if (building != null) {
+      builtForOrders.add(building.layoutId());
     }
+    for (Set<LayoutId> layouts :
+        List.of(heard.keySet(), first.keySet(), awaitingCopies.keySet(), builtForOrders)) {
+      layouts.removeIf(layout -> state.plan().generation(layout).isEmpty());
+    }
+  }
+
+  /**
+   * Whether its present layout was made beside the serving generation. Such a one takes over only
+   * when it has caught up, so it has nothing to recover, though its floor is a round ahead of it.
+   */
+  boolean wasBuiltForAnOrder(Generation generation) {
+    return builtForOrders.contains(generation.layoutId());
   }
 
   /** Empty until a parcel has been round the present layout, and if the head has gone silent. */

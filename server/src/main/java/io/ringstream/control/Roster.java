@@ -28,7 +28,8 @@ final class Roster {
 
   private final Map<Integer, Long> shortAt = new TreeMap<>();
 
-  private record Heard(Vitals vitals, long atMillis) {}
+  /** {@code purgedThrough} is the most that this run of the node has claimed. */
+  private record Heard(Vitals vitals, int purgedThrough, long atMillis) {}
 
   private record Announcement(Member node, long atMillis) {}
 
@@ -38,7 +39,13 @@ final class Roster {
   }
 
   void heard(int node, Vitals vitals) {
-    heard.put(node, new Heard(vitals, clock.getAsLong()));
+    // A node claims no purge while it takes up a new plan, but only a restart changes its disk.
+    Heard last = heard.get(node);
+    int purgedThrough =
+        last != null && last.vitals().incarnation() == vitals.incarnation()
+            ? Math.max(last.purgedThrough(), vitals.purgedThrough())
+            : vitals.purgedThrough();
+    heard.put(node, new Heard(vitals, purgedThrough, clock.getAsLong()));
   }
 
   /** Any node may say where it listens, member or not. */
@@ -132,6 +139,12 @@ final class Roster {
                 vitals.planVersion() > 0
                     && vitals.copies().stream().allMatch(Vitals.Copy::complete))
         .isPresent();
+  }
+
+  /** Whether the disk that it started with has been rid of what so many orders dropped. */
+  boolean hasPurged(int node, int orders) {
+    Heard last = heard.get(node);
+    return last != null && last.purgedThrough() >= orders;
   }
 
   boolean keeps(int node, LayoutId layout, int stage, Extent extent) {

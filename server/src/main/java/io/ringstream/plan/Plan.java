@@ -159,6 +159,15 @@ public record Plan(
         .findFirst();
   }
 
+  /** The number of the last cut that has been declared purged, or else 0. */
+  public int lastPurgedCut() {
+    return orders.reversed().stream()
+        .filter(order -> order.state() instanceof Directive.Done done && done.purged())
+        .mapToInt(Directive::number)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** How many of the first orders will never change again. */
   public int settledOrders() {
     return (int) orders.stream().takeWhile(Directive::isSettled).count();
