@@ -1,9 +1,14 @@
 package io.ringstream.format;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.ringstream.api.Json;
 import io.ringstream.api.Link;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,11 @@ final class Csv implements Lines.Reader {
   private static final int MAX_COLUMNS = 1024;
   private static final List<String> DEFAULT_COLUMNS =
       List.of("src", "dst", "time", "sensor", "tags");
+  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
+
+  /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
+  private static final Pattern GUARD =
+      Pattern.compile("(^|[;\\t\\r])'(?=[\\p{Z}\\p{C}\"]*+['=+\\-@＝＋－＠])");
 
   private final Packer packer;
   private final long nowMillis;
@@ -22,7 +32,8 @@ final class Csv implements Lines.Reader {
   private final LinkField sensor = LinkField.sensor();
   private final LinkField tag = LinkField.tag();
   private @Nullable List<String> header;
-  private @Nullable String firstLine;
+  private @Nullable String headerLine;
+  private boolean isFirstRow = true;
 
   Csv(Packer packer, long nowMillis) {
     this.packer = packer;
@@ -32,12 +43,15 @@ final class Csv implements Lines.Reader {
   @Override
   public void read(String line) throws Unreadable {
     List<String> cells = cells(line);
-    if (firstLine == null) {
-      firstLine = line;
-      header = asHeader(cells);
-    }
-    // Files that were joined end to end have it more than once.
-    if (header != null && line.equals(firstLine)) {
+    // Files that were joined end to end each bring their own.
+    boolean isHeader =
+        isFirstRow
+            ? asHeader(cells) != null
+            : header != null && (line.equals(headerLine) || isLaterHeader(line));
+    isFirstRow = false;
+    if (isHeader) {
+      headerLine = line;
+      header = asHeader(cells(withoutByteOrderMark(line)));
       return;
     }
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
@@ -47,10 +61,15 @@ final class Csv implements Lines.Reader {
       throw new Unreadable(
           "the row has " + cells.size() + " columns, and the header names " + header.size());
     }
-    link(cells);
+    List<String> exportedTags = asJsonList(unguarded(cell(cells, "tags")));
+    if (exportedTags == null) {
+      link(cells, separated(cell(cells, "tags")));
+    } else {
+      link(cells.stream().map(Csv::unguarded).toList(), exportedTags);
+    }
   }
 
-  private void link(List<String> cells) throws Unreadable {
+  private void link(List<String> cells, List<String> tags) throws Unreadable {
     String time = cell(cells, "time");
     String ownSensor = cell(cells, "sensor");
     packer.link(
@@ -58,7 +77,7 @@ final class Csv implements Lines.Reader {
         dst.set(cell(cells, "dst")),
         time.isEmpty() ? nowMillis : Times.ofLog(time),
         ownSensor.isEmpty() ? null : sensor.set(ownSensor),
-        tags(cell(cells, "tags")));
+        checked(tags));
   }
 
   private String cell(List<String> cells, String column) {
@@ -66,11 +85,35 @@ final class Csv implements Lines.Reader {
     return at >= 0 && at < cells.size() ? cells.get(at) : "";
   }
 
-  private List<String> tags(String cell) throws Unreadable {
-    if (cell.isEmpty()) {
-      return List.of();
+  private static List<String> separated(String cell) {
+    return cell.isEmpty() ? List.of() : List.of(cell.split(";", Link.MAX_TAGS + 1));
+  }
+
+  /** An export writes tags so, because a tag may hold any separator. Null for any other cell. */
+  private static @Nullable List<String> asJsonList(String cell) {
+    if (!cell.startsWith("[") || !cell.endsWith("]")) {
+      return null;
     }
-    List<String> tags = List.of(cell.split(";", Link.MAX_TAGS + 1));
+    try (JsonParser json = Json.MAPPER.createParser(cell)) {
+      var tags = new ArrayList<String>();
+      json.nextToken();
+      while (json.nextToken() == JsonToken.VALUE_STRING) {
+        tags.add(json.getText());
+        if (tags.size() > Link.MAX_TAGS) {
+          return tags;
+        }
+      }
+      return json.hasToken(JsonToken.END_ARRAY) && json.nextToken() == null ? tags : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static String unguarded(String cell) {
+    return cell.indexOf('\'') < 0 ? cell : GUARD.matcher(cell).replaceAll("$1");
+  }
+
+  private List<String> checked(List<String> tags) throws Unreadable {
     if (tags.size() > Link.MAX_TAGS) {
       throw Packer.tooManyTags();
     }
@@ -83,6 +126,28 @@ final class Csv implements Lines.Reader {
   static @Nullable List<String> asHeader(List<String> cells) {
     List<String> columns = cells.stream().map(Csv::column).toList();
     return columns.contains("src") && columns.contains("dst") ? columns : null;
+  }
+
+  /**
+   * Attackers choose names, and could spell "src" and "dst" in a row. So a row with anything like a
+   * time, an address or a port stays a link.
+   */
+  static boolean isLaterHeader(String line) {
+    String lower = line.toLowerCase(Locale.ROOT);
+    if (!lower.contains("src") && !lower.contains("source")) {
+      return false;
+    }
+    try {
+      List<String> columns = asHeader(cells(withoutByteOrderMark(line)));
+      return columns != null
+          && columns.stream().noneMatch(title -> NUMBER.matcher(title).lookingAt());
+    } catch (Unreadable _) {
+      return false;
+    }
+  }
+
+  private static String withoutByteOrderMark(String line) {
+    return line.startsWith("\ufeff") ? line.substring(1) : line;
   }
 
   private static String column(String title) {

@@ -30,6 +30,11 @@ public enum Format {
     }
   }
 
+  /** Whether a later line of a CSV file that has a header names the columns anew. */
+  public static boolean isLaterCsvHeader(String line) {
+    return Csv.isLaterHeader(line);
+  }
+
   /** The format of that name in any case, or else a refusal that lists the names. */
   public static Format named(String name) {
     for (Format format : values()) {

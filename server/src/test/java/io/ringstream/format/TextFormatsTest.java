@@ -124,6 +124,31 @@ class TextFormatsTest {
   }
 
   @Test
+  void csvFilesThatWereJoinedAreEachReadByTheirOwnHeader() {
+    String csv = "src,dst\na,b\n\ufeffTarget,Source\nd,c\ntime,src,dst\n7,e,f\n";
+    assertThat(links(read(as(Format.CSV), csv)))
+        .containsExactly(
+            new Link("a", "b", NOW, "probe", List.of()),
+            new Link("c", "d", NOW, "probe", List.of()),
+            new Link("e", "f", Instant.ofEpochSecond(7), "probe", List.of()));
+  }
+
+  @Test
+  void csvRowWithATimeIsALinkWhateverItsNames() {
+    assertThat(links(read(as(Format.CSV), "src,dst,time\ndst,src,7\na,b,8\n")))
+        .extracting(Link::src)
+        .containsExactly("dst", "a");
+  }
+
+  @Test
+  void csvRowWhoseTagsAreNoListInJsonIsKeptAsItIs() {
+    assertThat(links(read(as(Format.CSV), "src,dst,tags\n'=a,b,[x];[1]\nc,d,[1]\n")))
+        .containsExactly(
+            new Link("'=a", "b", NOW, "probe", List.of("[x]", "[1]")),
+            new Link("c", "d", NOW, "probe", List.of("[1]")));
+  }
+
+  @Test
   void csvWithoutAHeaderHasTheColumnsInTheContractsOrder() {
     assertThat(links(read(as(Format.CSV), "a,b\nc,d,7,s,t\nsrc,dst\nlonely\n")))
         .containsExactly(

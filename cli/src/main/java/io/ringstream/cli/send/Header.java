@@ -26,7 +26,10 @@ final class Header {
     isFirstRow = false;
     return switch (format) {
       case ZEEK -> bytes[from] == '#';
-      case CSV -> wasFirstRow && Format.isCsvHeader(text(bytes, from, to));
+      case CSV ->
+          wasFirstRow
+              ? Format.isCsvHeader(text(bytes, from, to))
+              : !lines.isEmpty() && Format.isLaterCsvHeader(text(bytes, from, to));
       default -> false;
     };
   }

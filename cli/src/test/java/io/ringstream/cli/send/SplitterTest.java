@@ -76,6 +76,14 @@ class SplitterTest {
   }
 
   @Example
+  void csvFilesThatWereJoinedEachKeepTheirOwnHeader() {
+    assertThat(split(Format.CSV, "dst,src\na,b\nsource,target,time\nc,d,1\ne,f,2\n", 1))
+        .extracting(SplitterTest::text)
+        .containsExactly(
+            "dst,src\na,b\n", "source,target,time\nc,d,1\n", "source,target,time\ne,f,2\n");
+  }
+
+  @Example
   void halfWrittenLineWaitsForItsEnd() {
     var excerpts = new ArrayList<Excerpt>();
     var splitter = new Splitter(Format.EDGES, new byte[0], 1000, excerpts::add);

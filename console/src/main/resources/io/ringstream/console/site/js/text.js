@@ -38,12 +38,13 @@ export function touching(...entities) {
 
 /**
  * A spreadsheet would run a cell that starts with one of these signs, so it gets an apostrophe. In
- * much of the world, a cell also starts after a semicolon.
+ * much of the world, a cell also starts after a semicolon. An apostrophe gets another, so that a
+ * node can tell the name from what is written.
  */
 export function csv(rows) {
   const cell = (text) =>
     disarm(text)
-      .replace(/(^|;)(?=[ "]*[=+\-@＝＋－＠])/g, "$1'")
+      .replace(/(^|;)(?=[ "]*['=+\-@＝＋－＠])/g, "$1'")
       .replaceAll('"', '""');
   return rows.map((row) => row.map((text) => `"${cell(text)}"`).join(",") + "\r\n").join("");
 }
