@@ -160,12 +160,16 @@ public final class Authority {
   }
 
   static KeyPair newKeys() {
+    return newKeys("secp256r1");
+  }
+
+  static KeyPair newKeys(String curve) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      generator.initialize(new ECGenParameterSpec(curve));
       return generator.generateKeyPair();
     } catch (GeneralSecurityException missing) {
-      throw new IllegalStateException("every JDK has P-256", missing);
+      throw new IllegalStateException("every JDK has " + curve, missing);
     }
   }
 

@@ -18,8 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.spec.ECGenParameterSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every node here trusts our authority, so a stranger is only ever refused by the other side. */
 class PeerTrustTest {
   private static final String HOST = "127.0.0.1";
+  private static final String P_521 = "secp521r1";
 
   private final List<TcpPeers> started = new ArrayList<>();
   private final List<Member> members = new ArrayList<>();
@@ -84,11 +83,9 @@ class PeerTrustTest {
 
   @Test
   void nodesWithKeysThatOnlyTheJdkTakesServeEachOther() throws Exception {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp521r1"));
-    start(certify(HOST, "ours", generator.generateKeyPair()));
+    start(certify(HOST, "ours", Authority.newKeys(P_521)));
 
-    assertThat(reachesTheFirst(start(certify(HOST, "ours", generator.generateKeyPair())))).isTrue();
+    assertThat(reachesTheFirst(start(certify(HOST, "ours", Authority.newKeys(P_521))))).isTrue();
   }
 
   @Test
