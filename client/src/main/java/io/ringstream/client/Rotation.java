@@ -3,8 +3,10 @@ package io.ringstream.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Whose turn it is. Nodes take turns, except those that lately gave no reply. */
@@ -14,6 +16,8 @@ final class Rotation {
 
   private final List<URI> urls;
   private final Map<URI, Long> shunnedUntilNanos = new HashMap<>();
+  private final Set<URI> untrusted = new HashSet<>();
+  private boolean hasHadReply;
   private int turn;
 
   Rotation(List<URI> urls) {
@@ -46,6 +50,19 @@ final class Rotation {
 
   synchronized void replied(URI url) {
     shunnedUntilNanos.remove(url);
+    hasHadReply = true;
+  }
+
+  synchronized void untrusted(URI url) {
+    untrusted.add(url);
+  }
+
+  /**
+   * Whether every node has shown a certificate that is not trusted, and none has ever replied. Then
+   * the client is set up wrongly. One that has been served waits for a certificate to be renewed.
+   */
+  synchronized boolean trustsNone() {
+    return !hasHadReply && untrusted.containsAll(urls);
   }
 
   private URI advance() {

@@ -73,7 +73,9 @@ final class Transport implements AutoCloseable {
             Duration pause =
                 retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(backoffMillis));
             Duration spent = pause.plusNanos(System.nanoTime() - startNanos);
-            if (!passesByItself(refusal.code()) || spent.compareTo(patience) >= 0) {
+            if (!passesByItself(refusal.code())
+                || rotation.trustsNone()
+                || spent.compareTo(patience) >= 0) {
               throw hasHadDoubt ? refusal.afterDoubt() : refusal;
             }
             hasHadDoubt |= refusal.isInDoubt();
@@ -135,6 +137,9 @@ final class Transport implements AutoCloseable {
               Problems.read(reply.statusCode(), reply.body()), retryAfter(reply));
     } catch (IOException | ExecutionException | TimeoutException silence) {
       rotation.silent(node, System.nanoTime());
+      if (isUntrusted(silence)) {
+        rotation.untrusted(node);
+      }
       return new Outcome.Refused<>(Refusal.unavailable(node + explain(silence)), Duration.ZERO);
     }
   }
@@ -159,12 +164,15 @@ final class Transport implements AutoCloseable {
       case IOException _ -> " did not reply as a node does.";
       case Exception _ when silence.getCause() instanceof ConnectException ->
           " accepts no connection.";
-      case Exception _
-          when silence.getCause() instanceof SSLHandshakeException refused
-              && refused.getCause() instanceof CertificateException ->
+      case Exception _ when isUntrusted(silence) ->
           " has a certificate that is not trusted: name the cluster's CA, and a host that the certificate names.";
       default -> " did not reply: " + silence.getMessage();
     };
+  }
+
+  private static boolean isUntrusted(Exception silence) {
+    return silence.getCause() instanceof SSLHandshakeException refused
+        && refused.getCause() instanceof CertificateException;
   }
 
   private static Duration retryAfter(HttpResponse<?> reply) {
