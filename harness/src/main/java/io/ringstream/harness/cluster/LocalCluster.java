@@ -30,7 +30,7 @@ public final class LocalCluster implements AutoCloseable {
   private final PortBlock ports;
   private final Thread reaper = new Thread(this::killAll);
   private volatile Client client;
-  private final Map<Long, Usage> usageByPid = new ConcurrentHashMap<>();
+  private final Map<Node, Usage> usageByProcess = new ConcurrentHashMap<>();
 
   /**
    * By node, the last process that was ended on purpose. Older ids may have been given out again.
@@ -187,10 +187,10 @@ public final class LocalCluster implements AutoCloseable {
       if (!wasEnded(node)) {
         long pid = node.pid();
         var now = new Usage(Kernel.cpuNanos(pid), Kernel.peakResidentBytes(pid));
-        usageByPid.merge(pid, now, Usage::orLater);
+        usageByProcess.merge(node, now, Usage::orLater);
       }
     }
-    return usageByPid.values().stream().reduce(new Usage(0, 0), Usage::plus);
+    return usageByProcess.values().stream().reduce(new Usage(0, 0), Usage::plus);
   }
 
   /** Every file in every node's data folder whose name ends in {@code suffix}. */
