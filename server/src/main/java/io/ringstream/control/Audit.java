@@ -92,7 +92,9 @@ final class Audit {
                   "at watermark "
                       + done.watermark()
                       + (terms.kind() == Order.Kind.CUT
-                          ? ", dropping " + done.dropped() + " links"
+                          ? ", dropping "
+                              + done.dropped()
+                              + (done.dropped() == 1 ? " link" : " links")
                           : ""));
           case Directive.Cancelled _ -> add(kind + "cancelled", terms.id(), "");
           case Directive.Failed failed -> add(kind + "failed", terms.id(), failed.reason());

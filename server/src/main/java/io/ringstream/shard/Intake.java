@@ -300,7 +300,8 @@ final class Intake {
       // Either another leader has gone on, or all copies have lost links. It must not go on from
       // here.
       LOG.warn(
-          "Shard {} ends at {} here, but links up to {} were acknowledged",
+          "This copy of shard {} is behind, at {} of {}, and takes no links. That is usual when"
+              + " another node has taken the lead; the status would warn if any were lost",
           shard,
           machine.store().end(),
           covered.end());

@@ -76,8 +76,7 @@ public final class InitCommand implements Callable<Integer> {
     requireSense(!known.isEmpty());
     var terminal = new Terminal(command.commandLine());
     if (renew) {
-      issue(List.copyOf(known.values()), terminal);
-      terminal.print("Then restart the nodes, one at a time.");
+      renew(List.copyOf(known.values()), terminal);
     } else if (add) {
       enlarge(known, terminal);
     } else {
@@ -130,6 +129,20 @@ public final class InitCommand implements Callable<Integer> {
     issue(added.stream().map(member -> settingsOf(member, model, members)).toList(), terminal);
     added.forEach(
         member -> terminal.print("Start it, and then run: ringstream nodes add " + member.id()));
+  }
+
+  /** The folder of a removed node stays, to keep its id, and only the cluster knows which it is. */
+  private void renew(List<ConfigFile> files, Terminal terminal) throws IOException {
+    boolean keepsAuthority = Files.exists(Authority.certificateIn(dir));
+    issue(files, terminal);
+    terminal.print(
+        "Leave out any node that has been removed: \"ringstream status\" lists the members.");
+    terminal.print(
+        keepsAuthority
+            ? "Then restart the nodes, one at a time."
+            : "The authority is new, so restart all the nodes together, and give every client "
+                + Authority.certificateIn(dir)
+                + ".");
   }
 
   /** Nothing is written until all the settings have been found sound. */
