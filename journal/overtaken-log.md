@@ -19,18 +19,55 @@ has overtaken, and forgets the open one. A test that makes this state by hand fa
 |---|---|
 | Set the log aside, as if it were damaged | Not built. It throws away a good snapshot and a vote, just after a crash. |
 | Once the log is open, tell Ratis that a snapshot has been installed | Not built. By then an election may be under way. |
-| **Before opening, delete an open file that ends before the snapshot** | Chosen (`be6cfbc`). The snapshot has all that it held. A file that cannot be read to its end stays, and so does one whose snapshot is damaged. |
+| **Before opening, delete an open file that ends before the snapshot** | Chosen (`be6cfbc`), and since widened. The snapshot has all that it held. A file that cannot be read to its end stays, and so does one whose snapshot is damaged. |
+
+## A deposed leader's entries
+
+Reading Ratis for that cure raised three more suspicions. **The first gave wrong data.** When Ratis takes in a snapshot it trims by index alone
+(`SegmentedRaftLog.onSnapshotInstalled`), so a file that reaches beyond the snapshot stays, even if none of it was ever committed. The true leader then
+cuts it off after the snapshot and goes on from there. If that member leads before its next snapshot, it hands the rest on as committed.
+
+`DeposedLeaderTest` does this with three members in one process, and no crash. A leader is cut off and takes 100 entries. The others erase their logs, and it
+comes back, gets their snapshot and leads again. A wiped member that should then have read `first second third` read `first lost lost lost lost third`.
+No run of the harness is known to have hit it.
+
+| Option | Verdict |
+|---|---|
+| Empty the log whenever a snapshot comes | Not built. Entries that agree with it may have been acknowledged. |
+| Close the log after each snapshot, and mend it as it opens | Not built. It costs a probation each time, and the member could be elected before it closes. |
+| **Just before the snapshot is put in place, cut the log off at its index, if the term there differs** | Chosen (`1dcf05b`). Such entries can never be committed. What is left ends before the snapshot, and Ratis trims it all. |
+
+The rule at opening is now the same: unless the log holds the snapshot's own entry, in index and term, every file that starts at or before it goes.
+Later files stay. That covers the first problem, and disks that earlier versions wrote.
+
+## The members, and the sync
+
+- **Ratis records the members after the snapshot is in place.** A crash in between left a log new enough to win votes, with a list of voters who may have
+  left. They would have to be alive and still hold their copies, and we did not reproduce that. The members are now recorded first, as Ratis itself does when a
+  snapshot comes in several parts.
+- **Ratis deletes the last snapshot and the log before the new snapshot is synced.** It is now synced first, and again before files are dropped at opening.
+  The tests cut no power: they read the order of the syncs from the JVM's flight recorder.
+- **Ratis takes the members even from a snapshot that it refuses** as a deposed leader's (`SnapshotInstallationHandler.installSnapshotImpl`). Nobody had suspected this. One made-up
+  offer from an earlier term replaced a leader's list of three. Such an offer now loses its list before Ratis sees it (`2b057c5`).
+
+Each cure has a test that fails without it. `WrongDiskIT` and `ForgetfulVoterIT` passed at `2b057c5`.
 
 ## Wrong guesses
 
 - That the older disk was the cause, since that was the fault's name. The test had made a state that it never meant to.
 - That hundreds of kills an hour cover the instants that matter. This one lasts milliseconds, and no kill is known to have hit it.
+- That a file which reaches the snapshot is sound. The first cure compared indexes, and not terms.
+- That any new leader would send the deposed one a snapshot. By Ratis's sources, the next one keeps offering its own first entry, which cuts the lost ones off.
+  The test therefore changes leader twice, which may be why the harness has not met this.
 
 ## Limits
 
 These were found by reading, and are neither reproduced nor mended.
 
-- Ratis keeps an open file that reaches as far as an installed snapshot, even if it holds a deposed leader's entries. If that member came to lead
-  before its next snapshot, it might send them to one that lags further still.
-- Ratis records the members only after it has put the snapshot in place. A crash in between leaves the old list, until the members next change.
-- The snapshot may not have been synced when the file is deleted. If power fails just then, that copy is fetched again, as after a wipe.
+- Ratis puts a snapshot in place with two renames, and the folder is synced only a moment later. A crash between the two leaves no snapshot. So might a power loss,
+  on a file system that saves the log's deletion before the renames. That copy is then fetched again, as after a wipe.
+- If the members changed after the snapshot was taken, Ratis forgets the new list when the entries in between arrive, until it reaches the one that changed it.
+  Meanwhile it goes by the list that it had before the snapshot. We have not shown that this is harmless.
+- If a log agrees with the leader's snapshot and goes beyond it, its entries stay, but Ratis loses its place and should fail at the next write. The log is then
+  opened again. No test sends a snapshot to such a log.
+- A member that was handed a deposed leader's entries by an earlier version is not found out by any of this.
