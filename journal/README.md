@@ -16,6 +16,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 
 - [A member that comes back with an old disk](old-disks.md)
 - [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
+- [A cut that the stream has outrun](outrun-cut.md)
 - [The seconds after a loss](after-a-loss.md), and [which copy the head asks](sources.md)
 - [Getting round a broken link](detours.md)
 - [Scrubbing a log that is being written](scrub.md), and [one that its snapshot has overtaken](overtaken-log.md)

@@ -176,6 +176,10 @@ public final class PolicyRunner {
   }
 
   private static boolean isDue(Policy.Aging aging, List<Directive> earlier, Status status) {
+    // Even a cut that is done can have left it so.
+    if (status.generations().stream().anyMatch(ring -> ring.state() == Status.RingState.FULL)) {
+      return true;
+    }
     boolean forestFills =
         !status.generations().isEmpty()
             && status.generations().getFirst().fill() >= aging.threshold();

@@ -15,6 +15,7 @@ import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.StandingPolicy;
@@ -48,6 +49,16 @@ class PolicyRunnerTest {
     run(1, 0);
 
     assertThat(nextCut()).contains(Instant.ofEpochMilli(75).toString());
+  }
+
+  @Test
+  void aCutThatLeftTheRingFullIsFollowedByAnotherThoughNothingHasArrivedSince() {
+    Directive outrun =
+        Plans.failedAging(1, FAILED_AT_MILLIS).in(new Directive.Done(9, 0, 100, true));
+
+    run(withPolicy(0).with(outrun));
+
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
   }
 
   @Test
@@ -87,13 +98,20 @@ class PolicyRunnerTest {
   }
 
   private void run(int failures, int beforeThePolicy) {
-    var policy =
-        new StandingPolicy(
-            new Policy.Aging(0.8, 0.5, List.of()), "desk", SET_AT_MILLIS, beforeThePolicy);
-    Plan plan = Plans.founding(1).withPolicies(Map.of("aging", policy));
+    Plan plan = withPolicy(beforeThePolicy);
     for (int number = 1; number <= failures; number++) {
       plan = plan.with(Plans.failedAging(number, FAILED_AT_MILLIS));
     }
+    run(plan);
+  }
+
+  private static Plan withPolicy(int ordersBefore) {
+    var aging = new Policy.Aging(0.8, 0.5, List.of());
+    var policy = new StandingPolicy(aging, "desk", SET_AT_MILLIS, ordersBefore);
+    return Plans.founding(1).withPolicies(Map.of("aging", policy));
+  }
+
+  private void run(Plan plan) {
     Briefing briefing = Plans.briefing(data, plan);
     NodeConfig config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
     var endpoint = new Endpoint(peers, loop);
