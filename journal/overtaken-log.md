@@ -52,6 +52,18 @@ Later files stay. That covers the first problem, and disks that earlier versions
 
 Each cure has a test that fails without it. `WrongDiskIT` and `ForgetfulVoterIT` passed at `2b057c5`.
 
+## What the review found
+
+Two doubts had been left open. `IncomingSnapshotTest` plays the leader to one real follower, and showed both, and a third.
+
+- **A log that agreed with the snapshot and went beyond it** never answered the next append. Ratis had lost its place.
+- **Members who had left came back.** A snapshot carries the leader's newest list, which is often later than the snapshot, since each new leader writes it again. Ratis dropped it with the next
+  entry, and went by the list from before it fell behind. With the vote of one who had left but still held its copy, it could have led beside the true leader. We reproduced the list, and not the election.
+- **A late copy of an offer undid a change of members,** even in the same term.
+
+A member whose log has the snapshot's entry now says so, and Ratis never sees the offer. Otherwise the list is dated no later than the snapshot, so it stands until the log brings another.
+A list from ahead of the log is safe: a majority of it holds the change that led to it, and votes for nobody who lacks that.
+
 ## Wrong guesses
 
 - That the older disk was the cause, since that was the fault's name. The test had made a state that it never meant to.
@@ -66,8 +78,7 @@ These were found by reading, and are neither reproduced nor mended.
 
 - Ratis puts a snapshot in place with two renames, and the folder is synced only a moment later. A crash between the two leaves no snapshot. So might a power loss,
   on a file system that saves the log's deletion before the renames. That copy is then fetched again, as after a wipe.
-- If the members changed after the snapshot was taken, Ratis forgets the new list when the entries in between arrive, until it reaches the one that changed it.
-  Meanwhile it goes by the list that it had before the snapshot. We have not shown that this is harmless.
-- If a log agrees with the leader's snapshot and goes beyond it, its entries stay, but Ratis loses its place and should fail at the next write. The log is then
-  opened again. No test sends a snapshot to such a log.
+- The members' file has two writers, which share a temporary name: the snapshot's, and Ratis's as it applies an older change of members. If they meet, the node may halt
+  and restart, or the file may keep the older list until the next one is applied.
+- A leader that was deposed just now may hold the snapshot's entry without having written it yet. It takes the snapshot in, and if its log goes further, closes and reopens it.
 - A member that was handed a deposed leader's entries by an earlier version is not found out by any of this.

@@ -111,10 +111,14 @@ final class Responder {
       return server.installSnapshot(
           request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
     }
-    machine.expect(new IncomingSnapshot(member, request));
+    var incoming = new IncomingSnapshot(member, request);
+    if (incoming.isNeedless()) {
+      return incoming.alreadyHeld();
+    }
+    machine.expect(incoming);
     // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
     synchronized (machine.getStateMachineStorage()) {
-      InstallSnapshotReplyProto reply = server.installSnapshot(request);
+      InstallSnapshotReplyProto reply = server.installSnapshot(incoming.forRatis());
       installed =
           request.getSnapshotChunk().getDone()
               && reply.getResult() == InstallSnapshotResult.SUCCESS;

@@ -86,8 +86,8 @@ class DeposedLeaderTest {
     open(successor);
     append("third");
 
-    await(() -> machines.get(successor).text.endsWith("third"));
-    assertThat(machines.get(successor).text).isEqualTo("first second third");
+    await(() -> machines.get(successor).text().endsWith("third"));
+    assertThat(machines.get(successor).text()).isEqualTo("first second third");
   }
 
   @Test
@@ -128,7 +128,7 @@ class DeposedLeaderTest {
 
   private void rejoin() throws InterruptedException {
     cutOff = PeerFailure.NOBODY;
-    await(() -> machines.get(deposed).hasJumped);
+    await(() -> machines.get(deposed).hasJumped());
   }
 
   private void open(int node) {
@@ -174,40 +174,6 @@ class DeposedLeaderTest {
   private static void await(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);
-    }
-  }
-
-  /** Joins its entries. */
-  private static final class Text implements Machine<String> {
-    private volatile String text = "";
-    private volatile boolean hasJumped;
-
-    @Override
-    public String apply(byte[] entry) {
-      String longer = text + new String(entry, UTF_8);
-      text = longer;
-      return longer;
-    }
-
-    @Override
-    public boolean canSnapshot() {
-      return true;
-    }
-
-    @Override
-    public byte[] snapshot() {
-      return text.getBytes(UTF_8);
-    }
-
-    @Override
-    public void open(byte[] snapshot) {
-      text = snapshot == null ? "" : new String(snapshot, UTF_8);
-    }
-
-    @Override
-    public void jumpTo(byte[] snapshot) {
-      open(snapshot);
-      hasJumped = true;
     }
   }
 

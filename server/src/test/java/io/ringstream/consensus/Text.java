@@ -1,0 +1,45 @@
+package io.ringstream.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Joins its entries. */
+final class Text implements Machine<String> {
+  private volatile String text = "";
+  private volatile boolean hasJumped;
+
+  String text() {
+    return text;
+  }
+
+  boolean hasJumped() {
+    return hasJumped;
+  }
+
+  @Override
+  public String apply(byte[] entry) {
+    String longer = text + new String(entry, UTF_8);
+    text = longer;
+    return longer;
+  }
+
+  @Override
+  public boolean canSnapshot() {
+    return true;
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return text.getBytes(UTF_8);
+  }
+
+  @Override
+  public void open(byte[] snapshot) {
+    text = snapshot == null ? "" : new String(snapshot, UTF_8);
+  }
+
+  @Override
+  public void jumpTo(byte[] snapshot) {
+    open(snapshot);
+    hasJumped = true;
+  }
+}
