@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /** Lets a request in, or not, by its token. Nothing of its body has been read yet. */
 final class Door {
@@ -21,17 +22,31 @@ final class Door {
   private static final String SCHEME = "Bearer ";
 
   /** Anyone can make a request wait here, and each may hold a few read buffers while it does. */
-  private static final int MAX_WAITING = 16;
+  static final int MAX_WAITING = 16;
 
   private final Cluster.Tokens tokens;
   private final Semaphore places = new Semaphore(MAX_WAITING);
+
+  /** There is no place to wait, though the token was good when control was last heard. */
+  static final class Crowded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** Whether the same request would now be let in. */
+    final transient BooleanSupplier hasPassed;
+
+    Crowded(BooleanSupplier hasPassed) {
+      super(null, null, false, false);
+      this.hasPassed = hasPassed;
+    }
+  }
 
   Door(Cluster.Tokens tokens) {
     this.tokens = tokens;
   }
 
   /**
-   * The token's name. It is there at once, unless control must be asked. It may throw a refusal.
+   * The token's name. It is there at once, unless control must be asked. It may throw a refusal, or
+   * {@link Crowded}.
    */
   CompletableFuture<String> admit(Permission needed, List<String> authorization) {
     if (needed == Permission.OPEN) {
@@ -43,12 +58,18 @@ final class Door {
       return completedFuture(permitted(known.get(), needed));
     }
     if (!places.tryAcquire()) {
-      throw Refusal.unavailable("This node cannot check that token just now. Send it again.");
+      throw tokens.recognise(sha256, true).isEmpty()
+          ? cannotCheck()
+          : new Crowded(() -> tokens.recognise(sha256, false).isPresent());
     }
     return tokens
         .confirm(sha256)
         .whenComplete((_, _) -> places.release())
         .thenApply(token -> permitted(token.orElseThrow(Door::unknown), needed));
+  }
+
+  static Refusal cannotCheck() {
+    return Refusal.unavailable("This node cannot check that token just now. Send it again.");
   }
 
   private static String secret(List<String> authorization) {

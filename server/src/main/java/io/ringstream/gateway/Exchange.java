@@ -68,6 +68,8 @@ final class Exchange {
       } else {
         waitAtDoor(token, () -> enter(route, token, admission));
       }
+    } catch (Door.Crowded crowded) {
+      turnAwaySlowly(crowded, System.nanoTime());
     } catch (RuntimeException e) {
       turnAway(e);
     }
@@ -131,6 +133,22 @@ final class Exchange {
       }
     } catch (RuntimeException e) {
       turnAway(e);
+    }
+  }
+
+  /**
+   * Senders that were refused at once would come straight back, and a node that is starting would
+   * spend its core on greeting them. The body is thrown away meanwhile, so the wait costs nothing.
+   */
+  private void turnAwaySlowly(Door.Crowded crowded, long sinceNanos) {
+    long millis = waitedMillis + Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
+    if (millis >= limits.stallMillis() || crowded.hasPassed.getAsBoolean() || hasLongHead()) {
+      turnAway(Door.cannotCheck());
+    } else if (written == null && connection.isOpen()) {
+      connection
+          .loop()
+          .schedule(
+              () -> turnAwaySlowly(crowded, sinceNanos), limits.stallMillis() / 8, MILLISECONDS);
     }
   }
 

@@ -43,6 +43,11 @@ record Limits(
     return Math.max(replyMillis / 10, replyMillis - waitedMillis);
   }
 
+  /** How long a refusal may be held back. A loop that is far behind still sends it in time. */
+  long stallMillis() {
+    return replyMillis * 2 / 3;
+  }
+
   /** The connections, and sockets that are on their way to becoming one or have ceased to be. */
   int sockets() {
     return connections + SOCKETS_IN_TRANSIT;

@@ -55,6 +55,9 @@ final class FakeCluster
   /** If set, the node knows no token by itself, and control answers once this completes. */
   volatile CompletableFuture<Void> confirmation;
 
+  /** Whether it then still knows them well enough to tell of its health. */
+  volatile boolean remembersTokens;
+
   final List<Batch> batches = new CopyOnWriteArrayList<>();
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
@@ -227,7 +230,9 @@ final class FakeCluster
 
   @Override
   public Optional<Token> recognise(String sha256, boolean forHealth) {
-    return confirmation == null ? accepting(sha256) : Optional.empty();
+    return confirmation == null || (forHealth && remembersTokens)
+        ? accepting(sha256)
+        : Optional.empty();
   }
 
   @Override

@@ -94,6 +94,10 @@ final class Wire implements AutoCloseable {
         isText ? TextNode.valueOf(new String(body, UTF_8)) : Json.MAPPER.readTree(body));
   }
 
+  boolean hasReplyWaiting() throws IOException {
+    return in.available() > 0;
+  }
+
   /** Waits for the server's next move, and says whether that was to hang up. */
   boolean isHungUpOn() throws IOException {
     try {

@@ -1,0 +1,50 @@
+package io.ringstream.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Secrets;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A node that cannot reach control, and at whose door every place to wait is taken. */
+class DoorTest extends GatewayFixture {
+  @Test
+  void aStrangerIsRefusedAtOnceButAKnownSenderOnlyWhenItIsWorthComingBack() throws Exception {
+    // It looks again every 2.5 s, and would hold the refusal for 20.
+    crowdTheDoor(30_000);
+    Wire sender = sendLinks();
+
+    assertThat(connect().bearing(Secrets.generate()).call(POST, LINK).status()).isEqualTo(503);
+    assertThat(sender.hasReplyWaiting()).isFalse();
+    assertThat(gateway.heldBytes()).isZero();
+
+    cluster.confirmation = null;
+    assertThat(sender.read().status()).isEqualTo(503);
+    assertThat(sender.call(POST, LINK).status()).isEqualTo(200);
+    assertThat(cluster.batches).hasSize(1);
+  }
+
+  @Test
+  void theRefusalComesEvenIfControlNeverDoes() throws Exception {
+    crowdTheDoor(300);
+
+    assertThat(sendLinks().read().code()).isEqualTo("unavailable");
+  }
+
+  private void crowdTheDoor(long replyMillis) throws Exception {
+    var never = new CompletableFuture<Void>();
+    cluster.confirmation = never;
+    cluster.remembersTokens = true;
+    start(new Limits(SMALLEST_ROOM_BYTES, 1000, 100, 10, NEVER_MILLIS, replyMillis));
+    for (int place = 0; place < Door.MAX_WAITING; place++) {
+      sendLinks();
+    }
+    await("every place is taken", () -> never.getNumberOfDependents() == Door.MAX_WAITING);
+  }
+
+  private Wire sendLinks() throws IOException {
+    return connect().send(POST, LINK.getBytes(UTF_8));
+  }
+}
