@@ -51,15 +51,16 @@ final class Connections {
   private final Crowd remnants = new Crowd(MAX_REMNANTS);
   private final Crowd stalled = new Crowd(MAX_STALLED);
   private final Crowd handshakes = new Crowd(MAX_HANDSHAKES);
-  private final Hellos hellos = new Hellos(System::nanoTime);
+  private final Hellos hellos;
 
   /** Those with a request that is still arriving, by its token; under "" if it has shown none. */
   private final Map<String, SequencedSet<Connection>> arriving = new HashMap<>();
 
   private final Map<Connection, String> tokens = new HashMap<>();
 
-  Connections(int limit, @Nullable Tls tls) {
+  Connections(int limit, @Nullable Tls tls, Runnable onCrowd) {
     this.tls = tls;
+    this.hellos = new Hellos(System::nanoTime, onCrowd);
     this.limit = limit;
   }
 

@@ -113,8 +113,17 @@ final class Exchange {
   private void waitAtDoor(CompletableFuture<String> token, Runnable then) {
     long sinceNanos = System.nanoTime();
     request.pause();
+    // The thread that would tell of control's silence may itself be far behind.
+    ScheduledFuture<?> deadline =
+        connection
+            .loop()
+            .schedule(
+                () -> token.completeExceptionally(Door.cannotCheck()),
+                limits.stallMillis() - waitedMillis,
+                MILLISECONDS);
     token.whenCompleteAsync(
         (_, _) -> {
+          deadline.cancel(false);
           waitedMillis += Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
           if (written == null && connection.isOpen()) {
             then.run();

@@ -30,8 +30,6 @@ public final class Gateway implements AutoCloseable {
 
   private static final int ACCEPT_BACKLOG = 4096;
 
-  private static final long COLD_MILLIS = 30_000;
-
   static {
     // Neither is needed, and Vert.x has no other way to leave them out.
     System.setProperty("vertx.disableDnsResolver", "true");
@@ -47,6 +45,7 @@ public final class Gateway implements AutoCloseable {
   private final Connections connections;
   private final Vertx vertx;
   private final ConsoleFiles console = new ConsoleFiles();
+  private final Precedence precedence = new Precedence(Deference::goFirst);
 
   private Gateway(Cluster cluster, Limits limits, @Nullable Tls tls, Counters counters) {
     ParseQueue<Ingest.Job> parseQueue = new ParseQueue<>();
@@ -56,7 +55,7 @@ public final class Gateway implements AutoCloseable {
     this.ingest = new Ingest(cluster, parseQueue);
     this.watching = new Watching(cluster, counters);
     this.routes = new Routes(cluster, ingest, watching);
-    this.connections = new Connections(limits.connections(), tls);
+    this.connections = new Connections(limits.connections(), tls, precedence::crowded);
     this.vertx =
         Vertx.builder()
             .with(vertxOptions())
@@ -116,7 +115,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void listen(String host, int port) {
-    vertx.runOnContext(_ -> goFirstWhileCold());
+    vertx.runOnContext(_ -> precedence.started());
     tickLater();
     vertx
         .createHttpServer(serverOptions())
@@ -130,21 +129,13 @@ public final class Gateway implements AutoCloseable {
         .join();
   }
 
-  /**
-   * A node that has just started has far more to do than its core can, and all its clients call at
-   * once. With an even share, this loop could not even refuse them in five seconds.
-   */
-  private void goFirstWhileCold() {
-    Runnable stepBack = Deference.goFirst();
-    vertx.setTimer(COLD_MILLIS, _ -> stepBack.run());
-  }
-
   /** Not a periodic timer, whose missed ticks would come in a burst before any socket is read. */
   private void tickLater() {
     vertx.setTimer(
         limits.tickMillis(),
         _ -> {
           tickLater();
+          precedence.tick();
           connections.tick();
         });
   }

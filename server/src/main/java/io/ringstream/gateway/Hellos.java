@@ -28,12 +28,16 @@ final class Hellos {
   /** A busy loop comes round only a few times a second, so one handshake a round would not do. */
   static final long TURN_NANOS = 20_000_000;
 
+  static final int CROWD = 8;
+
   private final LongSupplier nanoTime;
+  private final Runnable onCrowd;
   private final SequencedSet<Hello> waiting = new LinkedHashSet<>();
   private boolean resting;
 
-  Hellos(LongSupplier nanoTime) {
+  Hellos(LongSupplier nanoTime, Runnable onCrowd) {
     this.nanoTime = nanoTime;
+    this.onCrowd = onCrowd;
   }
 
   /** For one connection, in front of its TLS. */
@@ -71,6 +75,9 @@ final class Hellos {
       read.release();
       place = context;
       waiting.add(this);
+      if (waiting.size() >= CROWD) {
+        onCrowd.run();
+      }
       if (bytes.readableBytes() > MAX_HELLO_BYTES) {
         context.close();
       } else if (!resting) {

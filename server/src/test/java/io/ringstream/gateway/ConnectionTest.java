@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionTest {
   private final Limits limits = new Limits(1 << 20, 10, 10, 1, 1000, 4500);
-  private final Connections all = new Connections(1000, null);
+  private final Connections all = new Connections(1000, null, () -> {});
   private final Connection connection = new Connection(all, new EmbeddedChannel());
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Secrets;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,21 +29,26 @@ class DoorTest extends GatewayFixture {
   }
 
   @Test
-  void theRefusalComesEvenIfControlNeverDoes() throws Exception {
-    crowdTheDoor(300);
+  void everyoneIsRefusedInTheEndThoughNoWordOfControlEverComes() throws Exception {
+    List<Wire> waiting = crowdTheDoor(300);
 
     assertThat(sendLinks().read().code()).isEqualTo("unavailable");
+    for (Wire wire : waiting) {
+      assertThat(wire.read().code()).isEqualTo("unavailable");
+    }
   }
 
-  private void crowdTheDoor(long replyMillis) throws Exception {
+  private List<Wire> crowdTheDoor(long replyMillis) throws Exception {
     var never = new CompletableFuture<Void>();
     cluster.confirmation = never;
     cluster.remembersTokens = true;
     start(new Limits(SMALLEST_ROOM_BYTES, 1000, 100, 10, NEVER_MILLIS, replyMillis));
-    for (int place = 0; place < Door.MAX_WAITING; place++) {
-      sendLinks();
+    var waiting = new ArrayList<Wire>();
+    while (waiting.size() < Door.MAX_WAITING) {
+      waiting.add(sendLinks());
     }
     await("every place is taken", () -> never.getNumberOfDependents() == Door.MAX_WAITING);
+    return waiting;
   }
 
   private Wire sendLinks() throws IOException {

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class HellosTest {
   private long nowNanos;
-  private final Hellos hellos = new Hellos(() -> nowNanos);
+  private boolean isCrowded;
+  private final Hellos hellos = new Hellos(() -> nowNanos, () -> isCrowded = true);
   private final List<String> greeted = new ArrayList<>();
 
   /** Its loop is the one that gives all their turns. */
@@ -31,6 +32,16 @@ class HellosTest {
 
     nextTurn();
     assertThat(greeted).containsExactly("third", "second", "first");
+  }
+
+  @Test
+  void itTellsOfACrowd() {
+    for (int callers = 2; callers <= Hellos.CROWD; callers++) {
+      assertThat(isCrowded).isFalse();
+      call("another");
+    }
+
+    assertThat(isCrowded).isTrue();
   }
 
   @Test
