@@ -29,7 +29,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Measuring losses, swarms and billions of links](measuring.md)
 - [Keeping up with a scan](scans.md)
 - [The sieve](sieve.md) and [the atlas](atlas.md)
-- [Admitting requests at the gateway](admission.md)
+- [Admitting requests at the gateway](admission.md), and [refusing them slowly](refusals.md)
 - [Forty thousand small senders](swarm.md)
 
 **Sensors, analysts and operators**

@@ -113,9 +113,7 @@ all other threads instead would need none, but cannot be undone, and would put t
 | **At -10 for 30 s** (`841e74b`) | 1,024; 1,215; 2,512 | 39, 37, 53 | 62, 97, 61 |
 | No precedence (`1f6a777`) | 3,762; 4,576; 3,428 | 22, 33, 29 | 39, 36, 35 |
 
-The two commits also differ in a few small cures. So precedence seems to save three fifths of the late replies, and to double the outage. An operator who prefers the other side can take `LimitNICE` out of the unit.
-Neither is a cure, which would have to make a refusal cheap. A node that knows that it cannot serve yet still holds many requests for seconds, so its clients
-open more connections. Refusing at once has not been tried.
+The two commits also differ in a few small cures. So precedence seems to save three fifths of the late replies, and to double the outage. Neither is a cure: [the cause lay elsewhere](refusals.md).
 
 The other options that lost were a line or a flag each, and were not committed.
 
