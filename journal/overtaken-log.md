@@ -81,4 +81,5 @@ These were found by reading, and are neither reproduced nor mended.
 - The members' file has two writers, which share a temporary name: the snapshot's, and Ratis's as it applies an older change of members. If they meet, the node may halt
   and restart, or the file may keep the older list until the next one is applied.
 - A leader that was deposed just now may hold the snapshot's entry without having written it yet. It takes the snapshot in, and if its log goes further, closes and reopens it.
+- A list of members that came with a snapshot counts as settled even if the leader had not committed it, and in probation it can lose to an older list with a later index. We found no way from either to a loss.
 - A member that was handed a deposed leader's entries by an earlier version is not found out by any of this.

@@ -33,7 +33,7 @@ the node had not heard from control, so it could not check the token, and its si
 **The storm was of our own making.** A sender that is kept waiting sends nothing.
 
 So when the places are taken and the token was good when control was last heard, the body is thrown away and the refusal is held for 3 s, or until control is back.
-That holds no buffer. A stranger is still refused at once, and so cannot fill the node's connections this way.
+That keeps no body in memory. A stranger is still refused at once, and so cannot fill the node's connections this way.
 
 | Option | Late replies | Without a fresh answer, s |
 |---|---|---|
@@ -68,6 +68,8 @@ Precedence takes a privilege, which the service's unit grants with `LimitNICE`. 
 ## Limits
 
 - Some replies are still late, mostly refusals that were due at 4.5 s on a core that did not get round to them.
+- While control is silent, whoever has a known token can fill a node's connections with held refusals, as with batches that wait for a shard.
+- After a handshake of 3 s, a token that needs control's word is refused at once, even if control is well.
 - A starting node also answers 429 quickly, while its parser is cold. That makes a second, smaller storm.
 - The client ignores `Retry-After`. Politer ones would have suffered less, and gain less.
 - A machine that is slow but alive keeps the shards that it leads.
