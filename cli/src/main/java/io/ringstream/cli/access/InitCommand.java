@@ -152,7 +152,9 @@ public final class InitCommand implements Callable<Integer> {
     for (int index = 0; index < files.size(); index++) {
       Path folder = OwnerOnly.folder(folder(nodes.get(index).id()));
       authority.certify(files.get(index), folder).write();
-      terminal.print("Copy " + folder + " to " + nodes.get(index).host() + ".");
+      // A running node's own settings may have changed since.
+      String what = renew ? "the certificates and the key in " + folder : folder.toString();
+      terminal.print("Copy " + what + " to " + nodes.get(index).host() + ".");
     }
   }
 
