@@ -119,7 +119,7 @@ final class Exchange {
             .loop()
             .schedule(
                 () -> token.completeExceptionally(Door.cannotCheck()),
-                limits.stallMillis() - waitedMillis,
+                Math.max(limits.stallMillis() / 8, limits.stallMillis() - waitedMillis),
                 MILLISECONDS);
     token.whenCompleteAsync(
         (_, _) -> {
