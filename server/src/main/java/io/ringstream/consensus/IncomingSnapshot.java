@@ -79,7 +79,8 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
 
   /** With the new snapshot and the old members, it could be elected by those who have left. */
   private void recordMembers() {
-    Durably.write(folders().getRoot().toPath().resolve(LogFiles.MEMBERS), members().toByteArray());
+    Path file = folders().getRoot().toPath().resolve(LogFiles.MEMBERS);
+    Durably.write(file, members().toByteArray(), file.getFileName() + ".incoming");
   }
 
   /** Ratis deletes the last snapshot and the log next. */

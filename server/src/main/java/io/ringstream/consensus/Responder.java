@@ -115,6 +115,10 @@ final class Responder {
     if (incoming.isNeedless()) {
       return incoming.alreadyHeld();
     }
+    if (member.getInfo().getLastAppliedIndex() < member.getRaftLog().getLastCommittedIndex()) {
+      // One of them may be a list of members, and would be written over the snapshot's.
+      throw new IOException("still applying its own entries");
+    }
     machine.expect(incoming);
     // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
     synchronized (machine.getStateMachineStorage()) {

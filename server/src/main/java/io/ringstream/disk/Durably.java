@@ -29,7 +29,12 @@ public final class Durably {
 
   /** Replaces a file all at once: a crash leaves the old bytes or the new. One writer a file. */
   public static void write(Path file, byte[] bytes) {
-    Path temporary = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+    write(file, bytes, file.getFileName().toString());
+  }
+
+  /** For one of several writers, each of which gives its draft a name of its own. */
+  public static void write(Path file, byte[] bytes, String draft) {
+    Path temporary = file.resolveSibling(draft + TEMPORARY_SUFFIX);
     try {
       try (var channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
         FileBytes.write(channel, ByteBuffer.wrap(bytes));

@@ -99,7 +99,7 @@ class DeposedLeaderTest {
     // Ratis receives a snapshot in this folder, and puts it in place by renaming.
     assertThat(
             synced.stream().map(file -> file.replaceAll("^tmp/.*/snapshot[._\\d]+$", "received")))
-        .containsSubsequence(LogFiles.MEMBERS + Durably.TEMPORARY_SUFFIX, "received");
+        .containsSubsequence(LogFiles.MEMBERS + ".incoming" + Durably.TEMPORARY_SUFFIX, "received");
   }
 
   @Test

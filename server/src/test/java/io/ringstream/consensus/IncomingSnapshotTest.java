@@ -2,6 +2,7 @@ package io.ringstream.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.consensus.RaftMessages.AskStanding;
 import io.ringstream.consensus.RaftMessages.RaftCall;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -95,6 +97,25 @@ class IncomingSnapshotTest {
     assertThat(log.standing().electorates()).containsExactly(Set.copyOf(SUCCESSORS));
   }
 
+  @Test
+  void aSnapshotWaitsUntilAnOlderListOfMembersHasBeenWritten() throws Exception {
+    machine.gate = new CompletableFuture<>();
+    append(2, members(2, FOUNDERS));
+
+    try {
+      assertThatThrownBy(() -> offerOnce(10, "snapshot ", members(8, SUCCESSORS)))
+          .hasMessageContaining("still applying");
+    } finally {
+      machine.gate.complete(null);
+    }
+    offer(10, "snapshot ", members(8, SUCCESSORS));
+
+    awaitText("snapshot ");
+    log.close();
+    open();
+    assertThat(log.standing().electorates()).containsExactly(Set.copyOf(SUCCESSORS));
+  }
+
   private void open() {
     machine = new Text();
     var peers = new ManualPeers();
@@ -124,7 +145,20 @@ class IncomingSnapshotTest {
     assertThat(AppendEntriesReplyProto.parseFrom(reply).getServerReply().getSuccess()).isTrue();
   }
 
-  private void offer(long index, String text, LogEntryProto members) throws IOException {
+  /** As a leader does, it comes back to a member that is busy. */
+  private void offer(long index, String text, LogEntryProto members) throws Exception {
+    while (true) {
+      try {
+        offerOnce(index, text, members);
+        return;
+      } catch (IOException refused) {
+        assertThat(refused).hasMessageContaining("still applying");
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private void offerOnce(long index, String text, LogEntryProto members) throws IOException {
     Path file = folder.resolve("snapshot." + TERM + "_" + index);
     CheckedFile.write(file, Snapshots.MAGIC, text.getBytes(UTF_8));
     byte[] bytes = Files.readAllBytes(file);

@@ -2,10 +2,15 @@ package io.ringstream.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Joins its entries. */
 final class Text implements Machine<String> {
   private volatile String text = "";
   private volatile boolean hasJumped;
+
+  /** No entry is applied until this completes. */
+  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
   String text() {
     return text;
@@ -17,6 +22,7 @@ final class Text implements Machine<String> {
 
   @Override
   public String apply(byte[] entry) {
+    gate.join();
     String longer = text + new String(entry, UTF_8);
     text = longer;
     return longer;
