@@ -64,8 +64,17 @@ Two doubts had been left open. `IncomingSnapshotTest` plays the leader to one re
 A member whose log has the snapshot's entry now says so, and Ratis never sees the offer. Otherwise the list is dated no later than the snapshot, so it stands until the log brings another.
 A list from ahead of the log is safe: a majority of it holds the change that led to it, and votes for nobody who lacks that.
 
+## Two writers, one draft
+
+The same review noticed that our writing of the members and Ratis's used one temporary name. We listed that as a limit and went on. **Thirty minutes into the next hour of faults they met,**
+at `8fb77d5`: a restarted node was still applying an old list when its leader's snapshot came, one rename found its file gone, and the node halted.
+
+A name of our own would have stopped the halt, but the older list could still have been written last. So a member now also turns a snapshot down until it has applied
+all that it knows to be committed, and the leader offers it again (`0e43fc3`).
+
 ## Wrong guesses
 
+- That a window of milliseconds could wait until after the release. A restart replays old entries at just the moment when a snapshot comes, so the two are not independent.
 - That the older disk was the cause, since that was the fault's name. The test had made a state that it never meant to.
 - That hundreds of kills an hour cover the instants that matter. This one lasts milliseconds, and no kill is known to have hit it.
 - That a file which reaches the snapshot is sound. The first cure compared indexes, and not terms.
@@ -78,8 +87,6 @@ These were found by reading, and are neither reproduced nor mended.
 
 - Ratis puts a snapshot in place with two renames, and the folder is synced only a moment later. A crash between the two leaves no snapshot. So might a power loss,
   on a file system that saves the log's deletion before the renames. That copy is then fetched again, as after a wipe.
-- The members' file has two writers, which share a temporary name: the snapshot's, and Ratis's as it applies an older change of members. If they meet, the node may halt
-  and restart, or the file may keep the older list until the next one is applied.
 - A leader that was deposed just now may hold the snapshot's entry without having written it yet. It takes the snapshot in, and if its log goes further, closes and reopens it.
 - A list of members that came with a snapshot counts as settled even if the leader had not committed it, and in probation it can lose to an older list with a later index. We found no way from either to a loss.
 - A member that was handed a deposed leader's entries by an earlier version is not found out by any of this.

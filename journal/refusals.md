@@ -69,7 +69,6 @@ Precedence takes a privilege, which the service's unit grants with `LimitNICE`. 
 
 - Some replies are still late, mostly refusals that were due at 4.5 s on a core that did not get round to them.
 - While control is silent, whoever has a known token can fill a node's connections with held refusals, as with batches that wait for a shard.
-- After a handshake of 3 s, a token that needs control's word is refused at once, even if control is well.
 - A starting node also answers 429 quickly, while its parser is cold. That makes a second, smaller storm.
 - The client ignores `Retry-After`. Politer ones would have suffered less, and gain less.
 - A machine that is slow but alive keeps the shards that it leads.
