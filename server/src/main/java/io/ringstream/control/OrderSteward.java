@@ -47,9 +47,6 @@ final class OrderSteward {
   private final RingWatch watch;
   private final OrderWeights weights = new OrderWeights();
 
-  /** Every member is known to have been in good order since this watermark. */
-  private long calmSince = Long.MAX_VALUE;
-
   OrderSteward(Roster roster, RingWatch watch) {
     this.roster = roster;
     this.watch = watch;
@@ -146,15 +143,12 @@ final class OrderSteward {
   }
 
   /**
-   * Whether an order whose generation has overflowed is a cut that fitted at its scope, and that a
-   * machine's failure may have kept from ending in time. A failure must not fail it. Any other is
-   * better failed, since the serving ring can then go on giving stale answers.
+   * Whether an order whose generation has overflowed is a cut that fitted at its scope. A failure
+   * may have delayed it, whether or not control has noticed one, and must not fail it.
    */
-  boolean isOwedEffect(Draft draft, Generation building, Checkpoint last) {
+  boolean isOwedEffect(Draft draft, Checkpoint last) {
     Directive order = running(draft);
-    return order.kind() == Order.Kind.CUT
-        && last.hasReached(order.positions())
-        && (order.scope() <= calmSince || building.layout() > 1);
+    return order.kind() == Order.Kind.CUT && last.hasReached(order.positions());
   }
 
   /** What is yet to be fed arrived after the scope, so all of it is kept. */
@@ -188,8 +182,6 @@ final class OrderSteward {
   void tend(Draft draft) {
     markPurged(draft);
     Plan plan = draft.plan();
-    boolean calm = plan.memberIds().stream().allMatch(roster::isReady);
-    calmSince = calm ? Math.min(calmSince, draft.watermark()) : Long.MAX_VALUE;
     if (plan.endedOrders() < plan.orders().size()) {
       Directive next = plan.orders().get(plan.endedOrders());
       Generation building = plan.building();

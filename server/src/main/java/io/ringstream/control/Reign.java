@@ -209,7 +209,7 @@ final class Reign implements Rounds.Listener {
           Generation generation = draft.plan().generation(report.layout()).orElse(null);
           if (generation == draft.plan().serving()) {
             ring.full(draft, generation, report.lastExact());
-          } else if (generation != null && orders.isOwedEffect(draft, generation, report.last())) {
+          } else if (generation != null && orders.isOwedEffect(draft, report.last())) {
             ring.full(draft, generation, draft.checkpoint(generation));
             orders.takeEffectThoughFull(draft, report.last());
           } else if (generation != null) {

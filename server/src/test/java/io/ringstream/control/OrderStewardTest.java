@@ -1,6 +1,5 @@
 package io.ringstream.control;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,9 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OrderStewardTest {
-  private long nowMillis;
-  private final Roster roster = new Roster(() -> nowMillis);
-  private final OrderSteward steward = new OrderSteward(roster, new RingWatch(() -> nowMillis));
+  private final OrderSteward steward =
+      new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0));
   private final Draft draft =
       new Draft(new ControlState(1, Plans.founding(1), ControlState.Ledger.empty(1), List.of()));
 
@@ -49,53 +47,24 @@ class OrderStewardTest {
   }
 
   @Test
-  void aCutThatOverflowsIsOwedItsEffectOnlyIfItFittedAtItsScopeAndANodeHasFailedSince() {
-    startCalmlyAfter100Links(Order.Kind.CUT);
-    assertThat(isOwedEffectAfter(100)).as("without a failure").isFalse();
+  void aCutThatOverflowsIsOwedItsEffectOnlyIfItFittedAtItsScope() {
+    startAfter100Links(Order.Kind.CUT);
 
-    loseTheNodeForAWhile();
-
-    assertThat(isOwedEffectAfter(100)).isTrue();
-    assertThat(isOwedEffectAfter(99)).as("short of its scope").isFalse();
-  }
-
-  @Test
-  void aNewLeaderAssumesThatANodeHasFailed() {
-    startCalmlyAfter100Links(Order.Kind.CUT);
-    var successor = new OrderSteward(roster, new RingWatch(() -> nowMillis));
-
-    assertThat(successor.isOwedEffect(draft, requireNonNull(draft.plan().building()), fed(100)))
-        .isTrue();
+    assertThat(steward.isOwedEffect(draft, fed(100))).isTrue();
+    assertThat(steward.isOwedEffect(draft, fed(99))).isFalse();
   }
 
   @Test
   void noOtherOrderMayLeaveTheRingFull() {
-    startCalmlyAfter100Links(Order.Kind.MUTE);
-    loseTheNodeForAWhile();
+    startAfter100Links(Order.Kind.MUTE);
 
-    assertThat(isOwedEffectAfter(100)).isFalse();
+    assertThat(steward.isOwedEffect(draft, fed(100))).isFalse();
   }
 
-  private void startCalmlyAfter100Links(Order.Kind kind) {
+  private void startAfter100Links(Order.Kind kind) {
     draft.advance(new long[] {100}, new long[1]);
-    hearTheNode();
     steward.place(draft, new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
     steward.tend(draft);
-  }
-
-  private void loseTheNodeForAWhile() {
-    nowMillis += Roster.SILENCE_MILLIS;
-    steward.tend(draft);
-    hearTheNode();
-  }
-
-  private void hearTheNode() {
-    roster.heard(0, new Vitals(1, 1, new Vitals.Disk(0, false), 100, 0, List.of(), List.of()));
-    steward.tend(draft);
-  }
-
-  private boolean isOwedEffectAfter(long links) {
-    return steward.isOwedEffect(draft, requireNonNull(draft.plan().building()), fed(links));
   }
 
   private static Checkpoint fed(long links) {
