@@ -14,20 +14,23 @@ Such a ring is full whatever happens to the cut. The question is only what becom
 | Slow the senders until it has caught up | Done | Go on | Not built. Ingest never stops for a cut. |
 | Let it wait for room, or for a deeper cut | May never end | Go on | Not built. Whoever waits for it before ordering the next waits for ever, the aging policy included. |
 | Give it the last watermark that fitted | Done | Go on, from the new ring | Not built. Backups and dry runs have been taken since, and would turn wrong in hindsight. |
-| Always let it take effect if it fitted at its scope | Done | Refused | Simplest, but a shallow cut in a healthy cluster would take away the answers that a full ring promises. |
-| **The same, but only if a node has been down since** | Done | Refused, after a failure | Chosen. Questions may be refused; a cut may not be failed. |
+| Let it take effect if it fitted at its scope and a node has been down since (`d2ab08a`, until `e6bec74`) | Mostly done | Refused, after a failure | Chosen first, to spare the stale answers of a healthy cluster. It failed twice: see below. |
+| **Always let it take effect if it fitted at its scope** | Done | Refused | Chosen. The outcome depends on the links, and not on timing. Questions may be refused; a cut may not be failed. |
 
 The new ring stops once at the order's scope, so that it is known which side of it an overflow came on, and what the cut dropped.
-Control's leader remembers since when every member has been well. A new leader assumes the worst.
-In `FullRingIT`, forty cuts queue up while a node is killed and the ring fills. Without the cure the third fails; with it all are done, and the oracle agrees with each `dropped`.
+In `FullRingIT`, forty cuts queue up while a node is killed and the ring fills. Without a cure the third failed; with it all are done, and the oracle agrees with each `dropped`.
+
+**What it costs.** A shallow cut in a healthy cluster that is filling can now end with a ring that answers nothing, where it used to fail and leave stale answers.
 
 ## Wrong guesses
 
+- That control can tell whether a failure has delayed a cut. A reviewer named failures that it never notices, and we wrote them down as limits. Then the independent check had a cut
+  outrun by the backlog of a power loss that had ended before it was ordered. And `FullRingIT` itself failed, it seems because the ring filled within the two seconds that control needs to miss a node.
 - That nothing else took `done` to mean that there is room. The aging policy did, and waited for a tenth more links before it cut again, while
   every question was refused. A reviewer showed it. A full ring now makes the policy due at once.
 
 ## Limits
 
-- Control does not notice a pause of under 2 s, a slow disk, or a broken link between two nodes that it hears. These can still cost a cut the time that it had to spare.
-- While a member stays away, every cut counts as delayed.
+- Mutes, their lifting and taggings still fail when they are outrun. Lifting a mute could otherwise fill a ring that was well.
+- Cuts that end with a full ring do not count towards the aging policy's four failures.
 - It does not make the cut faster. A desk whose cuts cannot outrun its sensors needs more nodes.
