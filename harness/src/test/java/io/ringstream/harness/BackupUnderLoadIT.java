@@ -10,6 +10,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Json;
 import io.ringstream.api.Order;
 import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -64,7 +66,7 @@ class BackupUnderLoadIT {
       recorder.sendUpTo(0.5, Pace.of(300_000).withoutProbes());
       recorder.sendUpTo(1, Pace.of(5_000).withoutProbes());
       Taken during = duringACut(old, recorder);
-      Taken after = backUp(old, "after", () -> {}).orElseThrow();
+      Taken after = backUp(old, "after", _ -> {}).orElseThrow();
       assertThat(old.client().status().watermark()).isGreaterThan(after.watermark());
       backups = List.of(during, after);
       recorder.stopSending();
@@ -88,7 +90,8 @@ class BackupUnderLoadIT {
   private Taken duringACut(LocalCluster cluster, Recorder recorder) throws Exception {
     for (int day = 1; day <= MAX_CUTS; day++) {
       Instruction cut = Instruction.cut("day-" + day, Rule.before(Workload.day(day)));
-      Optional<Taken> taken = backUp(cluster, cut.id(), () -> recorder.order(cut));
+      Optional<Taken> taken =
+          backUp(cluster, cut.id(), backup -> orderAheadOf(backup, cut, cluster, recorder));
       Order done = assertDone(recorder, cut);
       assertThat(done.dropped()).isPositive();
       if (taken.isPresent()
@@ -100,8 +103,19 @@ class BackupUnderLoadIT {
     throw new AssertionError("No backup had its watermark between a cut's order and its effect");
   }
 
+  /**
+   * Left to run, the backup would pick its watermark before the cut's scope more often than not.
+   */
+  private static void orderAheadOf(
+      Process backup, Instruction cut, LocalCluster cluster, Recorder recorder) {
+    Kernel.signal(backup.pid(), "STOP");
+    long scope = recorder.order(cut).scope();
+    Await.until("a later watermark", cluster.client()::status, now -> now.watermark() > scope);
+    Kernel.signal(backup.pid(), "CONT");
+  }
+
   /** The command makes its folder just before it picks a watermark. */
-  private Optional<Taken> backUp(LocalCluster cluster, String name, Runnable onceBegun)
+  private Optional<Taken> backUp(LocalCluster cluster, String name, Consumer<Process> onceBegun)
       throws IOException, InterruptedException {
     Path folder = dir.resolve(name);
     Path output = dir.resolve(name + ".json");
@@ -110,7 +124,7 @@ class BackupUnderLoadIT {
         Script.start(output, "backup", "--json", "--to", folder, "--dir", cluster.dir());
     try {
       Await.until("a folder", () -> Files.exists(folder) || !backup.isAlive(), begun -> begun);
-      onceBegun.run();
+      onceBegun.accept(backup);
       assertThat(backup.waitFor(Await.LIMIT)).isTrue();
     } finally {
       backup.destroyForcibly();
