@@ -31,6 +31,7 @@ In `FullRingIT`, forty cuts queue up while a node is killed and the ring fills. 
 
 ## Limits
 
-- Mutes, their lifting and taggings still fail when they are outrun. Lifting a mute could otherwise fill a ring that was well.
+- Mutes, their lifting and taggings still fail when they are outrun, and the check at `e6bec74` saw a mute do so. Lifting one could otherwise fill a ring that was well.
+  A new mute only takes links away, so it could be treated like a cut.
 - Cuts that end with a full ring do not count towards the aging policy's four failures.
 - It does not make the cut faster. A desk whose cuts cannot outrun its sensors needs more nodes.
