@@ -4,6 +4,7 @@ import io.ringstream.api.Order;
 import io.ringstream.config.Member;
 import io.ringstream.forest.Label;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param serving the generation that answers
  * @param building the generation that the running order needs, if there is one
  * @param orders every order ever placed; number n is at index n - 1
+ * @param slow members that lag behind their peers, from which work is kept away
  */
 public record Plan(
     long version,
@@ -34,12 +36,18 @@ public record Plan(
     @Nullable Generation building,
     List<Directive> orders,
     Map<String, StandingPolicy> policies,
-    Keyring keyring) {
+    Keyring keyring,
+    List<SlowNode> slow) {
 
   /** The number of control's group; each shard's group has the shard's number. */
   public static final int CONTROL_GROUP = -1;
 
   public static final int COPIES = 3;
+
+  public Plan {
+    // Plans saved by version 0.1 lack this field.
+    slow = slow == null ? List.of() : slow;
+  }
 
   /** A new cluster: one shard a founder, led by it and copied to the next two. */
   public static Plan founding(List<Member> founders, Label key) {
@@ -59,7 +67,8 @@ public record Plan(
         null,
         List.of(),
         Map.of(),
-        Keyring.EMPTY);
+        Keyring.EMPTY,
+        List.of());
   }
 
   public static Placement foundingPlacement(List<Member> founders, int first) {
@@ -99,6 +108,17 @@ public record Plan(
   /** The members that may be given copies and stages. */
   public List<Integer> workers() {
     return memberIds().stream().filter(id -> !draining.contains(id)).toList();
+  }
+
+  public boolean isSlow(int node) {
+    return slow.stream().anyMatch(lagging -> lagging.node() == node);
+  }
+
+  /** The same nodes in the same order, except that the slow ones come last. */
+  public List<Integer> slowLast(List<Integer> nodes) {
+    return slow.isEmpty()
+        ? nodes
+        : nodes.stream().sorted(Comparator.comparing(this::isSlow)).toList();
   }
 
   /** With two stages a node, this leaves room for a second generation and for a lost node. */
@@ -191,7 +211,7 @@ public record Plan(
   public Plan withVersion(long next) {
     return new Plan(
         next, key, members, draining, removed, control, shards, serving, building, orders, policies,
-        keyring);
+        keyring, slow);
   }
 
   public Plan withMembers(List<Member> all, List<Integer> leaving) {
@@ -200,7 +220,7 @@ public record Plan(
     List<Integer> gone = Stream.concat(removed.stream(), leftOut).toList();
     return new Plan(
         version, key, all, leaving, gone, control, shards, serving, building, orders, policies,
-        keyring);
+        keyring, slow);
   }
 
   public Plan withPlacement(int group, Placement placement) {
@@ -220,13 +240,14 @@ public record Plan(
         building,
         orders,
         policies,
-        keyring);
+        keyring,
+        slow);
   }
 
   public Plan withGenerations(Generation answering, @Nullable Generation next) {
     return new Plan(
         version, key, members, draining, removed, control, shards, answering, next, orders,
-        policies, keyring);
+        policies, keyring, slow);
   }
 
   /** Replaces the generation that has the same id. */
@@ -249,7 +270,8 @@ public record Plan(
         building,
         List.copyOf(all),
         policies,
-        keyring);
+        keyring,
+        slow);
   }
 
   /** Replaces the order that has the same number, or adds the next one. */
@@ -272,12 +294,29 @@ public record Plan(
   public Plan withPolicies(Map<String, StandingPolicy> all) {
     return new Plan(
         version, key, members, draining, removed, control, shards, serving, building, orders, all,
-        keyring);
+        keyring, slow);
   }
 
   public Plan withKeyring(Keyring tokens) {
     return new Plan(
         version, key, members, draining, removed, control, shards, serving, building, orders,
-        policies, tokens);
+        policies, tokens, slow);
+  }
+
+  public Plan withSlow(List<SlowNode> lagging) {
+    return new Plan(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        orders,
+        policies,
+        keyring,
+        List.copyOf(lagging));
   }
 }
