@@ -154,7 +154,7 @@ final class OrderSteward {
   /** What is yet to be fed arrived after the scope, so all of it is kept. */
   void takeEffectThoughFull(Draft draft, Checkpoint last) {
     long saved = LongStream.of(draft.positions()).sum();
-    takeEffect(draft, last.dropped(), last.links() + saved - last.fed());
+    takeEffect(draft, last.counts().dropped(), last.links() + saved - last.fed());
   }
 
   /** The building generation has no room for what the running order leaves. */
@@ -190,7 +190,7 @@ final class OrderSteward {
       } else if (draft.checkpoint(building).hasReached(next.positions())
           && watch.hasCaughtUp(building, draft.watermark())) {
         Checkpoint reached = watch.progress(building).orElse(draft.checkpoint(building));
-        takeEffect(draft, draft.checkpoint(building).dropped(), reached.links());
+        takeEffect(draft, draft.checkpoint(building).counts().dropped(), reached.links());
       }
     }
   }

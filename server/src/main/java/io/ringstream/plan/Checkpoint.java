@@ -1,5 +1,6 @@
 package io.ringstream.plan;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import io.ringstream.forest.Extent;
 import io.ringstream.forest.Tally;
 import java.util.List;
@@ -12,19 +13,23 @@ import java.util.stream.LongStream;
  * @param watermark the watermark at exactly this point, or {@link #BETWEEN_WATERMARKS}
  * @param positions for each shard, how far its links have been fed
  * @param links those of them that survive the generation's cuts
- * @param dropped those that only the generation's last order removes
+ * @param counts what the generation's last order found in them
  * @param stages for each stage; all but the last are sealed
  */
 public record Checkpoint(
-    long watermark, long[] positions, long links, long dropped, List<Tally> stages) {
+    long watermark,
+    long[] positions,
+    long links,
+    @JsonAlias("dropped") OrderCounts counts,
+    List<Tally> stages) {
   public static final long BETWEEN_WATERMARKS = -1;
 
   public static Checkpoint empty(int shards) {
-    return new Checkpoint(BETWEEN_WATERMARKS, new long[shards], 0, 0, List.of());
+    return new Checkpoint(BETWEEN_WATERMARKS, new long[shards], 0, OrderCounts.NONE, List.of());
   }
 
   public Checkpoint withStages(List<Tally> tallies) {
-    return new Checkpoint(watermark, positions, links, dropped, tallies);
+    return new Checkpoint(watermark, positions, links, counts, tallies);
   }
 
   public Extent extent(int stage) {

@@ -5,6 +5,7 @@ import io.ringstream.metrics.Metric;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.shard.ShardMessages.Fed;
 import io.ringstream.shard.ShardMessages.Feed;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ final class Pump {
 
   private long watermark;
   private long links;
-  private long dropped;
+  private OrderCounts counts;
   private long heldLinks;
   private long heldBytes;
   private long expectedBytes;
@@ -69,7 +70,7 @@ final class Pump {
     this.watermark =
         base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
     this.links = base.links();
-    this.dropped = base.dropped();
+    this.counts = base.counts();
   }
 
   /**
@@ -136,7 +137,7 @@ final class Pump {
   }
 
   private Checkpoint point() {
-    return new Checkpoint(watermark, positions.clone(), links, dropped, List.of());
+    return new Checkpoint(watermark, positions.clone(), links, counts, List.of());
   }
 
   private void feedTowards(int shard, long end, int leader, boolean serving) {
@@ -181,7 +182,7 @@ final class Pump {
   private void accept(int shard, Fed fed) {
     positions[shard] = fed.reached();
     links += fed.links();
-    dropped += fed.dropped();
+    counts = counts.plus(fed.counts());
     bundles.addAll(fed.bundles());
     heldLinks += fed.bundled();
     heldBytes += fed.bundles().stream().mapToLong(bundle -> bundle.length).sum();

@@ -11,6 +11,7 @@ import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.shard.ShardMessages.Borrow;
@@ -106,7 +107,7 @@ final class Feeder {
                 Address.of(request.shard(), span.from()),
                 chunks.stream().mapToInt(StoredChunk::links).sum());
     var links = new LongAdder();
-    var dropped = new LongAdder();
+    var counts = new ArrayList<OrderCounts>();
     long reached =
         rules.siftBriefly(
             clock,
@@ -115,12 +116,12 @@ final class Feeder {
             sifted -> {
               bundler.add(sifted.chunk(), rules.unmuted(sifted), sifted.positions());
               links.add(sifted.rows().cardinality());
-              dropped.add(sifted.dropped());
+              counts.add(sifted.counts());
             });
     Bundle bundle = bundler.bundle();
 
     sieves.thin(bundle, plan, request, reached, clock.nowMillis());
-    return new Stretch(reached, links.sum(), dropped.sum(), bundle.copy());
+    return new Stretch(reached, links.sum(), OrderCounts.sum(counts), bundle.copy());
   }
 
   private Fetched fetch(Fetch request) {

@@ -5,6 +5,7 @@ import io.ringstream.link.Chunk;
 import io.ringstream.link.PackedChunk;
 import io.ringstream.net.Loop;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.predicate.Verdict;
@@ -42,9 +43,9 @@ final class Rules {
    *
    * @param chunk all its links, with the tags that were added
    * @param rows those that are in the span that was asked for, and survive
-   * @param dropped those in the span that only the last order removes
+   * @param counts what the last order found in the span
    */
-  record Sifted(Chunk chunk, long[] positions, BitSet rows, int dropped) {}
+  record Sifted(Chunk chunk, long[] positions, BitSet rows, OrderCounts counts) {}
 
   /**
    * The first {@code ordersThrough} orders, for a copy that has purged the first {@code
@@ -136,7 +137,7 @@ final class Rules {
         dropped += rule.number() == last ? matching.cardinality() : 0;
       }
     }
-    return new Sifted(chunk, positions, rows, dropped);
+    return new Sifted(chunk, positions, rows, new OrderCounts(dropped, 0));
   }
 
   /** The surviving rows that are part of the graph. */

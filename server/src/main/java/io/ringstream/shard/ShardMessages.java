@@ -6,6 +6,7 @@ import io.ringstream.link.PackedChunk;
 import io.ringstream.net.Failure;
 import io.ringstream.net.Request;
 import io.ringstream.plan.LayoutId;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
 import java.util.List;
@@ -80,10 +81,11 @@ public final class ShardMessages {
    * Bundles, and what they stand for.
    *
    * @param links the stored links before {@code reached} that survive
-   * @param dropped those that only the generation's last order removes
+   * @param counts what the generation's last order found in them
    * @param bundled those that are in the bundles
    */
-  public record Fed(long reached, long links, long dropped, int bundled, List<byte[]> bundles) {}
+  public record Fed(
+      long reached, long links, OrderCounts counts, int bundled, List<byte[]> bundles) {}
 
   /**
    * From a shard to a node with a {@link Sheet}: take these notes, and answer this question.

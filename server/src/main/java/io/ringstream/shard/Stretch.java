@@ -1,6 +1,7 @@
 package io.ringstream.shard;
 
 import io.ringstream.forest.Bundle;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.shard.ShardMessages.Fed;
 import java.util.List;
 
@@ -9,9 +10,9 @@ import java.util.List;
  *
  * @param reached the position after them
  * @param links those that survive; the bundle may have fewer
- * @param dropped those that only the generation's last order removes
+ * @param counts what the generation's last order found in them
  */
-record Stretch(long reached, long links, long dropped, Bundle bundle) {
+record Stretch(long reached, long links, OrderCounts counts, Bundle bundle) {
   static int labels(List<Stretch> stretches) {
     return stretches.stream().mapToInt(stretch -> stretch.bundle().labels()).sum();
   }
@@ -21,7 +22,7 @@ record Stretch(long reached, long links, long dropped, Bundle bundle) {
     return new Fed(
         stretches.getLast().reached(),
         stretches.stream().mapToLong(Stretch::links).sum(),
-        stretches.stream().mapToLong(Stretch::dropped).sum(),
+        OrderCounts.sum(stretches.stream().map(Stretch::counts).toList()),
         stretches.stream().mapToInt(stretch -> stretch.bundle().links()).sum(),
         stretches.stream()
             .map(Stretch::bundle)

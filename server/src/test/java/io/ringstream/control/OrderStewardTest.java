@@ -9,6 +9,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
@@ -68,7 +69,8 @@ class OrderStewardTest {
   }
 
   private static Checkpoint fed(long links) {
-    return new Checkpoint(Checkpoint.BETWEEN_WATERMARKS, new long[] {links}, links, 0, List.of());
+    return new Checkpoint(
+        Checkpoint.BETWEEN_WATERMARKS, new long[] {links}, links, OrderCounts.NONE, List.of());
   }
 
   private void tag(String id, Formula where) {

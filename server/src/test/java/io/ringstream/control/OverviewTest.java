@@ -10,6 +10,7 @@ import io.ringstream.forest.Tally;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
@@ -156,7 +157,7 @@ class OverviewTest {
     Plan plan = Plans.founding(1);
     return plan.with(
         plan.serving()
-            .restartedFrom(new Checkpoint(5, new long[] {9}, 9, 0, List.of(stage)))
+            .restartedFrom(new Checkpoint(5, new long[] {9}, 9, OrderCounts.NONE, List.of(stage)))
             .withPosts(List.of(new Post(0, 1, List.of()))));
   }
 

@@ -13,7 +13,8 @@ class GenerationTest {
 
   private final Generation before = Generation.empty(1, 0, 1).restartedFrom(Checkpoint.empty(1));
   private final Generation repaired =
-      before.restartedFrom(new Checkpoint(5, new long[] {9}, 9, 0, List.of(STAGE, STAGE)));
+      before.restartedFrom(
+          new Checkpoint(5, new long[] {9}, 9, OrderCounts.NONE, List.of(STAGE, STAGE)));
 
   @Test
   void onlyTheCheckpointsBuilderMayBeAheadOfIt() {

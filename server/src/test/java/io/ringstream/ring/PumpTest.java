@@ -13,6 +13,7 @@ import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.shard.ShardMessages.Fed;
@@ -53,7 +54,7 @@ class PumpTest {
     timeOut();
     assertThat(pull()).isEqualTo(30_000);
 
-    peers.reply(Feed.class, _ -> true, new Fed(1, 0, 0, 0, List.of()));
+    peers.reply(Feed.class, _ -> true, new Fed(1, 0, OrderCounts.NONE, 0, List.of()));
     loop.runFor(0);
 
     assertThat(pull()).isEqualTo(10_000);
@@ -64,7 +65,8 @@ class PumpTest {
     pump.stopFirstAt(new long[] {60});
 
     pull();
-    peers.reply(Feed.class, feed -> feed.to() == 60, new Fed(60, 0, 0, 0, List.of()));
+    peers.reply(
+        Feed.class, feed -> feed.to() == 60, new Fed(60, 0, OrderCounts.NONE, 0, List.of()));
     loop.runFor(0);
     pump.pull(Long.MAX_VALUE, true);
 
@@ -72,7 +74,8 @@ class PumpTest {
     assertThat(pump.take().point().positions()).containsExactly(60);
     assertThat(pump.isAtScope()).isFalse();
     pull();
-    peers.reply(Feed.class, feed -> feed.to() == 100, new Fed(100, 0, 0, 0, List.of()));
+    peers.reply(
+        Feed.class, feed -> feed.to() == 100, new Fed(100, 0, OrderCounts.NONE, 0, List.of()));
     loop.runFor(0);
     assertThat(pump.watermark()).isEqualTo(1);
   }

@@ -14,6 +14,7 @@ import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
@@ -78,7 +79,7 @@ class CaretakerTest {
     var terms = new Terms(kind, "id", "true", new Formula.Constant(true), tag, "desk", 0);
     var done = new Directive.Done(2, 0, 0, false);
     Plan founding = Plans.founding(1);
-    var fed = new Checkpoint(2, new long[] {FED_LINKS}, FED_LINKS, 0, List.of());
+    var fed = new Checkpoint(2, new long[] {FED_LINKS}, FED_LINKS, OrderCounts.NONE, List.of());
     Plan plan =
         founding
             .with(founding.serving().restartedFrom(fed))
