@@ -1,5 +1,6 @@
 package io.ringstream.api;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,4 +112,65 @@ public sealed interface Answer {
       implements Answer {}
 
   record Hub(String entity, long links) {}
+
+  /**
+   * A chain of stored links between two entities.
+   *
+   * @param connected null if the search ended before it knew, which only a filter can cause
+   * @param shortest no shorter chain exists; false if that is not proven, or there is no chain
+   */
+  record Path(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      @Nullable Boolean connected,
+      List<Link> links,
+      boolean truncated,
+      boolean shortest,
+      List<String> unknown)
+      implements Answer {}
+
+  /** One page of an entity's neighbours, in the order of their names. It may be short or empty. */
+  record Neighbors(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      List<Neighbor> neighbors,
+      @Nullable String next,
+      List<String> unknown)
+      implements Answer {}
+
+  /** A neighbour, the number of links with it in both directions, and the range of their times. */
+  record Neighbor(String entity, long links, Instant first, Instant last) {}
+
+  /** One page of stored links. It may be short or empty. */
+  record Links(
+      long watermark, boolean stale, List<String> mutes, List<Link> links, @Nullable String next)
+      implements Answer {}
+
+  /**
+   * The entities within some hops of one, nearest first.
+   *
+   * @param complete false if the limit or the time ran out; the rows are right all the same
+   */
+  record Reach(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      List<Reached> entities,
+      boolean complete,
+      List<String> unknown)
+      implements Answer {}
+
+  /** An entity, its distance, and a neighbour that is one hop nearer; null for the start. */
+  record Reached(String entity, int hops, @Nullable String via) {}
+
+  /**
+   * The names that match a search.
+   *
+   * @param complete false if the limit or the time ran out
+   */
+  record Search(
+      long watermark, boolean stale, List<String> mutes, List<String> entities, boolean complete)
+      implements Answer {}
 }

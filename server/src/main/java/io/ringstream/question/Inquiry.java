@@ -66,6 +66,22 @@ public final class Inquiry implements Cluster.Questions {
     return sight(entities, freshness).thenApply(seen -> lookup(entities, seen));
   }
 
+  /** Like {@link #lookup}, with all that is needed to read the links at the same watermark. */
+  public CompletableFuture<Snapshot> snapshot(List<String> entities, Freshness freshness) {
+    return sight(entities, freshness)
+        .thenApply(
+            seen -> {
+              Vantage at = seen.vantage();
+              return new Snapshot(
+                  at.watermark(),
+                  at.stale(),
+                  at.mutes(),
+                  at.planVersion(),
+                  at.positions(),
+                  lookup(entities, seen).entities());
+            });
+  }
+
   @Override
   public CompletableFuture<Answer.Summary> summary(Freshness freshness) {
     return sight(List.of(), freshness).thenApply(Inquiry::summary);

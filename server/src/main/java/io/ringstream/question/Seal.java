@@ -17,14 +17,14 @@ import java.util.Base64;
  * base64url( contents | a fingerprint of them and of the listing (16) )
  * </pre>
  */
-record Seal(Label key, String listing) {
+public record Seal(Label key, String listing) {
   private static final int BYTES = 16;
 
-  String close(byte[] contents) {
+  public String close(byte[] contents) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(sealed(contents));
   }
 
-  ByteBuffer open(String text) {
+  public ByteBuffer open(String text) {
     byte[] bytes;
     try {
       bytes = Base64.getUrlDecoder().decode(text);

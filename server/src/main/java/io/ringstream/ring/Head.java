@@ -237,7 +237,8 @@ final class Head {
               point.watermark() < question.freshAt,
               mutes,
               layout,
-              Math.max(question.planVersion, planVersion));
+              Math.max(question.planVersion, planVersion),
+              point.positions());
       question.reply.complete(
           new Sighted(
               vantage,

@@ -79,9 +79,14 @@ public final class RingMessages {
   /** The whole graph at an answer's watermark: its groups, and how far each shard's links reach. */
   public record Shape(Census census, long[] positions) {}
 
-  /** The graph that an answer describes. */
+  /** The graph that an answer describes, and where each shard's links end in it. */
   public record Vantage(
-      long watermark, boolean stale, List<String> mutes, LayoutId layout, long planVersion) {}
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      LayoutId layout,
+      long planVersion,
+      long[] positions) {}
 
   /** To a stage's host; see {@link Evidence#unfold}. */
   public record Unfold(

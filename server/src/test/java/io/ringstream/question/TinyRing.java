@@ -92,7 +92,8 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
     Plan founding = Plan.founding(Plans.members(1), KEY);
     List<Post> posts = Collections.nCopies(MAX_STAGES, new Post(0, 0, List.of()));
     Plan plan = founding.with(founding.serving().withPosts(posts));
-    var vantage = new Vantage(watermark, false, List.of(), plan.serving().layoutId(), 1);
+    var vantage =
+        new Vantage(watermark, false, List.of(), plan.serving().layoutId(), 1, new long[0]);
     return new Witnesses(new Endpoint(this, this), plan, Set.of(0), vantage);
   }
 

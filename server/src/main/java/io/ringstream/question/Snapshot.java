@@ -1,0 +1,19 @@
+package io.ringstream.question;
+
+import io.ringstream.api.Answer;
+import java.util.List;
+
+/**
+ * A watermark at which a question may be answered from the stored links.
+ *
+ * @param planVersion a plan of this version or later has every order that is in effect there
+ * @param positions for each shard, where its links end at that watermark
+ * @param entities the groups of the names that were asked about, in the same order
+ */
+public record Snapshot(
+    long watermark,
+    boolean stale,
+    List<String> mutes,
+    long planVersion,
+    long[] positions,
+    List<Answer.Entity> entities) {}
