@@ -1089,7 +1089,8 @@ components:
     Predicate:
       description: |
         A CEL expression over `time` and `now` (timestamps; `now` is fixed by the order), `src`,
-        `dst` and `sensor` (strings), and `tags` (a list of strings).
+        `dst`, `sensor`, `kind` and `sender` (strings), `tags` (a list of strings), and `received`
+        (a timestamp).
       type: string
     GroupId:
       description: It depends only on the members. Null for an unknown entity, whose size is 0.
@@ -1109,15 +1110,34 @@ components:
           $ref: "#/components/schemas/Label"
           description: By default the producer, or else empty.
         tags: {$ref: "#/components/schemas/Tags"}
+        kind: {$ref: "#/components/schemas/Kind"}
+    Kind:
+      type: string
+      maxLength: 64
+      description: >
+        What was seen, in up to 64 bytes: `dns`, `tls`, `http`, `logon`, `alert`, or a connection's
+        protocol and server port, such as `tcp/22`. By default it is empty.
     Link:
       type: object
-      required: [src, dst, time, sensor, tags]
+      required: [src, dst, time, sensor, tags, kind, sender, received]
       properties:
         src: {$ref: "#/components/schemas/Name"}
         dst: {$ref: "#/components/schemas/Name"}
         time: {type: string, format: date-time}
         sensor: {$ref: "#/components/schemas/Label"}
         tags: {type: array, items: {$ref: "#/components/schemas/Label"}}
+        kind: {$ref: "#/components/schemas/Kind"}
+        sender:
+          type: string
+          description: >
+            The name of the token that sent the link. A client cannot set it. It is empty for a link
+            that version 0.1 saved.
+        received:
+          type: string
+          format: date-time
+          description: >
+            When the cluster took the link in, to the second. A client cannot set it. A link that
+            version 0.1 saved counts as received at the upgrade.
     Receipt:
       type: object
       required: [watermark, links]

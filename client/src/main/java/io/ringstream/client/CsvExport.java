@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,13 +27,21 @@ record CsvExport(Consumer<String> lines) implements Export {
 
   @Override
   public void tree(Stream<Answer.Tree> pages) {
-    lines.accept("src,dst,time,sensor,tags");
+    lines.accept("src,dst,time,sensor,tags,kind,sender,received");
     pages.forEach(page -> page.links().forEach(this::link));
   }
 
   private void link(Link link) {
     String tags = new String(Request.encode(link.tags()), UTF_8);
-    row(link.src(), link.dst(), link.time().toString(), link.sensor(), tags);
+    row(
+        link.src(),
+        link.dst(),
+        link.time().toString(),
+        link.sensor(),
+        tags,
+        link.kind(),
+        link.sender(),
+        Objects.toString(link.received(), ""));
   }
 
   private void row(String... cells) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -18,6 +19,9 @@ record GraphMlExport(Consumer<String> lines) implements Export {
       <key id="time" for="edge" attr.name="time" attr.type="string"/>
       <key id="sensor" for="edge" attr.name="sensor" attr.type="string"/>
       <key id="tags" for="edge" attr.name="tags" attr.type="string"/>
+      <key id="kind" for="edge" attr.name="kind" attr.type="string"/>
+      <key id="sender" for="edge" attr.name="sender" attr.type="string"/>
+      <key id="received" for="edge" attr.name="received" attr.type="string"/>
       <graph edgedefault="undirected">""";
   private static final String CLOSING = "</graph></graphml>";
 
@@ -45,13 +49,16 @@ record GraphMlExport(Consumer<String> lines) implements Export {
 
   private void edge(Link link) {
     lines.accept(
-        "<edge source=\"%s\" target=\"%s\">%s%s%s</edge>"
+        "<edge source=\"%s\" target=\"%s\">%s%s%s%s%s%s</edge>"
             .formatted(
                 id(link.src()),
                 id(link.dst()),
                 data("time", link.time().toString()),
                 data("sensor", link.sensor()),
-                data("tags", new String(Request.encode(link.tags()), UTF_8))));
+                data("tags", new String(Request.encode(link.tags()), UTF_8)),
+                data("kind", link.kind()),
+                data("sender", link.sender()),
+                data("received", Objects.toString(link.received(), ""))));
   }
 
   /** An id must be an XML token, and numbering the names would mean remembering them all. */

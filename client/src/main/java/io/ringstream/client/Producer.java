@@ -1,10 +1,13 @@
 package io.ringstream.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -24,6 +27,15 @@ public final class Producer implements AutoCloseable {
   private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
   private boolean lingering;
 
+  /** The fields that a client sets. With any others, a node would use its slower parser. */
+  private record NewLink(
+      String src,
+      String dst,
+      Instant time,
+      String sensor,
+      List<String> tags,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String kind) {}
+
   Producer(Transport transport, String name, Duration patience) {
     this.transport = transport;
     this.name = name;
@@ -40,7 +52,10 @@ public final class Producer implements AutoCloseable {
    */
   public void send(Link link) {
     throwFirstFailure();
-    gather(Request.encode(link));
+    gather(
+        Request.encode(
+            new NewLink(
+                link.src(), link.dst(), link.time(), link.sensor(), link.tags(), link.kind())));
   }
 
   /**

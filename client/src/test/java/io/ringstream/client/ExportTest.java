@@ -20,7 +20,15 @@ class ExportTest {
   private static final String MARKUP = "</data></node><node id=\"x\">]]>&amp;<!--é😀";
   private static final String FORMULA = "=cmd|' /C calc'!A0";
   private static final Link LINK =
-      new Link(MARKUP, FORMULA, Instant.parse("2026-01-01T00:00:00Z"), "@tap", List.of("a", "b"));
+      new Link(
+          MARKUP,
+          FORMULA,
+          Instant.parse("2026-01-01T00:00:00Z"),
+          "@tap",
+          List.of("a", "b"),
+          "=dns",
+          "taps",
+          Instant.EPOCH);
 
   private final List<String> lines = new ArrayList<>();
 
@@ -41,7 +49,10 @@ class ExportTest {
     ExportFormat.CSV.writingTo(lines::add).tree(tree(MARKUP, FORMULA));
 
     assertThat(lines.getLast().replace('"', '`'))
-        .endsWith(",`'" + FORMULA + "`,`2026-01-01T00:00:00Z`,`'@tap`,`[``a``,``b``]`");
+        .endsWith(
+            ",`'"
+                + FORMULA
+                + "`,`2026-01-01T00:00:00Z`,`'@tap`,`[``a``,``b``]`,`'=dns`,`taps`,`1970-01-01T00:00:00Z`");
   }
 
   @Test

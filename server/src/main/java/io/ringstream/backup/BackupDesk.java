@@ -24,6 +24,7 @@ import io.ringstream.plan.Plan;
 import io.ringstream.service.Cluster;
 import io.ringstream.shard.ShardMessages.Export;
 import io.ringstream.shard.ShardMessages.Exported;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,12 @@ import java.util.stream.LongStream;
 
 /** Serves backups and restores. Any thread may call; the work is done on the scan loop. */
 public record BackupDesk(
-    Endpoint scan, Briefing briefing, ControlClient control, Cluster.Links links, OrderDesk orders)
+    Endpoint scan,
+    Briefing briefing,
+    ControlClient control,
+    Cluster.Links links,
+    OrderDesk orders,
+    InstantSource calendar)
     implements Cluster.Backups {
   private static final long PATIENCE_MILLIS = 3_000;
 
@@ -68,7 +74,8 @@ public record BackupDesk(
             () -> {
               long hash = Hashing.komihash5_0().hashBytesToLong(page);
               var origin = Batch.Origin.of(RESTORER, stream, sequence, hash);
-              return completedFuture(new Batch(origin, new Sender(by, stream), Pages.decode(page)));
+              return completedFuture(
+                  new Batch(origin, new Sender(by, stream), Pages.decode(page, calendar.millis())));
             })
         .thenCompose(
             batch ->

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** The data of a backup's page: a version and packed chunks, as CBOR. */
 final class Pages {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_LINKS = 1 << 18;
   private static final int MAX_PACKED_BYTES = 24 << 20;
 
@@ -28,8 +28,13 @@ final class Pages {
     return Wire.encode(new Data(VERSION, chunks));
   }
 
-  /** The links are packed afresh, so that no bytes of a client's making ever reach a shard. */
-  static List<PackedChunk> decode(byte[] bytes) {
+  /**
+   * The links are packed afresh, so that no bytes of a client's making ever reach a shard. They
+   * keep their sender and arrival, which is why only an admin may restore.
+   *
+   * @param nowMillis the arrival of links from a backup of version 1, which records none
+   */
+  static List<PackedChunk> decode(byte[] bytes, long nowMillis) {
     try {
       Data data = Wire.decode(bytes, Data.class);
       if (data.version() > VERSION) {
@@ -38,7 +43,7 @@ final class Pages {
       }
       require(data.chunks().stream().mapToLong(PackedChunk::links).sum() <= MAX_LINKS);
       var links = new Sheaf();
-      data.chunks().forEach(chunk -> add(chunk.unpack(), links));
+      data.chunks().forEach(chunk -> add(chunk.unpack().receivedByDefaultAt(nowMillis), links));
       return links.finish();
     } catch (Refusal refusal) {
       throw refusal;
@@ -50,16 +55,22 @@ final class Pages {
   private static void add(Chunk chunk, Sheaf links) {
     requireWords(chunk.names(), 1, Link.MAX_NAME_BYTES);
     requireWords(chunk.sensors(), 0, Link.MAX_SENSOR_BYTES);
+    requireWords(chunk.kinds(), 0, Link.MAX_KIND_BYTES);
+    requireWords(chunk.senders(), 0, Link.MAX_SENDER_BYTES);
     for (List<String> tags : chunk.tagSets()) {
       require(tags.size() <= MAX_TAGS);
       tags.forEach(tag -> require(Utf8.encodedLength(tag) <= Link.MAX_TAG_BYTES));
     }
     for (int row = 0; row < chunk.size(); row++) {
-      long time = chunk.timeMillis()[row];
-      require(time >= Link.MIN_TIME_MILLIS && time <= Link.MAX_TIME_MILLIS);
+      requireTime(chunk.timeMillis()[row]);
+      requireTime(chunk.receivedMillis()[row]);
       links.add(chunk, row);
       require(links.packedBytes() <= MAX_PACKED_BYTES);
     }
+  }
+
+  private static void requireTime(long millis) {
+    require(millis >= Link.MIN_TIME_MILLIS && millis <= Link.MAX_TIME_MILLIS);
   }
 
   private static void requireWords(Dictionary words, int minBytes, int maxBytes) {

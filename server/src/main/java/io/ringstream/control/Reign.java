@@ -273,6 +273,9 @@ final class Reign implements Rounds.Listener {
   @Override
   public void beforePetitions(Draft draft) {
     draft.audit().date(calendar.instant());
+    if (draft.plan().upgradedMillis() == 0) {
+      draft.revise(draft.plan().withUpgradedMillis(Math.max(1, calendar.millis())));
+    }
     draft.advance(reached, stampedThrough);
   }
 

@@ -8,8 +8,8 @@ import java.util.Map;
 /**
  * What a body came to.
  *
- * @param hash of the decompressed bytes and of the options, but not of the clock, so that a retry
- *     has the same hash on any node
+ * @param hash of the decompressed bytes and of the options, but not of the clock or the sender, so
+ *     that a retry has the same hash on any node
  * @param skipped how many records gave no link, by reason; the reasons are a small, fixed set
  * @param firstProblems the first few unreadable records
  */

@@ -30,6 +30,7 @@ final class Csv implements Lines.Reader {
   private final LinkField src = LinkField.name("src");
   private final LinkField dst = LinkField.name("dst");
   private final LinkField sensor = LinkField.sensor();
+  private final LinkField kind = LinkField.kind();
   private final LinkField tag = LinkField.tag();
   private @Nullable List<String> header;
   private @Nullable String headerLine;
@@ -77,7 +78,8 @@ final class Csv implements Lines.Reader {
         dst.set(cell(cells, "dst")),
         time.isEmpty() ? nowMillis : Times.ofLog(time),
         ownSensor.isEmpty() ? null : sensor.set(ownSensor),
-        checked(tags));
+        checked(tags),
+        kind.set(cell(cells, "kind")));
   }
 
   private String cell(List<String> cells, String column) {

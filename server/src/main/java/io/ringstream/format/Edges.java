@@ -29,7 +29,7 @@ final class Edges implements Lines.Reader {
       throw new Unreadable("expected two names, and perhaps a time in seconds");
     }
     long timeMillis = words.size() == 3 ? Times.ofSeconds(words.get(2)) : nowMillis;
-    packer.link(src.set(words.get(0)), dst.set(words.get(1)), timeMillis, null, List.of());
+    packer.link(src.set(words.get(0)), dst.set(words.get(1)), timeMillis, null, List.of(), null);
   }
 
   /** The words before any comment. The second is a name whatever it begins with. */

@@ -27,6 +27,10 @@ final class LinkField {
     return new LinkField("sensor", Link.MAX_SENSOR_BYTES, false);
   }
 
+  static LinkField kind() {
+    return new LinkField("kind", Link.MAX_KIND_BYTES, false);
+  }
+
   static LinkField tag() {
     return new LinkField("a tag", Link.MAX_TAG_BYTES, false);
   }

@@ -109,7 +109,7 @@ final class LinkRules {
       dst.set(pair.dst());
     }
     for (Pair pair : pairs) {
-      packer.link(src.set(pair.src()), dst.set(pair.dst()), timeMillis, null, List.of());
+      packer.link(src.set(pair.src()), dst.set(pair.dst()), timeMillis, null, List.of(), null);
     }
   }
 

@@ -18,6 +18,7 @@ final class LinksFormat implements JsonObjects.Reader {
     TIME,
     SENSOR,
     TAGS,
+    KIND,
     UNKNOWN
   }
 
@@ -26,6 +27,7 @@ final class LinksFormat implements JsonObjects.Reader {
   private final LinkField src = LinkField.name("src");
   private final LinkField dst = LinkField.name("dst");
   private final LinkField sensor = LinkField.sensor();
+  private final LinkField kind = LinkField.kind();
   private final LinkField tag = LinkField.tag();
 
   LinksFormat(Packer packer, long nowMillis) {
@@ -38,6 +40,7 @@ final class LinksFormat implements JsonObjects.Reader {
     var keys = new Keys();
     long timeMillis = nowMillis;
     LinkField ownSensor = null;
+    LinkField ownKind = null;
     List<String> tags = List.of();
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
       Field field = keys.add(key);
@@ -48,13 +51,14 @@ final class LinksFormat implements JsonObjects.Reader {
         case TIME -> timeMillis = isNull ? nowMillis : time(json);
         case SENSOR -> ownSensor = isNull ? null : text(json, sensor);
         case TAGS -> tags = isNull ? List.of() : tags(json);
+        case KIND -> ownKind = isNull ? null : text(json, kind);
         case UNKNOWN -> json.skipChildren();
       }
     }
     if (!keys.has(Field.SRC) || !keys.has(Field.DST)) {
       throw new Unreadable(keys.has(Field.SRC) ? "dst is missing" : "src is missing");
     }
-    packer.link(src, dst, timeMillis, ownSensor, tags);
+    packer.link(src, dst, timeMillis, ownSensor, tags, ownKind);
   }
 
   private static LinkField text(JsonParser json, LinkField into) throws IOException, Unreadable {
@@ -105,6 +109,7 @@ final class LinksFormat implements JsonObjects.Reader {
             case "time" -> Field.TIME;
             case "sensor" -> Field.SENSOR;
             case "tags" -> Field.TAGS;
+            case "kind" -> Field.KIND;
             default -> Field.UNKNOWN;
           };
       if (field == Field.UNKNOWN) {

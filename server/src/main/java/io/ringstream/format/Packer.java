@@ -33,10 +33,13 @@ final class Packer {
    */
   static final int MAX_COUNT = 4 << 20;
 
+  private static final byte[] NO_KIND = {};
+
   private final ChunkBuilder builder;
   private final Reading reading;
   private final LongConsumer onPacked;
   private final byte[] requestSensor;
+  private final byte[] sender;
   private final List<PackedChunk> chunks = new ArrayList<>();
   private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
   private final List<Problem> problems = new ArrayList<>();
@@ -46,6 +49,7 @@ final class Packer {
     this.builder = builder;
     this.reading = reading;
     this.onPacked = onPacked;
+    this.sender = reading.sender().getBytes(UTF_8);
     this.requestSensor =
         Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
   }
@@ -55,7 +59,8 @@ final class Packer {
       LinkField dst,
       long timeMillis,
       @Nullable LinkField sensor,
-      List<String> ownTags)
+      List<String> ownTags,
+      @Nullable LinkField kind)
       throws Unreadable {
     List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
     add(
@@ -65,7 +70,8 @@ final class Packer {
         sensor == null || reading.sensor() != null
             ? requestSensor()
             : builder.sensor(sensor.bytes(), 0, sensor.length()),
-        tags);
+        tags,
+        kind == null ? builder.kind(NO_KIND, 0, 0) : builder.kind(kind.bytes(), 0, kind.length()));
   }
 
   /** The same, for fields that lie in one array as valid UTF-8. */
@@ -78,7 +84,9 @@ final class Packer {
       long timeMillis,
       int sensor,
       int sensorEnd,
-      List<String> ownTags)
+      List<String> ownTags,
+      int kind,
+      int kindEnd)
       throws Unreadable {
     List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
     add(
@@ -88,7 +96,8 @@ final class Packer {
         sensor == NO_SENSOR || reading.sensor() != null
             ? requestSensor()
             : builder.sensor(bytes, sensor, sensorEnd - sensor),
-        tags);
+        tags,
+        builder.kind(bytes, kind, kindEnd - kind));
   }
 
   void skip(Skip reason) {
@@ -145,8 +154,16 @@ final class Packer {
         Map.of("line", problem.line()));
   }
 
-  private void add(int src, int dst, long timeMillis, int sensor, List<String> tags) {
-    builder.add(src, dst, timeMillis, sensor, builder.tagSet(tags));
+  private void add(int src, int dst, long timeMillis, int sensor, List<String> tags, int kind) {
+    builder.add(
+        src,
+        dst,
+        timeMillis,
+        sensor,
+        builder.tagSet(tags),
+        kind,
+        builder.sender(sender, 0, sender.length),
+        reading.nowMillis());
     links++;
     if (builder.isFull()) {
       pack();

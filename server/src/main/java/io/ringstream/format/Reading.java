@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param sensor for every link, whatever it names
  * @param tags for every link, after its own
  * @param extras the further links to take from logs
- * @param nowMillis for links that have no time
+ * @param nowMillis when every link is received, and the time of those that have none
+ * @param sender the name of the token that sent the body
  */
 public record Reading(
     Format format,
@@ -27,7 +28,8 @@ public record Reading(
     @Nullable String sensor,
     List<String> tags,
     Set<String> extras,
-    long nowMillis) {
+    long nowMillis,
+    String sender) {
 
   public Reading {
     tags = List.copyOf(new LinkedHashSet<>(tags));
@@ -38,6 +40,18 @@ public record Reading(
     }
     tags.forEach(tag -> requireFits("A tag", tag, Link.MAX_TAG_BYTES));
     extras.forEach(Extra::named);
+  }
+
+  /** For a body that is only checked or measured, and so needs no sender. */
+  public Reading(
+      Format format,
+      boolean skipErrors,
+      String defaultSensor,
+      @Nullable String sensor,
+      List<String> tags,
+      Set<String> extras,
+      long nowMillis) {
+    this(format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, "");
   }
 
   private static void requireFits(String what, String text, int maxBytes) {

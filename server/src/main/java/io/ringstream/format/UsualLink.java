@@ -27,6 +27,7 @@ final class UsualLink {
   private static final long TIME = key("time");
   private static final long SENSOR = key("sensor");
   private static final long TAGS = key("tags");
+  private static final long KIND = key("kind");
   private static final int MAX_TIME_DIGITS = 14;
 
   private final Packer packer;
@@ -54,6 +55,8 @@ final class UsualLink {
     int dstEnd = 0;
     int sensor = 0;
     int sensorEnd = 0;
+    int kind = 0;
+    int kindEnd = 0;
     boolean hasTime = false;
     boolean hasTags = false;
     int at = from;
@@ -74,6 +77,9 @@ final class UsualLink {
       } else if (key == SENSOR && sensor == 0) {
         sensor = at + 1;
         at = sensorEnd = stringEnd(at, Link.MAX_SENSOR_BYTES);
+      } else if (key == KIND && kind == 0) {
+        kind = at + 1;
+        at = kindEnd = stringEnd(at, Link.MAX_KIND_BYTES);
       } else if (key == TIME && !hasTime) {
         hasTime = true;
         at = byteAt(at) == '"' ? timeAsText(at) : timeAsNumber(at);
@@ -101,7 +107,9 @@ final class UsualLink {
           timeMillis,
           sensor == 0 ? Packer.NO_SENSOR : sensor,
           sensorEnd,
-          tags);
+          tags,
+          kind,
+          kindEnd);
       return at + 1;
     } catch (Unreadable _) {
       return DECLINED;

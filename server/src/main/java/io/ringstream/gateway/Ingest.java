@@ -108,7 +108,8 @@ final class Ingest implements AutoCloseable {
         query.optional("sensor"),
         query.all("tag"),
         Set.copyOf(query.all("extra")),
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        call.caller());
   }
 
   /** Zero, and unused, for a batch without a producer. */

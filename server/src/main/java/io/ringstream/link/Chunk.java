@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Up to a few thousand links, in columns. Each row is a link; its ends, sensor and set of tags are
- * numbers in small dictionaries, so work on a string is done once however often it recurs.
- * Immutable: nobody writes to the arrays.
+ * Up to a few thousand links, in columns. Each row is a link; its ends, sensor, set of tags, kind
+ * and sender are numbers in small dictionaries, so work on a string is done once however often it
+ * recurs. Immutable: nobody writes to the arrays.
  */
 public record Chunk(
     Dictionary names,
@@ -21,9 +21,17 @@ public record Chunk(
     Dictionary sensors,
     int[] sensor,
     List<List<String>> tagSets,
-    int[] tagSet) {
+    int[] tagSet,
+    Dictionary kinds,
+    int[] kind,
+    Dictionary senders,
+    int[] sender,
+    long[] receivedMillis) {
 
   public static final int MAX_LINKS = 4096;
+
+  /** The value of {@code receivedMillis} for a link that was saved before that field existed. */
+  public static final long NOT_RECORDED = 0;
 
   public int size() {
     return src.length;
@@ -35,7 +43,22 @@ public record Chunk(
         names.text(dst[row]),
         Instant.ofEpochMilli(timeMillis[row]),
         sensors.text(sensor[row]),
-        tagSets.get(tagSet[row]));
+        tagSets.get(tagSet[row]),
+        kinds.text(kind[row]),
+        senders.text(sender[row]),
+        receivedMillis[row] == NOT_RECORDED ? null : Instant.ofEpochMilli(receivedMillis[row]));
+  }
+
+  /** The same links, where those with no recorded arrival count as received at that time. */
+  public Chunk receivedByDefaultAt(long millis) {
+    long[] column = receivedMillis;
+    for (int row = 0; row < column.length; row++) {
+      if (column[row] == NOT_RECORDED) {
+        column = column == receivedMillis ? column.clone() : column;
+        column[row] = toWholeSecond(millis);
+      }
+    }
+    return column == receivedMillis ? this : with(tagSets, tagSet, column);
   }
 
   /** The same links, with {@code tag} added to those in {@code rows} that lack it. */
@@ -60,6 +83,27 @@ public record Chunk(
       }
       column[row] = numbers[variant];
     }
-    return new Chunk(names, src, dst, timeMillis, sensors, sensor, List.copyOf(sets), column);
+    return with(List.copyOf(sets), column, receivedMillis);
+  }
+
+  static long toWholeSecond(long millis) {
+    return millis - Math.floorMod(millis, 1000);
+  }
+
+  private Chunk with(List<List<String>> sets, int[] setOfRow, long[] received) {
+    return new Chunk(
+        names,
+        src,
+        dst,
+        timeMillis,
+        sensors,
+        sensor,
+        sets,
+        setOfRow,
+        kinds,
+        kind,
+        senders,
+        sender,
+        received);
   }
 }

@@ -18,12 +18,17 @@ public final class ChunkBuilder {
 
   private final DictionaryBuilder names = new DictionaryBuilder(2 * Chunk.MAX_LINKS);
   private final DictionaryBuilder sensors = new DictionaryBuilder(Chunk.MAX_LINKS);
+  private final DictionaryBuilder kinds = new DictionaryBuilder(Chunk.MAX_LINKS);
+  private final DictionaryBuilder senders = new DictionaryBuilder(Chunk.MAX_LINKS);
   private final Map<List<String>, Integer> tagSets = new LinkedHashMap<>();
   private final int[] src = new int[Chunk.MAX_LINKS];
   private final int[] dst = new int[Chunk.MAX_LINKS];
   private final long[] timeMillis = new long[Chunk.MAX_LINKS];
   private final int[] sensor = new int[Chunk.MAX_LINKS];
   private final int[] tagSet = new int[Chunk.MAX_LINKS];
+  private final int[] kind = new int[Chunk.MAX_LINKS];
+  private final int[] sender = new int[Chunk.MAX_LINKS];
+  private final long[] receivedMillis = new long[Chunk.MAX_LINKS];
   private List<String> lastTags = List.of();
   private int tagBytes;
   private int size;
@@ -35,10 +40,17 @@ public final class ChunkBuilder {
 
   /** The number of a sensor in this chunk. Call it only for the link about to be added. */
   public int sensor(byte[] utf8, int offset, int length) {
-    // Most batches have one sensor and one set of tags, so the last link's are tried first.
-    return size > 0 && sensors.is(sensor[size - 1], utf8, offset, length)
-        ? sensor[size - 1]
-        : sensors.number(utf8, offset, length);
+    return usuallyRepeated(sensors, sensor, utf8, offset, length);
+  }
+
+  /** The number of a kind in this chunk. Call it only for the link about to be added. */
+  public int kind(byte[] utf8, int offset, int length) {
+    return usuallyRepeated(kinds, kind, utf8, offset, length);
+  }
+
+  /** The number of a sender in this chunk. Call it only for the link about to be added. */
+  public int sender(byte[] utf8, int offset, int length) {
+    return usuallyRepeated(senders, sender, utf8, offset, length);
   }
 
   /** The number of an immutable list of tags in this chunk, for the link about to be added. */
@@ -58,12 +70,27 @@ public final class ChunkBuilder {
     return tagSets.size() - 1;
   }
 
-  /** Adds a link, given numbers from this chunk. The chunk must not be full. */
-  public void add(int srcName, int dstName, long time, int sensorNumber, int tagSetNumber) {
+  /**
+   * Adds a link, given numbers from this chunk. The chunk must not be full.
+   *
+   * @param received is rounded down to a whole second
+   */
+  public void add(
+      int srcName,
+      int dstName,
+      long time,
+      int sensorNumber,
+      int tagSetNumber,
+      int kindNumber,
+      int senderNumber,
+      long received) {
     src[size] = srcName;
     dst[size] = dstName;
     timeMillis[size] = time;
     sensor[size] = sensorNumber;
+    kind[size] = kindNumber;
+    sender[size] = senderNumber;
+    receivedMillis[size] = Chunk.toWholeSecond(received);
     tagSet[size++] = tagSetNumber;
   }
 
@@ -73,7 +100,10 @@ public final class ChunkBuilder {
         number(names, link.dst()),
         link.time().toEpochMilli(),
         number(sensors, link.sensor()),
-        tagSet(link.tags()));
+        tagSet(link.tags()),
+        number(kinds, link.kind()),
+        number(senders, link.sender()),
+        link.received() == null ? Chunk.NOT_RECORDED : link.received().toEpochMilli());
   }
 
   /** Copies one row of another chunk. */
@@ -82,8 +112,11 @@ public final class ChunkBuilder {
         number(names, from.names(), from.src()[row]),
         number(names, from.names(), from.dst()[row]),
         from.timeMillis()[row],
-        number(sensors, from.sensors(), from.sensor()[row]),
-        tagSet(from.tagSets().get(from.tagSet()[row])));
+        usuallyRepeated(sensors, sensor, from.sensors(), from.sensor()[row]),
+        tagSet(from.tagSets().get(from.tagSet()[row])),
+        usuallyRepeated(kinds, kind, from.kinds(), from.kind()[row]),
+        usuallyRepeated(senders, sender, from.senders(), from.sender()[row]),
+        from.receivedMillis()[row]);
   }
 
   public int size() {
@@ -95,8 +128,9 @@ public final class ChunkBuilder {
   }
 
   public boolean hasRoomFor(int links, int textBytes) {
+    int labelBytes = sensors.usedBytes() + tagBytes + kinds.usedBytes() + senders.usedBytes();
     return size + links <= Chunk.MAX_LINKS
-        && names.usedBytes() + sensors.usedBytes() + tagBytes + textBytes <= MAX_TEXT_BYTES;
+        && names.usedBytes() + labelBytes + textBytes <= MAX_TEXT_BYTES;
   }
 
   /** Hands over the links so far, and starts a new chunk, in which the old numbers mean nothing. */
@@ -110,11 +144,28 @@ public final class ChunkBuilder {
             sensors.take(),
             Arrays.copyOf(sensor, size),
             List.copyOf(tagSets.keySet()),
-            Arrays.copyOf(tagSet, size));
+            Arrays.copyOf(tagSet, size),
+            kinds.take(),
+            Arrays.copyOf(kind, size),
+            senders.take(),
+            Arrays.copyOf(sender, size),
+            Arrays.copyOf(receivedMillis, size));
     tagSets.clear();
     tagBytes = 0;
     size = 0;
     return chunk;
+  }
+
+  /** Most links have the same word in such a column as the one before, so that is tried first. */
+  private int usuallyRepeated(
+      DictionaryBuilder words, int[] column, byte[] utf8, int offset, int length) {
+    return size > 0 && words.is(column[size - 1], utf8, offset, length)
+        ? column[size - 1]
+        : words.number(utf8, offset, length);
+  }
+
+  private int usuallyRepeated(DictionaryBuilder words, int[] column, Dictionary from, int word) {
+    return usuallyRepeated(words, column, from.bytes(), from.start(word), from.length(word));
   }
 
   private static int number(DictionaryBuilder into, String text) {

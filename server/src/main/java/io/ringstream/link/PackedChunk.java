@@ -18,20 +18,28 @@ import java.util.Objects;
  * A chunk as it is sent and stored. The gateway packs it once, and the three copies keep its bytes.
  *
  * <pre>
- * links u16 | earliest i64 | latest i64 | plain length i32 | the columns, compressed if that is shorter
+ * links u16 | earliest i64 | latest i64 | version u8 | plain length u24
+ * | the columns, compressed if that is shorter
  *
  * columns    = dictionary of names | dictionary of sensors | tag sets | src | dst | sensor | tag set | time
+ *              | dictionary of kinds | dictionary of senders | kind | sender | first second i64 | received
  * dictionary = count u16 | numbers: lengths | text
  * tag sets   = count u16 | for each: count u8 (or 255, and count u16), then each tag as length u16 and text
  * numbers    = width u8 | the lowest byte of every number | the next byte of every number | ...
  * </pre>
  *
- * Times are counted from the earliest. Numbers are split into planes because their high bytes
- * barely vary, and so compress to almost nothing.
+ * Version 0 ends after the times. Times are counted in milliseconds from the earliest, and {@code
+ * received} in seconds from the first second. A column whose numbers are all 0 has width 0, so a
+ * batch's sender and arrival cost nothing per link. Numbers are split into planes because their
+ * high bytes barely vary, and so compress to almost nothing.
  */
 public record PackedChunk(byte[] bytes) {
   public static final int HEADER_BYTES = 22;
   private static final int MAX_PLAIN_BYTES = 512 * 1024;
+  private static final int VERSION = 1;
+  private static final int VERSION_AT = 18;
+  private static final int PLAIN_LENGTH_BITS = 24;
+  private static final Dictionary ONLY_EMPTY = new Dictionary(new byte[0], new int[1]);
   private static final int MANY_TAGS = 255;
 
   /**
@@ -63,7 +71,7 @@ public record PackedChunk(byte[] bytes) {
 
   /** Its columns before they were compressed, and so a bound on its text. */
   public int plainBytes() {
-    return ByteBuffer.wrap(bytes).getInt(18);
+    return ByteBuffer.wrap(bytes).getInt(VERSION_AT) & ((1 << PLAIN_LENGTH_BITS) - 1);
   }
 
   /** Packs a chunk of at least one link. */
@@ -83,6 +91,11 @@ public record PackedChunk(byte[] bytes) {
     putNumbers(plain, chunk.sensor());
     putNumbers(plain, chunk.tagSet());
     putTimes(plain, chunk.timeMillis(), earliest, latest);
+    putDictionary(plain, chunk.kinds());
+    putDictionary(plain, chunk.senders());
+    putNumbers(plain, chunk.kind());
+    putNumbers(plain, chunk.sender());
+    putReceived(plain, chunk.receivedMillis());
 
     int plainLength = plain.position();
     byte[] body = plain.array();
@@ -103,7 +116,7 @@ public record PackedChunk(byte[] bytes) {
             .putChar((char) chunk.size())
             .putLong(earliest)
             .putLong(latest)
-            .putInt(plainLength)
+            .putInt(VERSION << PLAIN_LENGTH_BITS | plainLength)
             .put(body, 0, bodyLength)
             .array());
   }
@@ -132,6 +145,10 @@ public record PackedChunk(byte[] bytes) {
   }
 
   private Chunk read() {
+    int version = Byte.toUnsignedInt(bytes[VERSION_AT]);
+    if (version > VERSION) {
+      throw new IllegalArgumentException("a chunk of the unknown version " + version);
+    }
     int plainLength = plainBytes();
     int bodyLength = bytes.length - HEADER_BYTES;
     ByteBuffer plain = ByteBuffer.wrap(bytes, HEADER_BYTES, bodyLength);
@@ -151,15 +168,37 @@ public record PackedChunk(byte[] bytes) {
     int[] dst = getColumn(plain, links, names.size());
     int[] sensor = getColumn(plain, links, sensors.size());
     int[] tagSet = getColumn(plain, links, tagSets.size());
+    long[] times = getTimes(plain, links, earliestMillis());
+    boolean isOld = version == 0;
+    Dictionary kinds = isOld ? ONLY_EMPTY : getDictionary(plain);
+    Dictionary senders = isOld ? ONLY_EMPTY : getDictionary(plain);
+    int[] kind = isOld ? new int[links] : getColumn(plain, links, kinds.size());
+    int[] sender = isOld ? new int[links] : getColumn(plain, links, senders.size());
+    long[] received = isOld ? new long[links] : getReceived(plain, links);
     return new Chunk(
-        names,
-        src,
-        dst,
-        getTimes(plain, links, earliestMillis()),
-        sensors,
-        sensor,
-        tagSets,
-        tagSet);
+        names, src, dst, times, sensors, sensor, tagSets, tagSet, kinds, kind, senders, sender,
+        received);
+  }
+
+  private static void putReceived(ByteBuffer out, long[] millis) {
+    long first = millis.length == 0 ? 0 : millis[0];
+    long last = first;
+    for (long time : millis) {
+      first = Math.min(first, time);
+      last = Math.max(last, time);
+    }
+    long[] seconds =
+        first == last ? new long[0] : Arrays.stream(millis).map(time -> time / 1000).toArray();
+    out.putLong(first / 1000);
+    putTimes(out, seconds, first / 1000, last / 1000);
+  }
+
+  private static long[] getReceived(ByteBuffer in, int links) {
+    long[] times = getTimes(in, links, in.getLong());
+    for (int row = 0; row < links; row++) {
+      times[row] *= 1000;
+    }
+    return times;
   }
 
   private static void putDictionary(ByteBuffer out, Dictionary dictionary) {

@@ -2,7 +2,7 @@ package io.ringstream.net;
 
 /** The first frame in each direction. Both sides hang up unless it is what they expect. */
 record Hello(int protocol, String cluster, int to) {
-  static final int PROTOCOL = 4;
+  static final int PROTOCOL = 5;
 
   Frame frame() {
     return new Frame(Frame.Kind.HELLO, 0, "", Wire.encode(this));

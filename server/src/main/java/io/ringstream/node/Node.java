@@ -120,7 +120,12 @@ public final class Node implements Cluster {
   public Backups backups() {
     return asMember(
         new BackupDesk(
-            new Endpoint(world.peers(), world.loops().scan()), briefing, control, dispatch, desk));
+            new Endpoint(world.peers(), world.loops().scan()),
+            briefing,
+            control,
+            dispatch,
+            desk,
+            world.calendar()));
   }
 
   @Override

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param building the generation that the running order needs, if there is one
  * @param orders every order ever placed; number n is at index n - 1
  * @param slow members that lag behind their peers, from which work is kept away
+ * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
+ *     as received then; 0 until control has set it, in its first round
  */
 public record Plan(
     long version,
@@ -37,7 +39,8 @@ public record Plan(
     List<Directive> orders,
     Map<String, StandingPolicy> policies,
     Keyring keyring,
-    List<SlowNode> slow) {
+    List<SlowNode> slow,
+    long upgradedMillis) {
 
   /** The number of control's group; each shard's group has the shard's number. */
   public static final int CONTROL_GROUP = -1;
@@ -68,7 +71,8 @@ public record Plan(
         List.of(),
         Map.of(),
         Keyring.EMPTY,
-        List.of());
+        List.of(),
+        0);
   }
 
   public static Placement foundingPlacement(List<Member> founders, int first) {
@@ -210,8 +214,20 @@ public record Plan(
 
   public Plan withVersion(long next) {
     return new Plan(
-        next, key, members, draining, removed, control, shards, serving, building, orders, policies,
-        keyring, slow);
+        next,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        orders,
+        policies,
+        keyring,
+        slow,
+        upgradedMillis);
   }
 
   public Plan withMembers(List<Member> all, List<Integer> leaving) {
@@ -219,8 +235,20 @@ public record Plan(
         memberIds().stream().filter(id -> all.stream().noneMatch(member -> member.id() == id));
     List<Integer> gone = Stream.concat(removed.stream(), leftOut).toList();
     return new Plan(
-        version, key, all, leaving, gone, control, shards, serving, building, orders, policies,
-        keyring, slow);
+        version,
+        key,
+        all,
+        leaving,
+        gone,
+        control,
+        shards,
+        serving,
+        building,
+        orders,
+        policies,
+        keyring,
+        slow,
+        upgradedMillis);
   }
 
   public Plan withPlacement(int group, Placement placement) {
@@ -241,13 +269,26 @@ public record Plan(
         orders,
         policies,
         keyring,
-        slow);
+        slow,
+        upgradedMillis);
   }
 
   public Plan withGenerations(Generation answering, @Nullable Generation next) {
     return new Plan(
-        version, key, members, draining, removed, control, shards, answering, next, orders,
-        policies, keyring, slow);
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        answering,
+        next,
+        orders,
+        policies,
+        keyring,
+        slow,
+        upgradedMillis);
   }
 
   /** Replaces the generation that has the same id. */
@@ -271,7 +312,8 @@ public record Plan(
         List.copyOf(all),
         policies,
         keyring,
-        slow);
+        slow,
+        upgradedMillis);
   }
 
   /** Replaces the order that has the same number, or adds the next one. */
@@ -293,14 +335,44 @@ public record Plan(
 
   public Plan withPolicies(Map<String, StandingPolicy> all) {
     return new Plan(
-        version, key, members, draining, removed, control, shards, serving, building, orders, all,
-        keyring, slow);
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        orders,
+        all,
+        keyring,
+        slow,
+        upgradedMillis);
+  }
+
+  public Plan withUpgradedMillis(long millis) {
+    return new Plan(
+        version, key, members, draining, removed, control, shards, serving, building, orders,
+        policies, keyring, slow, millis);
   }
 
   public Plan withKeyring(Keyring tokens) {
     return new Plan(
-        version, key, members, draining, removed, control, shards, serving, building, orders,
-        policies, tokens, slow);
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        orders,
+        policies,
+        tokens,
+        slow,
+        upgradedMillis);
   }
 
   public Plan withSlow(List<SlowNode> lagging) {
@@ -317,6 +389,7 @@ public record Plan(
         orders,
         policies,
         keyring,
-        List.copyOf(lagging));
+        List.copyOf(lagging),
+        upgradedMillis);
   }
 }

@@ -19,6 +19,12 @@ record Bindings(Map<String, Value> variables, int tagLoops) {
             Value.of(new Text.Field(Text.Name.DST)),
             "sensor",
             Value.of(new Text.Field(Text.Name.SENSOR)),
+            "kind",
+            Value.of(new Text.Field(Text.Name.KIND)),
+            "sender",
+            Value.of(new Text.Field(Text.Name.SENDER)),
+            "received",
+            new Value.Timed(TimeLine.RECEIVED),
             "tags",
             new Value.Tags()),
         0);

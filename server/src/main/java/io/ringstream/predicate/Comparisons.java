@@ -12,13 +12,13 @@ final class Comparisons {
   static Formula less(Value left, Value right) {
     if (TimeLine.describes(left)) {
       TimeLine difference = TimeLine.of(left).minus(TimeLine.of(right));
-      return TimeLine.threshold(millis -> difference.nanosAt(millis).signum() < 0);
+      return difference.axis().threshold(millis -> difference.nanosAt(millis).signum() < 0);
     }
     if (left instanceof Monotone number && right instanceof Known(Long bound)) {
-      return TimeLine.threshold(millis -> number.atMillis().applyAsLong(millis) < bound);
+      return number.axis().threshold(millis -> number.atMillis().applyAsLong(millis) < bound);
     }
     if (left instanceof Known(Long bound) && right instanceof Monotone number) {
-      return TimeLine.threshold(millis -> bound < number.atMillis().applyAsLong(millis));
+      return number.axis().threshold(millis -> bound < number.atMillis().applyAsLong(millis));
     }
     if (left.isText()) {
       return new Formula.Related(left.text(), Relation.PRECEDES, right.text());

@@ -25,6 +25,12 @@ public sealed interface Formula extends Term {
   /** The link's time is less than {@code millis}. */
   record Before(long millis) implements Formula {}
 
+  /** The link was received before {@code millis}. */
+  record ReceivedBefore(long millis) implements Formula {}
+
+  /** The link's arrival minus its time, which may be negative, is less than {@code millis}. */
+  record DelayBelow(long millis) implements Formula {}
+
   record Related(Text left, Relation relation, Text right) implements Formula {}
 
   record OneOf(Text text, List<String> words) implements Formula {}

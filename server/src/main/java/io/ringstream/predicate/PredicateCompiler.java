@@ -41,6 +41,9 @@ public final class PredicateCompiler {
           .addVar("src", SimpleType.STRING)
           .addVar("dst", SimpleType.STRING)
           .addVar("sensor", SimpleType.STRING)
+          .addVar("kind", SimpleType.STRING)
+          .addVar("sender", SimpleType.STRING)
+          .addVar("received", SimpleType.TIMESTAMP)
           .addVar("tags", ListType.create(SimpleType.STRING))
           .setResultType(SimpleType.BOOL)
           .build();

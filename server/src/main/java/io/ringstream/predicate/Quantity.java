@@ -18,6 +18,9 @@ public sealed interface Quantity extends Term {
   /** A part of the link's time, as read in a {@link java.time.ZoneId}. */
   record TimePart(Part part, String zone) implements Quantity {}
 
+  /** The same, of the time at which the link was received. */
+  record ReceivedPart(Part part, String zone) implements Quantity {}
+
   /** The compiler has shown that it cannot overflow. */
   record Arithmetic(Quantity left, Operator operator, Quantity right) implements Quantity {}
 

@@ -20,6 +20,10 @@ final class Row {
     return chunk.timeMillis()[index];
   }
 
+  long receivedMillis() {
+    return chunk.receivedMillis()[index];
+  }
+
   Utf8 src() {
     return Utf8.of(chunk.names(), chunk.src()[index]);
   }
@@ -30,6 +34,14 @@ final class Row {
 
   Utf8 sensor() {
     return Utf8.of(chunk.sensors(), chunk.sensor()[index]);
+  }
+
+  Utf8 kind() {
+    return Utf8.of(chunk.kinds(), chunk.kind()[index]);
+  }
+
+  Utf8 sender() {
+    return Utf8.of(chunk.senders(), chunk.sender()[index]);
   }
 
   List<String> tags() {

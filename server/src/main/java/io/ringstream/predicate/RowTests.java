@@ -27,6 +27,9 @@ final class RowTests {
       case Formula.Choice choice ->
           choice(of(choice.condition()), of(choice.then()), of(choice.otherwise()));
       case Formula.Before(long millis) -> row -> row.timeMillis() < millis;
+      case Formula.ReceivedBefore(long millis) -> row -> row.receivedMillis() < millis;
+      case Formula.DelayBelow(long millis) ->
+          row -> row.receivedMillis() - row.timeMillis() < millis;
       case Formula.Related related ->
           related(text(related.left()), related.relation(), text(related.right()));
       case Formula.OneOf oneOf -> oneOf(text(oneOf.text()), oneOf.words());
@@ -109,6 +112,8 @@ final class RowTests {
       case SRC -> Row::src;
       case DST -> Row::dst;
       case SENSOR -> Row::sensor;
+      case KIND -> Row::kind;
+      case SENDER -> Row::sender;
     };
   }
 
@@ -129,7 +134,9 @@ final class RowTests {
       case Quantity.Length length -> length(text(length.text()));
       case Quantity.Count count -> count(count.formulas().stream().map(RowTests::of).toList());
       case Quantity.TagCount count -> tagCount(count.variable(), of(count.where()));
-      case Quantity.TimePart part -> timePart(part.part(), ZoneId.of(part.zone()));
+      case Quantity.TimePart part -> timePart(Row::timeMillis, part.part(), ZoneId.of(part.zone()));
+      case Quantity.ReceivedPart part ->
+          timePart(Row::receivedMillis, part.part(), ZoneId.of(part.zone()));
       case Quantity.Arithmetic sum ->
           arithmetic(quantity(sum.left()), sum.operator(), quantity(sum.right()));
     };
@@ -162,9 +169,11 @@ final class RowTests {
     };
   }
 
-  private static ToLongFunction<Row> timePart(Quantity.Part part, ZoneId zone) {
+  private static ToLongFunction<Row> timePart(
+      ToLongFunction<Row> column, Quantity.Part part, ZoneId zone) {
     return row -> {
-      var time = LocalDateTime.ofInstant(Instant.ofEpochMilli(row.timeMillis()), zone);
+      long millis = column.applyAsLong(row);
+      var time = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), zone);
       return switch (part) {
         case YEAR -> time.getYear();
         case MONTH -> time.getMonthValue() - 1;
@@ -175,7 +184,7 @@ final class RowTests {
         case HOUR -> time.getHour();
         case MINUTE -> time.getMinute();
         case SECOND -> time.getSecond();
-        case MILLISECOND -> Math.floorMod(row.timeMillis(), 1000);
+        case MILLISECOND -> Math.floorMod(millis, 1000);
       };
     };
   }

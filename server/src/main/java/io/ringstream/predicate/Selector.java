@@ -4,6 +4,7 @@ import io.ringstream.link.Chunk;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -21,7 +22,8 @@ interface Selector {
       return byWord(columns.iterator().next(), RowTests.of(formula));
     }
     return switch (formula) {
-      case Formula.Before before -> before(before.millis());
+      case Formula.Before before -> before(Chunk::timeMillis, before.millis());
+      case Formula.ReceivedBefore before -> before(Chunk::receivedMillis, before.millis());
       case Formula.Not not -> not(of(not.operand()));
       case Formula.And and -> all(and.operands().stream().map(Selector::of).toList());
       case Formula.Or or -> not(all(or.operands().stream().map(each -> not(of(each))).toList()));
@@ -69,9 +71,9 @@ interface Selector {
     return rest;
   }
 
-  private static Selector before(long millis) {
+  private static Selector before(Function<Chunk, long[]> column, long millis) {
     return (chunk, rows) -> {
-      long[] times = chunk.timeMillis();
+      long[] times = column.apply(chunk);
       long[] masks = rows.toLongArray();
       for (int i = 0; i < masks.length; i++) {
         long earlier = 0;
@@ -107,6 +109,8 @@ interface Selector {
           case SRC -> selectByWord(chunk, rows, chunk.src(), chunk.names().size(), test);
           case DST -> selectByWord(chunk, rows, chunk.dst(), chunk.names().size(), test);
           case SENSOR -> selectByWord(chunk, rows, chunk.sensor(), chunk.sensors().size(), test);
+          case KIND -> selectByWord(chunk, rows, chunk.kind(), chunk.kinds().size(), test);
+          case SENDER -> selectByWord(chunk, rows, chunk.sender(), chunk.senders().size(), test);
           case TAGS -> selectByWord(chunk, rows, chunk.tagSet(), chunk.tagSets().size(), test);
           case TIME -> throw new IllegalArgumentException("Times have no dictionary");
         };

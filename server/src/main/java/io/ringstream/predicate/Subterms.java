@@ -18,7 +18,8 @@ final class Subterms {
 
   private static List<? extends Term> ofFormula(Formula formula) {
     return switch (formula) {
-      case Formula.Constant _, Formula.Before _ -> List.of();
+      case Formula.Constant _, Formula.Before _, Formula.ReceivedBefore _, Formula.DelayBelow _ ->
+          List.of();
       case Formula.Not not -> List.of(not.operand());
       case Formula.And and -> and.operands();
       case Formula.Or or -> or.operands();
@@ -34,7 +35,7 @@ final class Subterms {
 
   private static List<? extends Term> ofQuantity(Quantity quantity) {
     return switch (quantity) {
-      case Quantity.Whole _, Quantity.TimePart _ -> List.of();
+      case Quantity.Whole _, Quantity.TimePart _, Quantity.ReceivedPart _ -> List.of();
       case Quantity.Length length -> List.of(length.text());
       case Quantity.Count count -> count.formulas();
       case Quantity.TagCount count -> List.of(count.where());

@@ -21,6 +21,8 @@ public sealed interface Text extends Term {
   enum Name {
     SRC,
     DST,
-    SENSOR
+    SENSOR,
+    KIND,
+    SENDER
   }
 }

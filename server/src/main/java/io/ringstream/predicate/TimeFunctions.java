@@ -1,6 +1,5 @@
 package io.ringstream.predicate;
 
-import io.ringstream.api.Link;
 import io.ringstream.predicate.Quantity.Part;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -44,7 +43,8 @@ final class TimeFunctions {
     if (!overload.startsWith("timestamp_to_")) {
       throw new Objection("Compare the duration itself, as in now - time > duration(\"500ms\").");
     }
-    if (!line.equals(TimeLine.TIME)) {
+    boolean isReceived = line.equals(TimeLine.RECEIVED);
+    if (!line.equals(TimeLine.TIME) && !isReceived) {
       throw new Objection(
           "Shifting a link's time can overflow. Call this on time itself, with a zone if need be,"
               + " as in time.getHours(\"+02:00\").");
@@ -52,21 +52,23 @@ final class TimeFunctions {
     Part part = PARTS.get(function);
     if (part != null) {
       String zone = arguments.size() == 1 ? "UTC" : zone(arguments.getLast());
-      return Value.of(new Quantity.TimePart(part, zone));
+      return Value.of(
+          isReceived ? new Quantity.ReceivedPart(part, zone) : new Quantity.TimePart(part, zone));
     }
     if (function.equals("int")) {
-      return new Value.Monotone(millis -> Math.floorDiv(millis, 1000));
+      return new Value.Monotone(line.axis(), millis -> Math.floorDiv(millis, 1000));
     }
     throw new Objection("Compare time itself, as in time < timestamp(\"2026-01-01T00:00:00Z\").");
   }
 
   private static Value wholeUnits(TimeLine duration, ChronoUnit unit) {
-    for (long extreme : List.of(Link.MIN_TIME_MILLIS, Link.MAX_TIME_MILLIS)) {
+    for (long extreme : List.of(duration.axis().min(), duration.axis().max())) {
       if (duration.nanosAt(extreme).divide(TimeLine.NANOS_PER_SECOND).bitLength() > 62) {
         throw new Objection("This can overflow. Compare the duration itself.");
       }
     }
-    return new Value.Monotone(millis -> wholeUnits(duration.nanosAt(millis), unit));
+    return new Value.Monotone(
+        duration.axis(), millis -> wholeUnits(duration.nanosAt(millis), unit));
   }
 
   /** dev.cel rounds towards zero, but for hours and minutes first rounds down to a second. */

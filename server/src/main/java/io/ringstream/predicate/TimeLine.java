@@ -1,21 +1,20 @@
 package io.ringstream.predicate;
 
-import static io.ringstream.api.Link.MAX_TIME_MILLIS;
-import static io.ringstream.api.Link.MIN_TIME_MILLIS;
-
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.LongPredicate;
 
 /**
- * A timestamp or duration of {@code slope * timeMillis + offset} nanoseconds. The arithmetic is
- * exact, so it neither rounds nor overflows.
+ * A timestamp or duration of {@code timeSlope * timeMillis + receivedSlope * receivedMillis +
+ * offset} nanoseconds. The arithmetic is exact, so it neither rounds nor overflows.
  */
-record TimeLine(BigInteger slope, BigInteger offset) {
+record TimeLine(BigInteger timeSlope, BigInteger receivedSlope, BigInteger offset) {
   static final BigInteger NANOS_PER_SECOND = BigInteger.valueOf(1_000_000_000);
 
-  static final TimeLine TIME = new TimeLine(BigInteger.valueOf(1_000_000), BigInteger.ZERO);
+  private static final BigInteger NANOS_PER_MILLI = BigInteger.valueOf(1_000_000);
+
+  static final TimeLine TIME = new TimeLine(NANOS_PER_MILLI, BigInteger.ZERO, BigInteger.ZERO);
+  static final TimeLine RECEIVED = new TimeLine(BigInteger.ZERO, NANOS_PER_MILLI, BigInteger.ZERO);
 
   static boolean describes(Value value) {
     return value instanceof Value.Timed
@@ -34,40 +33,41 @@ record TimeLine(BigInteger slope, BigInteger offset) {
 
   private static TimeLine of(Duration duration) {
     BigInteger nanos = BigInteger.valueOf(duration.toSeconds()).multiply(NANOS_PER_SECOND);
-    return new TimeLine(BigInteger.ZERO, nanos.add(BigInteger.valueOf(duration.toNanosPart())));
+    return new TimeLine(
+        BigInteger.ZERO, BigInteger.ZERO, nanos.add(BigInteger.valueOf(duration.toNanosPart())));
   }
 
   TimeLine plus(TimeLine other) {
-    return new TimeLine(slope.add(other.slope), offset.add(other.offset));
+    return new TimeLine(
+        timeSlope.add(other.timeSlope),
+        receivedSlope.add(other.receivedSlope),
+        offset.add(other.offset));
   }
 
   TimeLine minus(TimeLine other) {
-    return new TimeLine(slope.subtract(other.slope), offset.subtract(other.offset));
+    return plus(
+        new TimeLine(
+            other.timeSlope.negate(), other.receivedSlope.negate(), other.offset.negate()));
   }
 
-  BigInteger nanosAt(long timeMillis) {
-    return slope.multiply(BigInteger.valueOf(timeMillis)).add(offset);
+  /** The one quantity of a link on which this depends. */
+  TimeAxis axis() {
+    if (receivedSlope.signum() == 0) {
+      return TimeAxis.TIME;
+    }
+    if (timeSlope.signum() == 0) {
+      return TimeAxis.RECEIVED;
+    }
+    if (timeSlope.add(receivedSlope).signum() == 0) {
+      return TimeAxis.DELAY;
+    }
+    throw new Objection(
+        "Test time and received apart, or their difference, as in received - time > duration(\"1h\").");
   }
 
-  /**
-   * The formula for a test on a link's time whose outcome changes at most once, found by halving.
-   */
-  static Formula threshold(LongPredicate test) {
-    boolean atFirst = test.test(MIN_TIME_MILLIS);
-    if (test.test(MAX_TIME_MILLIS) == atFirst) {
-      return new Formula.Constant(atFirst);
-    }
-    long unchanged = MIN_TIME_MILLIS;
-    long changed = MAX_TIME_MILLIS;
-    while (changed - unchanged > 1) {
-      long middle = unchanged + (changed - unchanged) / 2;
-      if (test.test(middle) == atFirst) {
-        unchanged = middle;
-      } else {
-        changed = middle;
-      }
-    }
-    Formula before = new Formula.Before(changed);
-    return atFirst ? before : Logic.not(before);
+  /** Its value when its {@link #axis} has that value. */
+  BigInteger nanosAt(long millis) {
+    BigInteger slope = axis() == TimeAxis.TIME ? timeSlope : receivedSlope;
+    return slope.multiply(BigInteger.valueOf(millis)).add(offset);
   }
 }

@@ -15,11 +15,11 @@ sealed interface Value {
   /** A Boolean, string or integer that depends on the link. */
   record Varying(Term term) implements Value {}
 
-  /** A timestamp or duration that depends on the link's time. */
+  /** A timestamp or duration that depends on the link's time or arrival. */
   record Timed(TimeLine line) implements Value {}
 
-  /** An integer that only rises, or only falls, with the link's time in milliseconds. */
-  record Monotone(LongUnaryOperator atMillis) implements Value {}
+  /** An integer that only rises, or only falls, with the milliseconds along one axis. */
+  record Monotone(TimeAxis axis, LongUnaryOperator atMillis) implements Value {}
 
   /** The link's tags. */
   record Tags() implements Value {}

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record Medley(List<Part> parts, PackedChunk chunk) {
   private static final int SMALL_LINKS = 128;
   private static final int PART_BYTES = 96;
-  private static final int WIDEST_ROW_BYTES = 20;
+  private static final int WIDEST_ROW_BYTES = 30;
   private static final int SMALL_BYTES = 8 * 1024;
   private static final ThreadLocal<ChunkBuilder> BUILDER =
       ThreadLocal.withInitial(ChunkBuilder::new);

@@ -31,6 +31,7 @@ final class Rules {
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
   private final int last;
+  private final long upgradedMillis;
 
   private record Rule(int number, @Nullable String tag, LinkPredicate predicate, long end) {
     boolean mayTouch(long from, long earliestMillis, long latestMillis) {
@@ -53,6 +54,7 @@ final class Rules {
    */
   Rules(Plan plan, int shard, int ordersThrough, int purgedThrough) {
     this.last = ordersThrough;
+    this.upgradedMillis = plan.upgradedMillis();
     for (Directive order : plan.orders().subList(0, ordersThrough)) {
       boolean applies =
           order.kind() == Order.Kind.TAGGING
@@ -118,7 +120,7 @@ final class Rules {
   /** The chunk must have links. */
   Sifted sift(StoredChunk stored, Span span) {
     PackedChunk packed = stored.chunk();
-    Chunk chunk = packed.unpack();
+    Chunk chunk = packed.unpack().receivedByDefaultAt(upgradedMillis);
     long[] positions = stored.positions();
     var rows = new BitSet();
     rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));

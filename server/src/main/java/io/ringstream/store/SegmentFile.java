@@ -29,13 +29,14 @@ import java.util.function.Consumer;
  * </pre>
  *
  * Each checksum covers its own part, and together they cover every byte. The stamp has its own so
- * that any release can tell a newer format from damage.
+ * that any release can tell a newer format from damage. Version 2 differs from 1 only in that its
+ * chunks may be of a version that the first release cannot read.
  *
  * <p>The static methods that are public serve tools, which look at the files of a stopped node.
  */
 public final class SegmentFile implements AutoCloseable {
   private static final int MAGIC = 0x52535347; // "RSSG"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int FRAME_OVERHEAD_BYTES = 24 + CHECKSUM_BYTES;
   private static final int MAX_FRAME_BYTES = 1024 * 1024;
@@ -269,7 +270,7 @@ public final class SegmentFile implements AutoCloseable {
       throw damaged("it is not a segment");
     }
     int version = stamp.getInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new NewerFormat(path, version, VERSION);
     }
   }

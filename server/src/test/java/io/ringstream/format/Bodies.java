@@ -68,7 +68,12 @@ final class Bodies {
     return refusal(reading, body.getBytes(UTF_8));
   }
 
+  /** Without the sender and the arrival. */
   static List<Link> links(Body body) {
+    return saved(body).stream().map(Link::asSent).toList();
+  }
+
+  static List<Link> saved(Body body) {
     return body.chunks().stream().flatMap(chunk -> Chunks.linksOf(chunk).stream()).toList();
   }
 

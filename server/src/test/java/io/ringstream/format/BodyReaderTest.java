@@ -67,7 +67,9 @@ class BodyReaderTest {
   @Test
   void theHashFollowsEveryOptionButTheClock() {
     var base = new Reading(Format.LINKS, false, "p", null, List.of(), Set.of(), 1);
-    var later = new Reading(Format.LINKS, false, "p", null, List.of(), Set.of(), 2);
+    var later =
+        new Reading(
+            Format.LINKS, false, "p", null, List.of(), Set.of(), 2_000_000, "another-token");
     assertThat(read(later, ONE).hash()).isEqualTo(read(base, ONE).hash());
     assertThat(
             Stream.of(

@@ -24,6 +24,7 @@ class UsualLinkTest {
           "{'src':'a','dst':'a','sensor':'','tags':[],'time':99999999999999}",
           "{'src':'" + "n".repeat(512) + "','dst':'b','sensor':'" + "s".repeat(128) + "'}",
           "{'src':'a','dst':'b','tags':[" + "'t',".repeat(15) + "'u'],'time':0}",
+          "{'kind':'" + "k".repeat(64) + "','src':'a','dst':'b'}",
           "{'src':'a','src':'b','dst':'c'}");
   private static final byte[] ODD_BYTES = "\"\\{}[],: \n\t\u0000\u007f0-.e9xé".getBytes(UTF_8);
 

@@ -133,7 +133,7 @@ final class FakeCluster
 
   @Override
   public CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness) {
-    var links = List.of(new Link(a, b, TIME, "s-1", List.of("incident-7")));
+    var links = List.of(new Link(a, b, TIME, "s-1", List.of("incident-7"), "dns", "taps", TIME));
     var chain = new Answer.Chain(WATERMARK, false, MUTES, true, links, false);
     return answer(chain, "path", a, b, limit, freshness);
   }
@@ -141,7 +141,7 @@ final class FakeCluster
   @Override
   public CompletableFuture<Answer.Tree> tree(
       String entity, int limit, String cursor, Freshness freshness) {
-    var links = List.of(new Link(entity, "b", TIME, "s-1", List.of()));
+    var links = List.of(new Link(entity, "b", TIME, "s-1", List.of(), "", "taps", TIME));
     var page = new Answer.Tree(WATERMARK, false, MUTES, "g", 2, List.of(entity, "b"), links, null);
     return answer(page, "tree", entity, limit, cursor, freshness);
   }

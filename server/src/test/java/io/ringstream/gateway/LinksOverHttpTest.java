@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.fair.Sender;
 import io.ringstream.gateway.Wire.Response;
@@ -11,6 +12,8 @@ import io.ringstream.link.Batch;
 import io.ringstream.link.Chunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +92,23 @@ class LinksOverHttpTest extends GatewayFixture {
     assertThat(reply.json().path("skipped")).hasSize(1);
     Chunk chunk = cluster.batches.getFirst().chunks().getFirst().unpack();
     assertThat(chunk.tagSets().get(chunk.tagSet()[0])).containsExactly("x", "y");
+  }
+
+  @Test
+  void aClientSetsTheKindButNotTheSenderOrTheArrival() throws IOException {
+    Instant before = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
+    wire.call(
+        POST,
+        """
+        {"src":"a","dst":"b","kind":"tcp/22","sender":"forged","received":"2001-01-01T00:00:00Z"}
+        """);
+
+    Batch batch = cluster.batches.getFirst();
+    Link link = batch.chunks().getFirst().unpack().link(0);
+    assertThat(link.kind()).isEqualTo("tcp/22");
+    assertThat(link.sender()).isEqualTo(batch.sender().token()).isNotEmpty();
+    assertThat(link.received()).isBetween(before, Instant.now());
   }
 
   @Test

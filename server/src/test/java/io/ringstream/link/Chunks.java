@@ -1,6 +1,7 @@
 package io.ringstream.link;
 
 import io.ringstream.api.Link;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -8,6 +9,22 @@ import java.util.stream.IntStream;
 public final class Chunks {
   private static final ThreadLocal<ChunkBuilder> BUILDER =
       ThreadLocal.withInitial(ChunkBuilder::new);
+
+  /** One link as version 0.1 packed it: from a to b at 7 ms, seen by s and tagged t. */
+  public static final PackedChunk OF_VERSION_0 =
+      new PackedChunk(
+          HexFormat.of()
+              .parseHex(
+                  "0001"
+                      + "0000000000000007"
+                      + "0000000000000007"
+                      + "00000018"
+                      + "00020101016162"
+                      + "0001010173"
+                      + "000101000174"
+                      + "00"
+                      + "0101"
+                      + "000000"));
 
   private Chunks() {}
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -64,6 +65,35 @@ class PackedChunkTest {
     assertRoundTrip(List.of(new Link("a", "b", Instant.EPOCH, "", tags), largestLink()));
   }
 
+  @Example
+  void aChunkOfVersion0IsReadAndItsLinksGetTheArrivalOfTheUpgradeEvenAmongNewerOnes() {
+    var old = new Link("a", "b", Instant.ofEpochMilli(7), "s", List.of("t"));
+    Link recent = largestLink();
+    var merged = new Sheaf();
+    merged.add(Chunks.OF_VERSION_0.unpack(), 0);
+    merged.add(Chunks.of(List.of(recent)), 0);
+
+    Chunk chunk = merged.finish().getFirst().unpack().receivedByDefaultAt(9_999);
+
+    assertThat(linksOf(Chunks.OF_VERSION_0)).containsExactly(old);
+    assertThat(chunk.link(0).asSent()).isEqualTo(old);
+    assertThat(chunk.link(0).received()).isEqualTo(Instant.ofEpochSecond(9));
+    assertThat(chunk.link(1)).isEqualTo(recent);
+  }
+
+  @Example
+  void theKindSenderAndArrivalOfOneBatchCostNothingPerLink() {
+    Instant now = Instant.parse("2026-05-05T05:05:05Z");
+    var sent = new ArrayList<Link>();
+    var saved = new ArrayList<Link>();
+    for (int row = 0; row < 1_000; row++) {
+      sent.add(new Link("a" + row, "b", now, "s", List.of()));
+      saved.add(new Link("a" + row, "b", now, "s", List.of(), "dns", "token", now));
+    }
+
+    assertThat(Chunks.pack(saved).plainBytes() - Chunks.pack(sent).plainBytes()).isLessThan(16);
+  }
+
   @Provide
   Arbitrary<List<Link>> links() {
     Arbitrary<String> name = text(Link.MAX_NAME_BYTES).filter(text -> !text.isEmpty());
@@ -72,7 +102,18 @@ class PackedChunkTest {
             .between(Link.MIN_TIME_MILLIS, Link.MAX_TIME_MILLIS)
             .map(Instant::ofEpochMilli);
     Arbitrary<List<String>> tags = text(Link.MAX_TAG_BYTES).list().ofMaxSize(Link.MAX_TAGS);
-    return Combinators.combine(name, name, time, text(Link.MAX_SENSOR_BYTES), tags)
+    Arbitrary<Instant> received =
+        time.map(any -> any.truncatedTo(ChronoUnit.SECONDS))
+            .filter(any -> !any.equals(Instant.EPOCH));
+    return Combinators.combine(
+            name,
+            name,
+            time,
+            text(Link.MAX_SENSOR_BYTES),
+            tags,
+            text(Link.MAX_KIND_BYTES),
+            text(Link.MAX_SENDER_BYTES),
+            received)
         .as(Link::new)
         .list()
         .ofMinSize(1)
@@ -91,7 +132,10 @@ class PackedChunkTest {
         noise(Link.MAX_NAME_BYTES),
         extremeTime(),
         noise(Link.MAX_SENSOR_BYTES),
-        Stream.generate(() -> noise(Link.MAX_TAG_BYTES)).limit(Link.MAX_TAGS).toList());
+        Stream.generate(() -> noise(Link.MAX_TAG_BYTES)).limit(Link.MAX_TAGS).toList(),
+        noise(Link.MAX_KIND_BYTES),
+        noise(Link.MAX_SENDER_BYTES),
+        extremeTime().truncatedTo(ChronoUnit.SECONDS));
   }
 
   private Instant extremeTime() {

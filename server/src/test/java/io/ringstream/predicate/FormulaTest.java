@@ -19,21 +19,26 @@ import org.junit.jupiter.api.Test;
 
 /** Formulas travel, and outlive the version that wrote them. */
 class FormulaTest {
-  private static final String USES_EVERY_TERM =
+  private static final String USES_EVERY_FIRST_TERM =
       """
       (sensor == 's' ? time < now : !src.matches('^x')) && (dst in ['b'] != (size(tags) > 1))
       && ('t' in tags || tags == [src + dst])
       && [src, dst].exists_one(e, size(e) + time.getHours() == 1)
       """;
 
+  private static final String USES_EVERY_LATER_TERM =
+      "received < now && received - time < duration('1s') && received.getHours() == 1 && kind == sender";
+
   private static final List<Class<?>> KINDS = List.of(Formula.class, Text.class, Quantity.class);
 
   @Test
   void storedFormulaStillReadsAsItWasWritten() throws IOException {
-    Formula formula = PredicateCompiler.compile(USES_EVERY_TERM, Samples.NOW);
+    Formula formula = PredicateCompiler.compile(USES_EVERY_FIRST_TERM, Samples.NOW);
+    Formula later = PredicateCompiler.compile(USES_EVERY_LATER_TERM, Samples.NOW);
 
-    assertThat(Stored.read()).isEqualTo(formula);
-    assertThat(kindsIn(formula))
+    assertThat(Stored.read("stored-formula.json")).isEqualTo(formula);
+    assertThat(Stored.read("stored-formula-2.json")).isEqualTo(later);
+    assertThat(kindsIn(new Formula.And(List.of(formula, later))))
         .containsAll(
             KINDS.stream().flatMap(kind -> Stream.of(kind.getPermittedSubclasses())).toList());
   }
@@ -75,14 +80,14 @@ class FormulaTest {
       return mapper.build();
     }
 
-    static Formula read() throws IOException {
-      try (var json = Stored.class.getResourceAsStream("stored-formula.json")) {
+    static Formula read(String file) throws IOException {
+      try (var json = Stored.class.getResourceAsStream(file)) {
         return mapper().readValue(json, Formula.class);
       }
     }
 
     public static void main(String[] args) throws IOException {
-      LinkPredicate predicate = LinkPredicate.of(read());
+      LinkPredicate predicate = LinkPredicate.of(read("stored-formula.json"));
       var chunk =
           Chunks.of(
               List.of(

@@ -28,11 +28,23 @@ final class Interpreter {
     return (Boolean)
         program.eval(
             Map.of(
-                "time", link.time(),
-                "now", now,
-                "src", link.src(),
-                "dst", link.dst(),
-                "sensor", link.sensor(),
-                "tags", link.tags()));
+                "time",
+                link.time(),
+                "now",
+                now,
+                "src",
+                link.src(),
+                "dst",
+                link.dst(),
+                "sensor",
+                link.sensor(),
+                "kind",
+                link.kind(),
+                "sender",
+                link.sender(),
+                "received",
+                link.received(),
+                "tags",
+                link.tags()));
   }
 }

@@ -107,7 +107,15 @@ class LinkPredicateTest {
 
   private static Link clamped(Link link, long earliest, long latest) {
     var time = Instant.ofEpochMilli(Math.clamp(link.time().toEpochMilli(), earliest, latest));
-    return new Link(link.src(), link.dst(), time, link.sensor(), link.tags());
+    return new Link(
+        link.src(),
+        link.dst(),
+        time,
+        link.sensor(),
+        link.tags(),
+        link.kind(),
+        link.sender(),
+        link.received());
   }
 
   private static LinkPredicate predicate(String cel) {

@@ -25,8 +25,8 @@ final class Samples {
    */
   private static final Map<Character, List<String>> LEAVES =
       Map.of(
-          'b', forms("true; false; time $c $t; $s $c $s; $s in tags; $n $c $n"),
-          's', forms("src; dst; sensor; x; y; $w; $w"),
+          'b', forms("true; false; time $c $t; received $c $t; $s $c $s; $s in tags; $n $c $n"),
+          's', forms("src; dst; sensor; kind; sender; x; y; $w; $w"),
           'n', forms("0; 1; 2; -1; size(tags); src.size()"),
           't',
               forms(
@@ -56,6 +56,8 @@ final class Samples {
                   [$b, $b].exists(z, z && $s in tags); [$s, $s].map(x, $s).all(y, $b)
                   duration('1000000h') + $d $c duration('1000000h') - $d
                   int(time) $c 0; 1774746000 $c int(time); (now - time).getHours() $c 0
+                  received - time $c duration('1ms'); (time - received).getMinutes() $c 0
+                  int(received) $c 1774746000; (now - received).getHours() $c 0
                   (time - now).getMinutes() $c -60; (time - now).getSeconds() $c 0
                   """),
           's', forms("$s + $s; $b ? $s : $s; $s; $s"),
@@ -67,6 +69,7 @@ final class Samples {
                   time.getFullYear($z) - 2025; time.getMonth($z); time.getDayOfYear($z) - 86
                   time.getDayOfMonth($z) - 27; time.getDate($z) - 28; time.getDayOfWeek($z)
                   time.getHours($z); time.getMinutes($z); time.getSeconds($z); time.getMilliseconds($z)
+                  received.getHours($z)
                   """),
           't', forms("$t + $d; $d + $t; $t - $d; $b ? $t : $t; $t"),
           'd', forms("$t - $t; $t - $t; $b ? $d : $d; $d"),
@@ -130,7 +133,10 @@ final class Samples {
                 words(1),
                 times().map(Instant::ofEpochMilli),
                 words(0),
-                words(1).list().ofMaxSize(3))
+                words(1).list().ofMaxSize(3),
+                words(0),
+                words(0),
+                times().map(millis -> Instant.ofEpochSecond(millis / 1000 | 1)))
             .as(Link::new);
     return Arbitraries.of(0, 1, 40, 64, 65, 150).flatMap(size -> link.list().ofSize(size));
   }

@@ -157,7 +157,7 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   private Link link(long position, long watermark) {
     Link link = stored.get((int) position);
     List<String> tags = watermark > WATERMARK ? List.of("later") : link.tags();
-    return new Link(link.src(), link.dst(), link.time(), link.sensor(), tags);
+    return link.withTags(tags);
   }
 
   private Sighting ride(Sighting entity) {

@@ -160,6 +160,6 @@ final class Oracle {
 
   private static Link tagged(Link link, String tag) {
     List<String> tags = Stream.concat(link.tags().stream(), Stream.of(tag)).distinct().toList();
-    return new Link(link.src(), link.dst(), link.time(), link.sensor(), tags);
+    return link.withTags(tags);
   }
 }

@@ -114,7 +114,7 @@ final class Sensors {
   /** No drawn predicate touches it, so that not knowing its fate blurs nothing else. */
   Link anonymousLink() {
     String name = "lone:" + anonymous++ + ".";
-    return new Link(name, name, EPOCH.plus(Duration.ofDays(1)), "", List.of());
+    return new Link(name, name, EPOCH.plus(Duration.ofDays(1)), "", List.of(), "", "", EPOCH);
   }
 
   private static Sender sender(String client) {
@@ -233,7 +233,16 @@ final class Sensors {
     int dst =
         world.chance(0.5) ? (src + world.between(0, 2)) % entities : world.between(0, entities - 1);
     Instant time = EPOCH.plusMillis(world.nowMicros() / MILLI - world.between(0, 3_000));
-    return new Link(entity(src), entity(dst), time, world.oneOf(NAMES), tags);
+    Instant received = EPOCH.plusSeconds(world.nowMicros() / MILLI / 1_000);
+    return new Link(
+        entity(src),
+        entity(dst),
+        time,
+        world.oneOf(NAMES),
+        tags,
+        "tcp/" + dst % 3,
+        "token-" + src % 2,
+        received);
   }
 
   private List<PackedChunk> pack(List<Link> links) {

@@ -115,7 +115,7 @@ final class Simulation {
   }
 
   private static Link untagged(Link link) {
-    return new Link(link.src(), link.dst(), link.time(), link.sensor(), List.of());
+    return link.withTags(List.of());
   }
 
   /** Nothing but a purge may wait for one lost node, whatever the storm has left behind. */

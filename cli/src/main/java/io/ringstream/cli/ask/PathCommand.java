@@ -54,7 +54,9 @@ public final class PathCommand extends Question {
 
   private static String evidence(Link link) {
     return Spelling.time(link.time())
+        + (link.kind().isEmpty() ? "" : "  " + link.kind())
         + (link.sensor().isEmpty() ? "" : "  seen by " + link.sensor())
-        + (link.tags().isEmpty() ? "" : "  tagged " + String.join(", ", link.tags()));
+        + (link.tags().isEmpty() ? "" : "  tagged " + String.join(", ", link.tags()))
+        + (link.sender().isEmpty() ? "" : "  sent by " + link.sender());
   }
 }

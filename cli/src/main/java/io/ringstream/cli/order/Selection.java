@@ -30,7 +30,8 @@ final class Selection {
   @Option(
       names = "--where",
       paramLabel = "CEL",
-      description = "Links that match this expression over time, now, src, dst, sensor and tags.")
+      description =
+          "Links that match this expression over time, now, src, dst, sensor, tags, kind, sender and received.")
   private @Nullable String where;
 
   @Option(

@@ -10,7 +10,9 @@ export function linksPanel(links, drawing, ...actions) {
     ["Source", (link) => entity(link.src)],
     ["Destination", (link) => entity(link.dst)],
     ["Time (UTC)", (link) => el("time", { title: link.time }, time(link.time)), "tight"],
+    ["Kind", (link) => name(link.kind)],
     ["Sensor", (link) => name(link.sensor)],
+    ["Sender", (link) => el("span", { title: `Received ${link.received}` }, name(link.sender))],
     ["Tags", (link) => link.tags.map((tag) => el("span.tag", {}, name(tag)))],
   ];
   const pointing = (_, index) => ({
@@ -26,8 +28,12 @@ export function linksPanel(links, drawing, ...actions) {
     link.time,
     link.sensor,
     JSON.stringify(link.tags),
+    link.kind,
+    link.sender,
+    link.received,
   ]);
-  const file = download("links.csv", [["src", "dst", "time", "sensor", "tags"], ...rows]);
+  const header = ["src", "dst", "time", "sensor", "tags", "kind", "sender", "received"];
+  const file = download("links.csv", [header, ...rows]);
   return panel("Links", el("span.actions", {}, actions, file), table(columns, links, pointing));
 }
 

@@ -100,7 +100,7 @@ function fields(terms) {
       "p.hint",
       {},
       "CEL over ",
-      el("code", {}, "time now src dst sensor tags"),
+      el("code", {}, "time now src dst sensor tags kind sender received"),
       ". To start from:",
     ),
     el(
