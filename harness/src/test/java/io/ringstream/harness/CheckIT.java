@@ -106,11 +106,11 @@ class CheckIT {
     for (String kind : List.of("identity", "plan", "snapshot.*")) {
       Path file = largest(kind);
       byte[] sound = Files.readAllBytes(file);
-      Files.write(file, ofVersionTwo(sound.clone()));
+      Files.write(file, ofALaterVersion(sound.clone()));
       for (Command refused : List.of(check(), Script.run("node", "--config", config))) {
         assertThat(refused.output())
             .endsWith("run the release that wrote it.\n")
-            .contains(file + " has format 2")
+            .contains(file + " has format 99")
             .doesNotContain("Exception");
         assertThat(refused.exitCode()).isEqualTo(2);
       }
@@ -170,8 +170,8 @@ class CheckIT {
     return bytes;
   }
 
-  private static byte[] ofVersionTwo(byte[] bytes) {
-    ByteBuffer file = ByteBuffer.wrap(bytes).putInt(Integer.BYTES, 2);
+  private static byte[] ofALaterVersion(byte[] bytes) {
+    ByteBuffer file = ByteBuffer.wrap(bytes).putInt(Integer.BYTES, 99);
     var checksum = new CRC32C();
     checksum.update(bytes, 0, bytes.length - Integer.BYTES);
     file.putInt(bytes.length - Integer.BYTES, (int) checksum.getValue());

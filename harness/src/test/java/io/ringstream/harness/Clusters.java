@@ -6,9 +6,12 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -38,6 +41,16 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
 
   public LocalCluster start(ClusterSpec spec, PortBlock ports) {
     LocalCluster cluster = LocalCluster.start(spec, HOME, ports);
+    running.add(cluster);
+    return cluster;
+  }
+
+  /** Starts the cluster in a folder that {@code fill} has given its settings and data. */
+  public LocalCluster reopen(ClusterSpec spec, PortBlock ports, Consumer<Path> fill)
+      throws IOException {
+    Path dir = Files.createTempDirectory(Files.createDirectories(HOME), "cluster-");
+    fill.accept(dir.toAbsolutePath());
+    LocalCluster cluster = LocalCluster.reopen(spec, dir, ports);
     running.add(cluster);
     return cluster;
   }

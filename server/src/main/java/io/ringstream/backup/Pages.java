@@ -8,6 +8,7 @@ import io.ringstream.link.Chunk;
 import io.ringstream.link.Dictionary;
 import io.ringstream.link.PackedChunk;
 import io.ringstream.link.Sheaf;
+import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
 import java.util.List;
 
@@ -20,6 +21,7 @@ final class Pages {
   /** Taggings add to what a sender may give a link, but a chunk must still hold it. */
   private static final int MAX_TAGS = 1_000;
 
+  @Stored
   private record Data(int version, List<PackedChunk> chunks) {}
 
   private Pages() {}
@@ -36,7 +38,7 @@ final class Pages {
    */
   static List<PackedChunk> decode(byte[] bytes, long nowMillis) {
     try {
-      Data data = Wire.decode(bytes, Data.class);
+      Data data = Wire.decodeStored(bytes, Data.class);
       if (data.version() > VERSION) {
         throw new Refusal(
             Code.INVALID_REQUEST, "A later release made this backup: restore it into that one.");

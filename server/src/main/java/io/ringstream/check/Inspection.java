@@ -73,7 +73,7 @@ public final class Inspection {
         "If you are sure that the folder is this node's, delete that file and start the node.");
     check(
         data.resolve("plan"),
-        file -> plan = Wire.decode(CheckedFile.read(file, Briefing.MAGIC), Plan.class),
+        file -> plan = Wire.decodeStored(CheckedFile.read(file, Briefing.MAGIC), Plan.class),
         "Start the node: control sends it the plan again.");
     checkLog(data.resolve("control"), Plan.CONTROL_GROUP, _ -> {});
     for (Path folder : list(data)) {

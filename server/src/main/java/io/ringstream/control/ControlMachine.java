@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.consensus.Machine;
+import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
@@ -18,12 +19,14 @@ public final class ControlMachine implements Machine<Boolean> {
   private volatile @Nullable ControlState state;
 
   /** It counts only if it follows straight on the state that it was drafted from. */
+  @Stored
   record Round(
       long round,
       @Nullable Revision revision,
       ControlState.Ledger ledger,
       List<AuditEntry> recorded) {}
 
+  @Stored
   private record Snapshot(@Nullable ControlState state) {}
 
   @Nullable ControlState state() {
@@ -32,7 +35,7 @@ public final class ControlMachine implements Machine<Boolean> {
 
   @Override
   public Boolean apply(byte[] entry) {
-    Round next = Wire.decode(entry, Round.class);
+    Round next = Wire.decodeStored(entry, Round.class);
     ControlState before = state;
     if (next.round() != (before == null ? 0 : before.round()) + 1) {
       return false;
@@ -62,7 +65,7 @@ public final class ControlMachine implements Machine<Boolean> {
 
   @Override
   public void open(byte @Nullable [] snapshot) {
-    state = snapshot == null ? null : Wire.decode(snapshot, Snapshot.class).state();
+    state = snapshot == null ? null : Wire.decodeStored(snapshot, Snapshot.class).state();
   }
 
   @Override

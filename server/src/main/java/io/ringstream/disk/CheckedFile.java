@@ -15,7 +15,9 @@ import java.util.Arrays;
  * </pre>
  */
 public final class CheckedFile {
-  private static final int VERSION = 1;
+  /** Release 0.1 reads only version 1. It would skip newer fields, so it must refuse our files. */
+  private static final int VERSION = 2;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
 
@@ -45,7 +47,7 @@ public final class CheckedFile {
       throw new DamagedFile(file, "it is another kind of file");
     }
     int version = bytes.getInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new NewerFormat(file, version, VERSION);
     }
     return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, end);

@@ -15,6 +15,13 @@ public final class NewerFormat extends UncheckedIOException {
         new IOException("unknown format"));
   }
 
+  public NewerFormat(String record, String unknown, Throwable cause) {
+    super(
+        "A stored %s record has %s that this release does not know: run the release that wrote it."
+            .formatted(record, unknown),
+        new IOException(cause));
+  }
+
   /** What to tell the operator. */
   public String sentence() {
     return String.valueOf(getMessage());

@@ -1,6 +1,9 @@
 package io.ringstream.net;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+
 /** The first frame in each direction. Both sides hang up unless it is what they expect. */
+@JsonIgnoreProperties(ignoreUnknown = true) // Any release must be able to read its protocol.
 record Hello(int protocol, String cluster, int to) {
   static final int PROTOCOL = 5;
 

@@ -14,6 +14,6 @@ record Letter(int to, String name, boolean bulk, long timeoutMillis, Message bod
   }
 
   static String nameOf(Class<?> request) {
-    return request.getSimpleName();
+    return Wire.nameOf(request);
   }
 }

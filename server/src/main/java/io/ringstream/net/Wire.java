@@ -1,7 +1,12 @@
 package io.ringstream.net;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,19 +14,37 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import io.ringstream.disk.NewerFormat;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records as CBOR, for messages, log entries and small files. Components go by name and unknown
- * ones are ignored, so a newer node may add some. A member of a sealed interface carries its name.
+ * Records as CBOR, for messages, log entries and small files. Fields go by name, and a member of a
+ * sealed interface carries its name too. A name that this release does not know is refused, because
+ * ignoring it could lose data without an error. To change a {@link Stored} record:
+ *
+ * <ul>
+ *   <li><b>Add a field.</b> Older data lacks it, and reads as 0, false, null if it is {@code
+ *       Nullable}, or an empty string, list, set or map. Any other default belongs in the record's
+ *       compact constructor.
+ *   <li><b>Retire a field.</b> Name it in {@code @JsonIgnoreProperties} on the record. It is then
+ *       skipped in older data, and its name can never be used again.
+ *   <li><b>Rename in Java.</b> Keep the stored name with {@code @JsonProperty} on the field, or
+ *       with {@code @JsonTypeName} on a request or a member of a sealed interface.
+ * </ul>
  */
 public final class Wire {
   private static final ObjectMapper MAPPER = newMapper();
@@ -37,13 +60,42 @@ public final class Wire {
     return decode(bytes, type, MAPPER.readerFor(type));
   }
 
+  /**
+   * Reads bytes that have passed their checksum. If they are no such record, they are therefore not
+   * damaged, and must be left for the release that wrote them.
+   *
+   * @throws NewerFormat if they hold anything that this release does not understand
+   */
+  public static <T> T decodeStored(byte[] bytes, Class<T> type) {
+    checkArgument(type.isAnnotationPresent(Stored.class), "%s is not marked as stored", type);
+    try {
+      return decode(bytes, type);
+    } catch (IllegalArgumentException notUnderstood) {
+      throw new NewerFormat(type.getSimpleName(), offendingName(notUnderstood), notUnderstood);
+    }
+  }
+
+  /** The name that stands for a request, or for a member of a sealed interface. */
+  static String nameOf(Class<?> type) {
+    JsonTypeName pinned = type.getAnnotation(JsonTypeName.class);
+    return pinned == null ? type.getSimpleName() : pinned.value();
+  }
+
+  private static String offendingName(IllegalArgumentException failure) {
+    return switch (failure.getCause()) {
+      case UnrecognizedPropertyException field -> "the field " + field.getPropertyName();
+      case InvalidTypeIdException type -> "the type " + type.getTypeId();
+      case null, default -> "a value";
+    };
+  }
+
   static ObjectMapper newMapper() {
     return CBORMapper.builder()
         .addModule(new JavaTimeModule())
-        .annotationIntrospector(new SealedTypes())
+        .annotationIntrospector(new Conventions())
         .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
         .build();
   }
 
@@ -67,8 +119,10 @@ public final class Wire {
     }
   }
 
-  private static final class SealedTypes extends JacksonAnnotationIntrospector {
+  private static final class Conventions extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
+    private static final Set<Class<?>> EMPTY_BY_DEFAULT =
+        Set.of(String.class, List.class, Set.class, Map.class);
 
     @Override
     public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
@@ -83,9 +137,21 @@ public final class Wire {
     public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
       return isSealed(annotated)
           ? Stream.of(annotated.getRawType().getPermittedSubclasses())
-              .map(type -> new NamedType(type, type.getSimpleName()))
+              .map(type -> new NamedType(type, nameOf(type)))
               .toList()
           : null;
+    }
+
+    /** Gives a field that older data lacks its empty value. */
+    @Override
+    public JsonSetter.Value findSetterInfo(Annotated annotated) {
+      return annotated instanceof AnnotatedParameter field
+              && EMPTY_BY_DEFAULT.contains(field.getRawType())
+              && field.getMember() instanceof Constructor<?> constructor
+              && !constructor.getAnnotatedParameterTypes()[field.getIndex()].isAnnotationPresent(
+                  Nullable.class)
+          ? JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)
+          : super.findSetterInfo(annotated);
     }
 
     private static boolean isSealed(Annotated annotated) {

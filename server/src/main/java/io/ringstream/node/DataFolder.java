@@ -88,6 +88,8 @@ final class DataFolder {
               + found.cluster()
               + ": give this node its own folder, or an empty one.");
     }
+    // In this release's version, so that an older release refuses the folder from now on.
+    own.write(file);
   }
 
   /**

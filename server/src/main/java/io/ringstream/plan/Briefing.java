@@ -36,7 +36,7 @@ public final class Briefing {
     this.file = file;
     if (Files.exists(file)) {
       try {
-        Plan saved = Wire.decode(CheckedFile.read(file, MAGIC), Plan.class);
+        Plan saved = Wire.decodeStored(CheckedFile.read(file, MAGIC), Plan.class);
         noteSettled(saved);
         plan = saved;
       } catch (DamagedFile damage) {

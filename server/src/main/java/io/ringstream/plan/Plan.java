@@ -3,6 +3,7 @@ package io.ringstream.plan;
 import io.ringstream.api.Order;
 import io.ringstream.config.Member;
 import io.ringstream.forest.Label;
+import io.ringstream.net.Stored;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
  *     as received then; 0 until control has set it, in its first round
  */
+@Stored
 public record Plan(
     long version,
     Label key,

@@ -11,6 +11,7 @@ import io.ringstream.control.Stamp;
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
 import io.ringstream.link.Batch;
+import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
 import io.ringstream.store.LinkStore;
 import java.io.BufferedInputStream;
@@ -27,7 +28,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +56,8 @@ public final class ShardMachine implements Machine<List<Outcome>> {
    *
    * @param elapsedMillis the time since it last did
    */
-  record Entry(long elapsedMillis, List<Stamp> stamps, List<Medley> medleys, List<Piece> pieces) {
-    Entry {
-      // A log may be older than medleys.
-      medleys = Objects.requireNonNullElse(medleys, List.of());
-    }
-  }
+  @Stored
+  record Entry(long elapsedMillis, List<Stamp> stamps, List<Medley> medleys, List<Piece> pieces) {}
 
   ShardMachine(Path folder, int shards, boolean onlyCopy) {
     this.folder = folder;
@@ -110,7 +106,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
 
   @Override
   public synchronized List<Outcome> apply(byte[] bytes) {
-    Entry entry = Wire.decode(bytes, Entry.class);
+    Entry entry = Wire.decodeStored(bytes, Entry.class);
     producers.age(entry.elapsedMillis());
     for (Stamp stamp : entry.stamps()) {
       if (stamp.from() == stampedThrough) {

@@ -8,6 +8,7 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
 import io.ringstream.disk.Durably;
+import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -35,12 +36,14 @@ record BackupFolder(Path path) {
    * @param pages how many each shard has
    * @param summary at the same watermark, which only a cluster at rest can give
    */
+  @Stored
   record Contents(
       String id, Backup point, List<Integer> pages, long links, Answer.@Nullable Summary summary) {}
 
   /** A page's name, which is also inside it, so that no page can stand in for another. */
   record Slot(String backup, int shard, int index) {}
 
+  @Stored
   private record Page(Slot slot, byte[] data) {}
 
   /** It maps a whole network, so only its owner may read it. */
@@ -70,11 +73,11 @@ record BackupFolder(Path path) {
     if (!Files.exists(file)) {
       throw new Failure("There is no finished backup in " + path + ": name another folder.");
     }
-    return Wire.decode(read(file, CONTENTS_MAGIC), Contents.class);
+    return Wire.decodeStored(read(file, CONTENTS_MAGIC), Contents.class);
   }
 
   byte[] read(Slot slot) {
-    Page page = Wire.decode(read(file(slot), PAGE_MAGIC), Page.class);
+    Page page = Wire.decodeStored(read(file(slot), PAGE_MAGIC), Page.class);
     if (!page.slot().equals(slot)) {
       throw unusable(file(slot) + " belongs elsewhere");
     }

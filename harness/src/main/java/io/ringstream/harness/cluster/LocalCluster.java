@@ -81,6 +81,11 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(spec, dir.toAbsolutePath(), ports);
   }
 
+  /** Starts the cluster whose settings and data are in {@code dir} already. */
+  public static LocalCluster reopen(ClusterSpec spec, Path dir, PortBlock ports) {
+    return new LocalCluster(spec, dir.toAbsolutePath(), ports);
+  }
+
   public ClusterSpec spec() {
     return spec;
   }

@@ -29,15 +29,22 @@ public final class PortBlock implements AutoCloseable {
     int blocks = (Integer.parseInt(range.substring(range.indexOf('-') + 1)) + 1 - lowest) / SIZE;
     int start = ThreadLocalRandom.current().nextInt(blocks);
     for (int i = 0; i < blocks; i++) {
-      int first = lowest + (start + i) % blocks * SIZE;
-      Optional<ServerSocket> claim = listen(first + SIZE - 1);
-      if (claim.isPresent()
-          && IntStream.range(first, first + SIZE - 1).allMatch(PortBlock::isFree)) {
-        return new PortBlock(first, claim.get());
+      Optional<PortBlock> block = claimAt(lowest + (start + i) % blocks * SIZE);
+      if (block.isPresent()) {
+        return block.get();
       }
-      claim.ifPresent(PortBlock::release);
     }
     throw new IllegalStateException("No " + SIZE + " consecutive ports are free in " + range);
+  }
+
+  /** Empty if any port of the block that begins there is in use. */
+  public static Optional<PortBlock> claimAt(int first) {
+    Optional<ServerSocket> claim = listen(first + SIZE - 1);
+    if (claim.isPresent() && IntStream.range(first, first + SIZE - 1).allMatch(PortBlock::isFree)) {
+      return Optional.of(new PortBlock(first, claim.get()));
+    }
+    claim.ifPresent(PortBlock::release);
+    return Optional.empty();
   }
 
   public int first() {

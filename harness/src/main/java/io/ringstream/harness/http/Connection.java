@@ -97,7 +97,7 @@ public final class Connection implements AutoCloseable {
     head.append(request.method()).append(' ').append(request.target()).append(" HTTP/1.1\r\n");
     head.append("Host: ").append(url.getAuthority()).append("\r\n");
     head.append("Content-Length: ").append(request.body().remaining()).append("\r\n");
-    if (token != null) {
+    if (token != null && !request.headers().containsKey("Authorization")) {
       head.append("Authorization: Bearer ").append(token).append("\r\n");
     }
     request.headers().forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
