@@ -21,7 +21,7 @@ info:
 
     Everything under `/v1` needs a bearer token: 401 without a valid one, and 403 if its role falls
     short. A *sensor* sends links. A *viewer* asks questions, and reads orders, policies and status.
-    An *analyst* also tags, mutes, cuts and makes dry runs. An *admin* does everything.
+    An *analyst* also tags, mutes, cuts, sets watches and makes dry runs. An *admin* does everything.
 security:
   - token: []
 servers:
@@ -34,6 +34,7 @@ tags:
   - {name: mutes, description: Keeping noisy links out of the groups}
   - {name: taggings, description: Tagging stored links}
   - {name: policies, description: Cuts that the cluster orders by itself}
+  - {name: watches, description: Alerts when a name appears or two become connected}
   - {name: access, description: Who may do what}
   - {name: cluster, description: The health of the cluster}
 
@@ -738,6 +739,172 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/watches:
+    get:
+      operationId: listWatches
+      tags: [watches]
+      summary: Every watch, without its names or secrets
+      responses:
+        "200":
+          description: The watches, in the order of their ids.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Watches"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/watches/{id}:
+    put:
+      operationId: setWatch
+      tags: [watches]
+      summary: Set or replace a watch
+      description: |
+        A watch raises one alert for each name in `a` that is, or comes to be, in one group with a
+        name in `b`; without `b`, for each that is or becomes an entity. A name alerts again only
+        after it has stopped matching, through a cut, a mute or a change of `b`. So the same request
+        again raises nothing anew, and a longer list alerts only about its new names.
+
+        There may be 1,000 watches, with 250,000 names and 16 MiB of names in all.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WatchDefinition"}
+            example: {"a": ["domain:bad.example"], "b": ["host:10.0.0.7"], "webhook": "https://hooks.example/desk"}
+      responses:
+        "200":
+          description: The watch is as safe as an acknowledged link.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SavedWatch"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: getWatch
+      tags: [watches]
+      summary: A watch's names
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: Both lists, sorted and without repeats.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WatchLists"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removeWatch
+      tags: [watches]
+      summary: Remove a watch
+      description: |
+        Its alerts stay, but those that its webhook has not taken yet are no longer posted.
+        Removing a watch that does not exist changes nothing.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The watches that are left.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Watches"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      tags: [watches]
+      summary: Alerts, oldest first
+      description: |
+        Alerts are numbered from 1 without gaps, and the newest million are kept.
+      parameters:
+        - name: after
+          in: query
+          description: The number of the last alert already seen.
+          schema: {type: integer, minimum: 0, default: 0}
+        - name: limit
+          in: query
+          description: A page has 1,000 alerts at most, whatever this says.
+          schema: {type: integer, minimum: 1, default: 100}
+      responses:
+        "200":
+          description: Consecutive alerts. There are none once all have been seen.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Alerts"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/webhook-prefixes:
+    get:
+      operationId: listWebhookPrefixes
+      tags: [watches]
+      summary: Where webhooks may point
+      description: |
+        There are none by default, so no webhook is allowed.
+      responses:
+        "200":
+          description: The prefixes.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WebhookPrefixes"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: setWebhookPrefixes
+      tags: [watches]
+      summary: Replace the prefixes with which a webhook must begin
+      description: |
+        Only an admin may. A webhook that no prefix allows any more is not called, and shows as failing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WebhookPrefixes"}
+            example: {"prefixes": ["https://hooks.example/"]}
+      responses:
+        "200":
+          description: The prefixes that are now set.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WebhookPrefixes"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/backup/watches/{id}:
+    get:
+      operationId: backUpWatch
+      tags: [watches]
+      summary: A watch as it was set, with its secrets
+      description: |
+        Only an admin may. The reply is the body of the request that restores the watch.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The watch.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WatchDefinition"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/tokens:
     get:
       operationId: listTokens
@@ -1063,6 +1230,81 @@ components:
         previous_sha256: {type: [string, "null"]}
         created_by: {type: string}
         created_at: {type: string, format: date-time}
+    WatchNames: {type: array, minItems: 1, maxItems: 250000, items: {$ref: "#/components/schemas/Name"}}
+    WatchLists:
+      type: object
+      required: [a, b]
+      properties:
+        a: {$ref: "#/components/schemas/WatchNames"}
+        b: {oneOf: [{$ref: "#/components/schemas/WatchNames"}, {type: "null"}]}
+    WatchDefinition:
+      type: object
+      required: [a]
+      properties:
+        a: {$ref: "#/components/schemas/WatchNames"}
+        b: {oneOf: [{$ref: "#/components/schemas/WatchNames"}, {type: "null"}]}
+        webhook:
+          type: [string, "null"]
+          description: Gets each alert as a POST, at least once and in order. It must begin with a prefix that an admin has set.
+        authorization: {type: [string, "null"], description: The Authorization header of those posts.}
+        secret:
+          type: [string, "null"]
+          description: The key that signs them, as in Standard Webhooks. By default the cluster makes one for each new URL.
+    Watch:
+      type: object
+      required: [id, names, targets, alerting, last_alert, webhook, set_by, set_at]
+      properties:
+        id: {type: string}
+        names: {type: integer, description: The distinct names in `a`.}
+        targets: {type: [integer, "null"], description: The distinct names in `b`.}
+        alerting: {type: integer, description: The names that have alerted and still match.}
+        last_alert: {type: integer, description: "The number of its newest alert, or 0."}
+        webhook: {oneOf: [{$ref: "#/components/schemas/WebhookDelivery"}, {type: "null"}]}
+        set_by: {type: string}
+        set_at: {type: string, format: date-time}
+    WebhookDelivery:
+      type: object
+      required: [origin, pending, error]
+      properties:
+        origin: {type: string, description: "The URL without its path, which may be a secret."}
+        pending: {type: boolean, description: Whether some alerts have yet to be delivered.}
+        error: {type: [string, "null"], description: Why the last attempt failed.}
+    SavedWatch:
+      type: object
+      required: [watch, secret]
+      properties:
+        watch: {$ref: "#/components/schemas/Watch"}
+        secret: {type: [string, "null"], description: The key that signs its webhook's posts.}
+    Watches:
+      type: object
+      required: [watches]
+      properties:
+        watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
+    Alert:
+      type: object
+      required: [number, watch, a, b, watermark, at]
+      properties:
+        number: {type: integer, minimum: 1}
+        watch: {type: string}
+        a: {$ref: "#/components/schemas/Name"}
+        b: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        at: {type: string, format: date-time, description: When the cluster raised it.}
+    Alerts:
+      type: object
+      required: [alerts, oldest, newest]
+      properties:
+        alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+        oldest: {type: integer, description: The lowest number that is still kept.}
+        newest: {type: integer, description: "The highest number so far, or 0."}
+    WebhookPrefixes:
+      type: object
+      required: [prefixes]
+      properties:
+        prefixes:
+          type: array
+          maxItems: 64
+          items: {type: string, description: An http or https URL that includes the `/` after the host.}
     AuditEntry:
       type: object
       required: [number, at, by, action, subject, detail]

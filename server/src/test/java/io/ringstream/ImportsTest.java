@@ -36,7 +36,8 @@ class ImportsTest {
   /** Otherwise a seed would not replay its run. */
   @Test
   void theProtocolsTakeTheirTimeThreadsAndChanceFromOutside() {
-    noWorldIn("..control", "..shard", "..ring", "..question", "..cut", "..plan", "..store")
+    noWorldIn(
+            "..control", "..shard", "..ring", "..question", "..cut", "..plan", "..store", "..watch")
         .check(PRODUCT);
   }
 

@@ -65,6 +65,11 @@ final class Audit {
     }
   }
 
+  /** For a change to what control keeps outside the plan. */
+  void record(String by, String action, String subject, String detail) {
+    attribute(by, () -> add(action, subject, detail));
+  }
+
   void note(Plan before, Plan after) {
     noteOrders(before.orders(), after.orders(), before.settledOrders());
     notePolicies(before.policies(), after.policies());

@@ -8,12 +8,15 @@ import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
+import io.ringstream.watch.WatchChange;
+import io.ringstream.watch.WatchState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Control's replicated state. The leader decides, and an entry is simply the outcome; so followers
- * run no logic, and cannot come to differ from it.
+ * decide nothing, and cannot come to differ from it.
  */
 public final class ControlMachine implements Machine<Boolean> {
   private volatile @Nullable ControlState state;
@@ -24,7 +27,13 @@ public final class ControlMachine implements Machine<Boolean> {
       long round,
       @Nullable Revision revision,
       ControlState.Ledger ledger,
-      List<AuditEntry> recorded) {}
+      List<AuditEntry> recorded,
+      List<WatchChange> watchChanges) {
+    /** An entry of version 0.1 has no changes to watches. */
+    Round {
+      watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
+    }
+  }
 
   @Stored
   private record Snapshot(@Nullable ControlState state) {}
@@ -42,6 +51,10 @@ public final class ControlMachine implements Machine<Boolean> {
     }
     Plan plan = before == null ? null : before.plan();
     Revision revision = next.revision();
+    WatchState watches = before == null ? WatchState.EMPTY : before.watches();
+    for (WatchChange change : next.watchChanges()) {
+      watches = watches.apply(change);
+    }
     state =
         new ControlState(
             next.round(),
@@ -49,7 +62,8 @@ public final class ControlMachine implements Machine<Boolean> {
                 ? requireNonNull(plan)
                 : revision.applyTo(plan == null ? List.of() : plan.orders()),
             next.ledger(),
-            Audit.extended(before == null ? List.of() : before.audit(), next.recorded()));
+            Audit.extended(before == null ? List.of() : before.audit(), next.recorded()),
+            watches);
     return true;
   }
 

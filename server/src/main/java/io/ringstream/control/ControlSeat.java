@@ -40,6 +40,7 @@ import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Placement;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
+import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +66,7 @@ public final class ControlSeat {
   private final ControlClient client;
   private final InstantSource calendar;
   private final Supplier<Label> newKey;
+  private final WatchEnvironment watches;
   private final Seat<Boolean, ControlMachine> seat;
   private @Nullable Reign reign;
   private boolean mayFound;
@@ -79,13 +81,15 @@ public final class ControlSeat {
       Briefing briefing,
       ControlClient client,
       InstantSource calendar,
-      Supplier<Label> newKey) {
+      Supplier<Label> newKey,
+      WatchEnvironment watches) {
     this.calendar = calendar;
     this.config = config;
     this.endpoint = endpoint;
     this.briefing = briefing;
     this.client = client;
     this.newKey = newKey;
+    this.watches = watches;
     this.seat =
         new Seat<>(
             Plan.CONTROL_GROUP,
@@ -138,6 +142,7 @@ public final class ControlSeat {
         RevokeToken.class,
         revoke -> reign().tokens(revoke.by(), draft -> TokenSteward.revoke(draft, revoke)));
     endpoint.serve(ListTokens.class, _ -> reign().tokens(Audit.CLUSTER, _ -> {}));
+    WatchCoordinator.serve(endpoint, () -> reign().watches());
     endpoint.serve(ReadAudit.class, request -> reign().audit(request));
     endpoint.serve(Read.class, _ -> reign().read());
     endpoint.serve(AskStatus.class, request -> reign().status(request));
@@ -250,6 +255,7 @@ public final class ControlSeat {
                     1,
                     Revision.of(plan, 0),
                     ControlState.Ledger.empty(plan.shards().size()),
+                    List.of(),
                     List.of())))
         .thenAccept(
             counted -> {
@@ -271,7 +277,9 @@ public final class ControlSeat {
       reign = null;
     }
     if (reign == null && leading.isPresent()) {
-      reign = new Reign(endpoint, leading.get().log(), leading.get().machine(), config, calendar);
+      reign =
+          new Reign(
+              endpoint, leading.get().log(), leading.get().machine(), config, calendar, watches);
     }
   }
 

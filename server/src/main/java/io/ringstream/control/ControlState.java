@@ -4,9 +4,11 @@ import io.ringstream.api.AuditEntry;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
+import io.ringstream.watch.WatchState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
@@ -14,8 +16,14 @@ import java.util.stream.LongStream;
  *
  * @param round how many rounds led to it
  * @param audit oldest first. It is no part of the plan, so only control's members hold it.
+ * @param watches with their alerts. They are no part of the plan either.
  */
-record ControlState(long round, Plan plan, Ledger ledger, List<AuditEntry> audit) {
+record ControlState(
+    long round, Plan plan, Ledger ledger, List<AuditEntry> audit, WatchState watches) {
+  /** A snapshot of version 0.1 has no watches. */
+  ControlState {
+    watches = Objects.requireNonNullElse(watches, WatchState.EMPTY);
+  }
 
   /**
    * The part that changes many times a second.

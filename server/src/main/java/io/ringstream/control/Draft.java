@@ -8,6 +8,8 @@ import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
+import io.ringstream.watch.WatchChange;
+import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ final class Draft {
   private final List<List<Stamp>> stamps;
   private final Map<Long, Checkpoint> checkpoints;
   private final Audit audit;
+  private final List<WatchChange> watchChanges = new ArrayList<>();
+  private WatchState watches;
   private Plan plan;
   private long watermark;
   private boolean changed;
@@ -27,6 +31,7 @@ final class Draft {
   Draft(ControlState before) {
     this.before = before;
     this.plan = before.plan();
+    this.watches = before.watches();
     this.audit = new Audit(before.audit());
     this.watermark = before.ledger().watermark();
     this.positions = before.ledger().positions().clone();
@@ -59,6 +64,16 @@ final class Draft {
           "The policies, and the orders that have yet to end or be purged, leave no room for this: wait for them, or withdraw some.");
     }
     revise(next);
+  }
+
+  WatchState watches() {
+    return watches;
+  }
+
+  void change(WatchChange change) {
+    watches = watches.apply(change);
+    watchChanges.add(change);
+    changed = true;
   }
 
   long watermark() {
@@ -111,7 +126,8 @@ final class Draft {
         before.round() + 1,
         plan == before.plan() ? null : revision(plan),
         new ControlState.Ledger(watermark, positions, stamps, checkpoints),
-        audit.entries());
+        audit.entries(),
+        watchChanges);
   }
 
   private Revision revision(Plan next) {

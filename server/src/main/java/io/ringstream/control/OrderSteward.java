@@ -23,6 +23,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -179,7 +180,8 @@ final class OrderSteward {
                 needed - room)));
   }
 
-  void tend(Draft draft) {
+  /** {@code maySwitch} has the last word, given the scope of an order that is ready. */
+  void tend(Draft draft, LongPredicate maySwitch) {
     markPurged(draft);
     Plan plan = draft.plan();
     if (plan.endedOrders() < plan.orders().size()) {
@@ -188,7 +190,8 @@ final class OrderSteward {
       if (building == null) {
         start(draft, next);
       } else if (draft.checkpoint(building).hasReached(next.positions())
-          && watch.hasCaughtUp(building, draft.watermark())) {
+          && watch.hasCaughtUp(building, draft.watermark())
+          && maySwitch.test(next.scope())) {
         Checkpoint reached = watch.progress(building).orElse(draft.checkpoint(building));
         takeEffect(draft, draft.checkpoint(building).counts().dropped(), reached.links());
       }

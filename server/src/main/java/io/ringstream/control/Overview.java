@@ -18,7 +18,7 @@ record Overview(
   private static final double WARN_AT_FILL = 0.7;
   private static final double WARN_AT_DISK_FILL = 0.9;
 
-  Status describe(int leader, ControlMessages.AskStatus asker) {
+  Status describe(int leader, ControlMessages.AskStatus asker, List<String> watchWarnings) {
     Plan plan = state.plan();
     List<Status.Node> nodes = plan.members().stream().map(this::node).toList();
     List<Status.Shard> shards =
@@ -54,7 +54,8 @@ record Overview(
                 ringWarnings(generations.getFirst()),
                 policyWarnings(),
                 nodeWarnings(nodes),
-                shardWarnings(shards))
+                shardWarnings(shards),
+                watchWarnings)
             .flatMap(List::stream)
             .toList(),
         nodes,

@@ -38,6 +38,7 @@ import io.ringstream.plan.Generation;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
+import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -69,6 +70,7 @@ final class Reign implements Rounds.Listener {
   private final CopySteward copies;
   private final OrderSteward orders;
   private final MemberSteward members;
+  private final WatchCoordinator watches;
   private final long[] reached;
   private final long[] stampedThrough;
   private final int[] leaders;
@@ -89,7 +91,8 @@ final class Reign implements Rounds.Listener {
       ReplicatedLog<Boolean> log,
       ControlMachine machine,
       NodeConfig config,
-      InstantSource calendar) {
+      InstantSource calendar,
+      WatchEnvironment watchEnvironment) {
     this.security = config.security();
     this.calendar = calendar;
     int shards = requireNonNull(machine.state()).plan().shards().size();
@@ -107,6 +110,7 @@ final class Reign implements Rounds.Listener {
     this.leaders = new int[shards];
     Arrays.fill(leaders, PeerFailure.NOBODY);
     this.rounds = new Rounds(log, machine, loop, Pace.controlMillis(shards), this);
+    this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
   }
 
   boolean hasEnded() {
@@ -115,6 +119,10 @@ final class Reign implements Rounds.Listener {
 
   void end() {
     rounds.end();
+  }
+
+  WatchCoordinator watches() {
+    return watches;
   }
 
   CompletableFuture<News> heartbeat(Heartbeat beat) {
@@ -267,7 +275,9 @@ final class Reign implements Rounds.Listener {
 
   CompletableFuture<Status> status(AskStatus asker) {
     return rounds.read(
-        state -> new Overview(state, roster, watch, throttle, security).describe(self, asker));
+        state ->
+            new Overview(state, roster, watch, throttle, security)
+                .describe(self, asker, watches.warnings()));
   }
 
   @Override
@@ -276,14 +286,16 @@ final class Reign implements Rounds.Listener {
     if (draft.plan().upgradedMillis() == 0) {
       draft.revise(draft.plan().withUpgradedMillis(Math.max(1, calendar.millis())));
     }
-    draft.advance(reached, stampedThrough);
+    if (!watches.holdsWatermark()) {
+      draft.advance(reached, stampedThrough);
+    }
   }
 
   @Override
   public void afterPetitions(Draft draft) {
     if (loop.nowMillis() >= nextTendMillis) {
       nextTendMillis = loop.nowMillis() + TEND_EVERY_MILLIS;
-      orders.tend(draft);
+      orders.tend(draft, scope -> watches.maySwitch(draft, scope));
       ring.tend(draft);
       copies.tend(draft);
       ready =
@@ -296,6 +308,7 @@ final class Reign implements Rounds.Listener {
   @Override
   public void committed(ControlState state) {
     watch.committed(state);
+    watches.committed();
     Generation serving = state.plan().serving();
     watch
         .progress(serving)

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
 import io.ringstream.service.Cluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,18 +22,8 @@ import java.util.Map;
 final class JsonBody {
   private static final int MAX_STRING_CHARS = 64 << 10;
 
-  /** Without these limits a body of tiny values would take many times its size as a tree. */
-  private static final JsonFactory PARSERS =
-      JsonFactory.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxTokenCount(Cluster.Questions.MAX_LOOKUP + 100)
-                  .maxStringLength(MAX_STRING_CHARS)
-                  .maxNestingDepth(8)
-                  .build())
-          .build();
+  private static final JsonFactory PARSERS = parsers(Cluster.Questions.MAX_LOOKUP);
+  private static final JsonFactory LONG_PARSERS = parsers(Watch.MAX_NAMES);
 
   private final JsonNode object;
 
@@ -41,7 +32,30 @@ final class JsonBody {
   }
 
   static JsonBody read(InputStream body) {
-    try (JsonParser parser = PARSERS.createParser(Strict.reader(body))) {
+    return read(body, PARSERS);
+  }
+
+  /** For a body with long lists. The caller must have claimed the memory for them. */
+  static JsonBody readLong(InputStream body) {
+    return read(body, LONG_PARSERS);
+  }
+
+  /** Without these limits a body of tiny values would take many times its size as a tree. */
+  private static JsonFactory parsers(int maxValues) {
+    return JsonFactory.builder()
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxTokenCount(maxValues + 100L)
+                .maxStringLength(MAX_STRING_CHARS)
+                .maxNestingDepth(8)
+                .build())
+        .build();
+  }
+
+  private static JsonBody read(InputStream body, JsonFactory parsers) {
+    try (JsonParser parser = parsers.createParser(Strict.reader(body))) {
       JsonNode tree = Json.MAPPER.readTree(parser);
       if (tree == null || !tree.isObject() || parser.nextToken() != null) {
         throw Strict.invalid("body", "must be one JSON object");

@@ -68,6 +68,16 @@ final class Routes {
     add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::setPolicy);
     add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::removePolicy);
 
+    WatchEndpoints watches = new WatchEndpoints(cluster);
+    add(GET, "/v1/watches", ASK, 200, LIGHT, NONE, _ -> watches.list());
+    add(PUT, "/v1/watches/{id}", ORDER, 200, COSTLY, NONE, watches::put);
+    add(GET, "/v1/watches/{id}", ASK, 200, COSTLY, NONE, watches::lists);
+    add(DELETE, "/v1/watches/{id}", ORDER, 200, LIGHT, NONE, watches::delete);
+    add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit"), watches::alerts);
+    add(GET, "/v1/webhook-prefixes", ASK, 200, LIGHT, NONE, _ -> watches.prefixes());
+    add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
+    add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);
+
     NodeEndpoints nodes = new NodeEndpoints(cluster);
     add(GET, "/v1/nodes", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().roll());
     add(PUT, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::set);

@@ -58,6 +58,7 @@ public final class Main {
             new SecureRandom(),
             InstantSource.system(),
             folder::disk,
+            new HttpWebhookSender(),
             peers.counters(),
             Stage.capacityOf(config.budget().stageBytes()));
     Gateway.start(config, tls, new Node(config, world), peers.counters());

@@ -13,6 +13,7 @@ import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlSeat;
 import io.ringstream.control.MemberDesk;
 import io.ringstream.control.Vitals;
+import io.ringstream.control.WatchService;
 import io.ringstream.cut.OrderDesk;
 import io.ringstream.cut.PolicyRunner;
 import io.ringstream.forest.Label;
@@ -25,6 +26,7 @@ import io.ringstream.ring.Ring;
 import io.ringstream.service.Cluster;
 import io.ringstream.shard.Dispatch;
 import io.ringstream.shard.Shards;
+import io.ringstream.watch.WatchEnvironment;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +72,8 @@ public final class Node implements Cluster {
             briefing,
             control,
             world.calendar(),
-            () -> new Label(random.nextLong(), random.nextLong()));
+            () -> new Label(random.nextLong(), random.nextLong()),
+            new WatchEnvironment(new RingGroupLookup(main, briefing), world.webhooks(), random));
     this.shards = new Shards(config, world.peers(), loops, world.logs(), briefing, control);
     this.ring =
         new Ring(
@@ -109,6 +112,11 @@ public final class Node implements Cluster {
   @Override
   public Nodes nodes() {
     return asMember(new MemberDesk(control));
+  }
+
+  @Override
+  public Watches watches() {
+    return asMember(new WatchService(control, world.loops().feed()));
   }
 
   @Override

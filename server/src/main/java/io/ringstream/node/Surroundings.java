@@ -5,6 +5,7 @@ import io.ringstream.control.Vitals;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Loops;
 import io.ringstream.net.Peers;
+import io.ringstream.watch.WebhookSender;
 import java.time.InstantSource;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -22,5 +23,6 @@ public record Surroundings(
     RandomGenerator random,
     InstantSource calendar,
     Supplier<Vitals.Disk> disk,
+    WebhookSender webhooks,
     Counters counters,
     int stageCapacity) {}

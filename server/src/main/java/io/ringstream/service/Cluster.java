@@ -1,5 +1,6 @@
 package io.ringstream.service;
 
+import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
@@ -11,6 +12,7 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.api.Watch;
 import io.ringstream.link.Batch;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,8 @@ public interface Cluster {
   Backups backups();
 
   Tokens tokens();
+
+  Watches watches();
 
   /** The first entries of the audit log that have a number above {@code after}. */
   CompletableFuture<List<AuditEntry>> audit(long after, int limit);
@@ -109,6 +113,25 @@ public interface Cluster {
 
     /** Sets a policy, or removes it if {@code policy} is null. Returns all that are now set. */
     CompletableFuture<Map<String, Policy>> setPolicy(String id, @Nullable Policy policy, String by);
+  }
+
+  /** Standing questions, and the alerts that they raise. Each change is harmless to repeat. */
+  interface Watches {
+    CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by);
+
+    /** All that was set, secrets included. */
+    CompletableFuture<Watch.Definition> definition(String id);
+
+    CompletableFuture<List<Watch>> list();
+
+    /** Returns the watches that are left. */
+    CompletableFuture<List<Watch>> delete(String id, String by);
+
+    CompletableFuture<Alert.Page> alerts(long after, int limit);
+
+    CompletableFuture<List<String>> prefixes();
+
+    CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by);
   }
 
   /** Changes who is a member. Each change is harmless to repeat. */

@@ -14,6 +14,7 @@ import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.Text;
+import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,9 @@ class OrderStewardTest {
   private final OrderSteward steward =
       new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0));
   private final Draft draft =
-      new Draft(new ControlState(1, Plans.founding(1), ControlState.Ledger.empty(1), List.of()));
+      new Draft(
+          new ControlState(
+              1, Plans.founding(1), ControlState.Ledger.empty(1), List.of(), WatchState.EMPTY));
 
   @Test
   void ordersAreRefusedLongBeforeTheyFillALogEntry() {
@@ -65,7 +68,7 @@ class OrderStewardTest {
   private void startAfter100Links(Order.Kind kind) {
     draft.advance(new long[] {100}, new long[1]);
     steward.place(draft, new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
-    steward.tend(draft);
+    steward.tend(draft, _ -> true);
   }
 
   private static Checkpoint fed(long links) {

@@ -15,6 +15,7 @@ import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
 import io.ringstream.plan.StandingPolicy;
+import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -162,12 +163,13 @@ class OverviewTest {
   }
 
   private static ControlState state(Plan plan) {
-    return new ControlState(1, plan, ControlState.Ledger.empty(plan.shards().size()), List.of());
+    return new ControlState(
+        1, plan, ControlState.Ledger.empty(plan.shards().size()), List.of(), WatchState.EMPTY);
   }
 
   private Status describe(Plan plan) {
     var security = new Security(null, null, false);
     return new Overview(state(plan), roster, watch, new Throttle(1), security)
-        .describe(0, new ControlMessages.AskStatus(0, 1));
+        .describe(0, new ControlMessages.AskStatus(0, 1), List.of());
   }
 }

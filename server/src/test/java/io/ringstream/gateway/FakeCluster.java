@@ -62,7 +62,7 @@ final class FakeCluster
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
-  private <T> CompletableFuture<T> answer(T answer, Object... call) {
+  <T> CompletableFuture<T> answer(T answer, Object... call) {
     CompletableFuture<T> future = gate.thenApply(_ -> answer);
     calls.add(Arrays.asList(call));
     return future;
@@ -76,6 +76,11 @@ final class FakeCluster
   @Override
   public Questions questions() {
     return this;
+  }
+
+  @Override
+  public Watches watches() {
+    return new FakeWatches(this);
   }
 
   @Override

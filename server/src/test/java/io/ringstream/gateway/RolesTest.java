@@ -34,7 +34,7 @@ class RolesTest extends GatewayFixture {
       return Set.of(Role.ADMIN);
     } else if (route.method().name().equals("GET") || path.equals("/v1/lookup")) {
       return Set.of(Role.VIEWER, Role.ANALYST, Role.ADMIN);
-    } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings).*")) {
+    } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings|watches).*")) {
       return Set.of(Role.ANALYST, Role.ADMIN);
     }
     return Set.of(Role.ADMIN);

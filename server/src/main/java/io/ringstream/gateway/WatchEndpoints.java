@@ -1,0 +1,108 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Link;
+import io.ringstream.api.Watch;
+import io.ringstream.service.Cluster;
+import io.ringstream.watch.Webhook;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Serves watches, their alerts, and the prefixes that webhooks must have. */
+record WatchEndpoints(Cluster cluster) {
+  private static final int MAX_ALERTS = 1_000;
+  private static final int MAX_PREFIXES = 64;
+
+  /** What a name takes as a string and a node of the parsed body, beyond its bytes. */
+  private static final int BYTES_PER_NAME = 64;
+
+  private static final Pattern HEADER_VALUE = Pattern.compile("[!-~]([ -~]{0,2046}[!-~])?");
+  private static final Pattern SECRET =
+      Pattern.compile(
+          Webhook.SECRET_PREFIX
+              + "([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?");
+
+  record Watches(List<Watch> watches) {}
+
+  record Lists(List<String> a, @Nullable List<String> b) {}
+
+  record Prefixes(List<String> prefixes) {}
+
+  CompletableFuture<Watch.Saved> put(Call call) {
+    long bytes = call.body().heldBytes();
+    call.claim().growTo(2 * bytes + Math.min(bytes / 4, Watch.MAX_NAMES) * BYTES_PER_NAME);
+    JsonBody body =
+        JsonBody.readLong(call.body()).only("a", "b", "webhook", "authorization", "secret");
+    var watch =
+        new Watch.Definition(
+            names(body, "a"),
+            body.has("b") ? names(body, "b") : null,
+            body.has("webhook") ? Webhook.requireUrl("webhook", body.text("webhook")) : null,
+            ofWebhook(
+                body, "authorization", HEADER_VALUE, "must be up to 2,048 characters of ASCII"),
+            ofWebhook(body, "secret", SECRET, "must be whsec_ and then 24 to 64 bytes in base 64"));
+    return cluster.watches().put(call.id(), watch, call.caller());
+  }
+
+  CompletableFuture<Watches> list() {
+    return cluster.watches().list().thenApply(Watches::new);
+  }
+
+  CompletableFuture<Lists> lists(Call call) {
+    return definition(call).thenApply(watch -> new Lists(watch.a(), watch.b()));
+  }
+
+  CompletableFuture<Watch.Definition> definition(Call call) {
+    return cluster.watches().definition(call.id());
+  }
+
+  CompletableFuture<Watches> delete(Call call) {
+    return cluster.watches().delete(call.id(), call.caller()).thenApply(Watches::new);
+  }
+
+  CompletableFuture<Alert.Page> alerts(Call call) {
+    String after = call.query().optional("after");
+    String limit = call.query().optional("limit");
+    // A page may be short, so a larger limit is no fault.
+    return cluster
+        .watches()
+        .alerts(
+            after == null ? 0 : Strict.whole("after", after, 0, Strict.MAX_WHOLE),
+            limit == null
+                ? 100
+                : (int) Math.min(MAX_ALERTS, Strict.whole("limit", limit, 1, Strict.MAX_WHOLE)));
+  }
+
+  CompletableFuture<Prefixes> prefixes() {
+    return cluster.watches().prefixes().thenApply(Prefixes::new);
+  }
+
+  CompletableFuture<Prefixes> setPrefixes(Call call) {
+    List<String> prefixes = call.json().only("prefixes").texts("prefixes", MAX_PREFIXES);
+    prefixes.forEach(prefix -> Webhook.requireUrl("prefixes", prefix));
+    return cluster.watches().setPrefixes(prefixes, call.caller()).thenApply(Prefixes::new);
+  }
+
+  private static List<String> names(JsonBody body, String field) {
+    List<String> names = body.texts(field, Watch.MAX_NAMES);
+    if (names.isEmpty()) {
+      throw Strict.invalid(field, "must have at least one name");
+    }
+    names.forEach(name -> Strict.label(field, name, 1, Link.MAX_NAME_BYTES));
+    return names;
+  }
+
+  private static @Nullable String ofWebhook(
+      JsonBody body, String field, Pattern form, String rule) {
+    if (!body.has(field)) {
+      return null;
+    } else if (!body.has("webhook")) {
+      throw Strict.invalid(field, "needs a webhook");
+    } else if (!form.matcher(body.text(field)).matches()) {
+      throw Strict.invalid(field, rule);
+    }
+    return body.text(field);
+  }
+}

@@ -1,0 +1,74 @@
+package io.ringstream.node;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Suppliers;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.watch.WebhookSender;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+
+/** Posts to webhooks with the JDK's client, which trusts the JVM's certificate authorities. */
+final class HttpWebhookSender implements WebhookSender {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A name lookup blocks its thread, and a slow one must not hold up the other webhooks. */
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("webhook-", 0).daemon().factory());
+
+  /** Most nodes never post, and so never pay for the client. */
+  private final Supplier<HttpClient> client =
+      Suppliers.memoize(
+          () ->
+              HttpClient.newBuilder()
+                  .version(HttpClient.Version.HTTP_1_1)
+                  .followRedirects(HttpClient.Redirect.NEVER)
+                  .connectTimeout(TIMEOUT)
+                  .executor(threads)
+                  .build());
+
+  @Override
+  public CompletableFuture<Integer> post(String url, Map<String, String> headers, byte[] body) {
+    return CompletableFuture.supplyAsync(() -> send(url, headers, body), threads)
+        .thenCompose(status -> status)
+        .exceptionallyCompose(
+            failure -> failedFuture(new IOException(describe(PeerFailure.cause(failure)))));
+  }
+
+  private CompletableFuture<Integer> send(String url, Map<String, String> headers, byte[] body) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    headers.forEach(request::header);
+    var exchange = client.get().sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
+    // The client's own timeout ends with the reply's head, and a body may never end.
+    return exchange
+        .thenApply(HttpResponse::statusCode)
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> exchange.cancel(true));
+  }
+
+  /** Viewers read this, so it repeats neither the URL nor anything that the other side sent. */
+  private static String describe(Throwable failure) {
+    return switch (failure) {
+      case TimeoutException _, HttpTimeoutException _ -> "it did not answer within 10 s";
+      case ConnectException _ -> "no connection could be made";
+      case SSLException _ -> "TLS failed, perhaps because its certificate is not trusted";
+      case IllegalArgumentException _ -> "its URL is not valid";
+      default -> "the connection broke";
+    };
+  }
+}

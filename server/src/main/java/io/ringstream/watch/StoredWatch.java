@@ -1,0 +1,67 @@
+package io.ringstream.watch;
+
+import io.ringstream.api.Watch;
+import java.time.Instant;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One watch as control replicates it.
+ *
+ * @param revision changes whenever the watch does, so that findings about an earlier one are void
+ * @param alerted a bit for each name in list {@code a}: it has alerted, and has not been seen to
+ *     stop matching
+ * @param lastAlert the number of its newest alert, or 0
+ * @param delivered its webhook is owed no alert with this number or a lower one
+ */
+public record StoredWatch(
+    String id,
+    long revision,
+    WatchLists lists,
+    @Nullable Webhook webhook,
+    String setBy,
+    long setAtMillis,
+    long[] alerted,
+    long lastAlert,
+    long delivered) {
+
+  public Watch summary(@Nullable String webhookError) {
+    NameList b = lists.b();
+    return new Watch(
+        id,
+        lists.a().size(),
+        b == null ? null : b.size(),
+        alertedNames().cardinality(),
+        lastAlert,
+        webhook == null ? null : new Watch.Delivery(webhook.origin(), owesAlerts(), webhookError),
+        setBy,
+        Instant.ofEpochMilli(setAtMillis));
+  }
+
+  boolean owesAlerts() {
+    return webhook != null && lastAlert > delivered;
+  }
+
+  BitSet alertedNames() {
+    return BitSet.valueOf(alerted);
+  }
+
+  /** Which names of {@code next} have alerted under this watch. Both lists are sorted. */
+  BitSet alertedAmong(NameList next) {
+    var kept = new BitSet();
+    int at = 0;
+    for (int index : alertedNames().stream().toArray()) {
+      String name = lists.a().get(index);
+      while (at < next.size() && next.get(at).compareTo(name) < 0) {
+        at++;
+      }
+      kept.set(at, at < next.size() && next.get(at).equals(name));
+    }
+    return kept;
+  }
+
+  StoredWatch withProgress(long[] names, long last, long deliveredThrough) {
+    return new StoredWatch(
+        id, revision, lists, webhook, setBy, setAtMillis, names, last, deliveredThrough);
+  }
+}

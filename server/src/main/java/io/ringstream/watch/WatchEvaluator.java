@@ -1,0 +1,192 @@
+package io.ringstream.watch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.net.Loop;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Checks all watches against the forest, one pass at a time, and commits what it finds. It runs a
+ * pass whenever the graph or the watches have changed, and is idle otherwise.
+ */
+public final class WatchEvaluator {
+  private static final long MIN_INTERVAL_MILLIS = 100;
+
+  /** Bounds what watches cost the ring: 100,000 labels are looked up every 800 ms at most. */
+  private static final int LABELS_PER_MILLI = 125;
+
+  /** Keeps a log entry small, and the time that every member takes to apply it. */
+  private static final int NAMES_PER_ENTRY = 4_000;
+
+  private final WatchLog log;
+  private final GroupLookup lookup;
+  private final Loop loop;
+  private final InstantSource calendar;
+  private Map<String, WatchMatcher> matchers = Map.of();
+  private Checked checked = new Checked(-1, -1, false);
+  private long currentAtMillis;
+  private long nextPassMillis = Long.MIN_VALUE;
+  private long hurryThrough = -1;
+  private boolean running;
+  private boolean timerIsSet;
+
+  /**
+   * The last pass whose findings have all been committed.
+   *
+   * @param revision that of the {@link WatchState} which it checked
+   * @param watermark the lowest among its answers
+   * @param exact all its answers had that watermark, so it missed nothing
+   */
+  public record Checked(long revision, long watermark, boolean exact) {
+    public boolean isExactThrough(long wanted) {
+      return exact && watermark >= wanted;
+    }
+  }
+
+  public WatchEvaluator(WatchLog log, GroupLookup lookup, Loop loop, InstantSource calendar) {
+    this.log = log;
+    this.lookup = lookup;
+    this.loop = loop;
+    this.calendar = calendar;
+    this.currentAtMillis = loop.nowMillis();
+  }
+
+  public Checked checked() {
+    return checked;
+  }
+
+  /** How long there has been something to check without any pass being completed. */
+  public long stalledMillis() {
+    return isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
+  }
+
+  /** Runs passes without a pause until one has all its answers at that watermark or beyond. */
+  public void hurry(long watermark) {
+    hurryThrough = watermark;
+    loop.execute(this::wake);
+  }
+
+  /** Starts a pass if one is due. Call it after every commit. */
+  public void wake() {
+    if (running || log.hasEnded()) {
+      return;
+    }
+    WatchLog.View view = log.view();
+    if (isCurrent(view)) {
+      currentAtMillis = loop.nowMillis();
+      matchers = view.state().watches().isEmpty() ? Map.of() : matchers;
+    } else if (loop.nowMillis() >= nextPassMillis || checked.watermark() < hurryThrough) {
+      start(view);
+    } else if (!timerIsSet) {
+      timerIsSet = true;
+      loop.after(
+          nextPassMillis - loop.nowMillis(),
+          () -> {
+            timerIsSet = false;
+            wake();
+          });
+    }
+  }
+
+  private boolean isCurrent(WatchLog.View view) {
+    return view.state().watches().isEmpty()
+        || (checked.revision() == view.state().revision()
+            && checked.isExactThrough(view.watermark()));
+  }
+
+  private void start(WatchLog.View view) {
+    var pass = new LookupPass(view);
+    var next = new HashMap<String, WatchMatcher>();
+    for (StoredWatch watch : view.state().watches().values()) {
+      WatchMatcher matcher = matchers.get(watch.id());
+      if (matcher == null || !matcher.isFor(watch, view.generation())) {
+        matcher = new WatchMatcher(watch, view.key(), view.generation());
+      }
+      matcher.ask(pass);
+      next.put(watch.id(), matcher);
+    }
+    matchers = next;
+    running = true;
+    nextPassMillis =
+        loop.nowMillis() + Math.max(MIN_INTERVAL_MILLIS, pass.size() / LABELS_PER_MILLI);
+    loop.when(
+        pass.run(lookup),
+        _ -> loop.when(commit(view, pass), _ -> finish(view, pass), _ -> retry()),
+        _ -> retry());
+  }
+
+  private CompletableFuture<?> commit(WatchLog.View view, LookupPass pass) {
+    var entries = new Entries();
+    long now = calendar.millis();
+    for (StoredWatch watch : view.state().watches().values()) {
+      WatchMatcher.Findings found =
+          requireNonNull(matchers.get(watch.id())).read(pass, watch.alertedNames());
+      for (int from = 0; from < found.ended().length; from += NAMES_PER_ENTRY) {
+        int[] ended = slice(found.ended(), from);
+        entries.add(new WatchChange.Unmatched(watch.id(), watch.revision(), ended), ended.length);
+      }
+      for (int from = 0; from < found.matched().length; from += NAMES_PER_ENTRY) {
+        int[] matched = slice(found.matched(), from);
+        entries.add(
+            new WatchChange.Matched(
+                watch.id(),
+                watch.revision(),
+                matched,
+                slice(found.targets(), from),
+                pass.highestWatermark(),
+                now),
+            matched.length);
+      }
+    }
+    CompletableFuture<?> committed = completedFuture(true);
+    for (List<WatchChange> entry : entries.all) {
+      committed = committed.thenCompose(_ -> log.commit(entry));
+    }
+    return committed;
+  }
+
+  private void finish(WatchLog.View view, LookupPass pass) {
+    checked = new Checked(view.state().revision(), pass.lowestWatermark(), pass.isAtOneWatermark());
+    currentAtMillis = loop.nowMillis();
+    running = false;
+    wake();
+  }
+
+  private void retry() {
+    loop.after(
+        MIN_INTERVAL_MILLIS,
+        () -> {
+          running = false;
+          wake();
+        });
+  }
+
+  private static int[] slice(int[] all, int from) {
+    return Arrays.copyOfRange(all, from, Math.min(all.length, from + NAMES_PER_ENTRY));
+  }
+
+  /** Groups changes into log entries of a bounded size. */
+  private static final class Entries {
+    /** What a change costs to apply, apart from its names. */
+    private static final int OVERHEAD_NAMES = 50;
+
+    final List<List<WatchChange>> all = new ArrayList<>();
+    private int room;
+
+    void add(WatchChange change, int names) {
+      if (names > room) {
+        all.add(new ArrayList<>());
+        room = NAMES_PER_ENTRY;
+      }
+      all.getLast().add(change);
+      room -= names + OVERHEAD_NAMES;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.ringstream.watch;
+
+import io.ringstream.forest.Label;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Control's log, as the evaluator and the dispatcher see it during one leader's term. */
+public interface WatchLog {
+  /**
+   * What has been committed.
+   *
+   * @param key the secret under which names are fingerprinted
+   * @param generation the one that serves
+   */
+  record View(WatchState state, Label key, long generation, long watermark) {}
+
+  View view();
+
+  /** Commits the changes in one entry. It fails only if the term has ended. */
+  CompletableFuture<?> commit(List<WatchChange> changes);
+
+  boolean hasEnded();
+}

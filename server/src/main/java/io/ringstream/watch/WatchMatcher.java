@@ -1,0 +1,139 @@
+package io.ringstream.watch;
+
+import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.Label;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which names of one watch match, for one generation. It does no I/O.
+ *
+ * <p>Within a generation, groups only merge. Three things follow:
+ *
+ * <ul>
+ *   <li>A name that matches will go on matching, so it is never asked about again.
+ *   <li>A group's label is the fingerprint of a member, so it can be asked about in place of all
+ *       the watched names in that group.
+ *   <li>Two names with equal labels are connected at the later of their two answers' watermarks.
+ * </ul>
+ *
+ * <p>Unequal labels prove less, because a group's label may change between two batches. A name is
+ * known not to match only if it is no entity, or all answers have one watermark, or its label was
+ * the same in the passes before and after one in which it did not match.
+ */
+final class WatchMatcher {
+  private static final int NO_TARGET = -1;
+
+  private final long revision;
+  private final long generation;
+  private final Tracked names;
+  private final @Nullable Tracked targets;
+  private final BitSet unmatched = new BitSet();
+  private final BitSet keptLabelLastPass = new BitSet();
+
+  /**
+   * What one pass found, as indexes into the watch's lists.
+   *
+   * @param matched names that match and have not alerted
+   * @param targets for each of those, a name in the second list to which it is connected
+   * @param ended names that have alerted and are known not to match
+   */
+  record Findings(int[] matched, int[] targets, int[] ended) {}
+
+  /** For each name of a list, its fingerprint, or its group's label once it is an entity. */
+  private static final class Tracked {
+    final Label[] labels;
+    final int[] slots;
+    final BitSet known = new BitSet();
+
+    Tracked(NameList list, Fingerprints fingerprints) {
+      labels = new Label[list.size()];
+      slots = new int[list.size()];
+      for (int i = 0; i < labels.length; i++) {
+        labels[i] = fingerprints.of(list.get(i));
+      }
+    }
+
+    void ask(int index, LookupPass pass) {
+      slots[index] =
+          known.get(index) ? pass.addGroup(labels[index]) : pass.addUnknown(labels[index]);
+    }
+
+    @Nullable Label learn(int index, LookupPass pass) {
+      Label group = pass.group(slots[index]);
+      if (group != null) {
+        labels[index] = group;
+        known.set(index);
+      }
+      return group;
+    }
+  }
+
+  WatchMatcher(StoredWatch watch, Label key, long generation) {
+    var fingerprints = new Fingerprints(key);
+    NameList b = watch.lists().b();
+    this.revision = watch.revision();
+    this.generation = generation;
+    this.names = new Tracked(watch.lists().a(), fingerprints);
+    this.targets = b == null ? null : new Tracked(b, fingerprints);
+    unmatched.set(0, names.labels.length);
+  }
+
+  boolean isFor(StoredWatch watch, long serving) {
+    return revision == watch.revision() && generation == serving;
+  }
+
+  /** Adds the labels that it needs to a pass that has not run yet. */
+  void ask(LookupPass pass) {
+    if (targets != null && !unmatched.isEmpty()) {
+      for (int i = 0; i < targets.labels.length; i++) {
+        targets.ask(i, pass);
+      }
+    }
+    unmatched.stream().forEach(index -> names.ask(index, pass));
+  }
+
+  /** Reads the answers of that pass. The caller must commit the findings, or drop this matcher. */
+  Findings read(LookupPass pass, BitSet alerted) {
+    Map<Label, Integer> targetsByGroup = readTargets(pass);
+    IntStream.Builder matched = IntStream.builder();
+    IntStream.Builder connectedTo = IntStream.builder();
+    IntStream.Builder ended = IntStream.builder();
+    for (int i = unmatched.nextSetBit(0); i >= 0; i = unmatched.nextSetBit(i + 1)) {
+      Label before = names.known.get(i) ? names.labels[i] : null;
+      Label group = names.learn(i, pass);
+      boolean keptLabel = group != null && group.equals(before);
+      if (group != null && (targets == null || targetsByGroup.containsKey(group))) {
+        unmatched.clear(i);
+        if (!alerted.get(i)) {
+          matched.add(i);
+          connectedTo.add(targetsByGroup.getOrDefault(group, NO_TARGET));
+        }
+      } else if (alerted.get(i)
+          && (group == null
+              || pass.isAtOneWatermark()
+              || (keptLabel && keptLabelLastPass.get(i)))) {
+        ended.add(i);
+      }
+      keptLabelLastPass.set(i, keptLabel);
+    }
+    return new Findings(
+        matched.build().toArray(), connectedTo.build().toArray(), ended.build().toArray());
+  }
+
+  private Map<Label, Integer> readTargets(LookupPass pass) {
+    var byGroup = new HashMap<Label, Integer>();
+    if (targets != null && !unmatched.isEmpty()) {
+      for (int i = 0; i < targets.labels.length; i++) {
+        Label group = targets.learn(i, pass);
+        if (group != null) {
+          byGroup.putIfAbsent(group, i);
+        }
+      }
+    }
+    return byGroup;
+  }
+}

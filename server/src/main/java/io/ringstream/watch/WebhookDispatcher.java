@@ -1,0 +1,162 @@
+package io.ringstream.watch;
+
+import io.ringstream.api.Alert;
+import io.ringstream.net.Loop;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Posts committed alerts to webhooks, at least once and in order. Each watch is a consumer of the
+ * alert log with its own offset and one request in flight, so a dead webhook delays no other.
+ * Offsets are committed after the fact, so a new leader may repeat the last few posts.
+ */
+public final class WebhookDispatcher {
+  static final long FIRST_BACKOFF_MILLIS = 250;
+  static final long MAX_BACKOFF_MILLIS = 30_000;
+  private static final int SCANNED_ALERTS = 1_000;
+  private static final int BUFFERED_ALERTS = 50;
+
+  private final WatchLog log;
+  private final WebhookSender sender;
+  private final Loop loop;
+  private final InstantSource calendar;
+  private final Map<String, Consumer> consumers = new TreeMap<>();
+  private final Map<String, Long> uncommitted = new TreeMap<>();
+  private boolean committing;
+
+  public WebhookDispatcher(WatchLog log, WebhookSender sender, Loop loop, InstantSource calendar) {
+    this.log = log;
+    this.sender = sender;
+    this.loop = loop;
+    this.calendar = calendar;
+  }
+
+  /** Call it after every commit that changes the {@link WatchState}. */
+  public void wake() {
+    WatchState state = log.view().state();
+    consumers.values().removeIf(consumer -> !consumer.isWanted(state));
+    for (StoredWatch watch : state.watches().values()) {
+      Webhook webhook = watch.webhook();
+      if (webhook != null && watch.owesAlerts()) {
+        consumers.computeIfAbsent(watch.id(), id -> new Consumer(id, webhook)).wake();
+      }
+    }
+  }
+
+  /** Why the last post for that watch failed, or null if it did not. */
+  public @Nullable String error(String id) {
+    Consumer consumer = consumers.get(id);
+    return consumer == null ? null : consumer.error;
+  }
+
+  private void commitOffsets() {
+    if (!committing && !uncommitted.isEmpty()) {
+      committing = true;
+      var change = new WatchChange.Delivered(new TreeMap<>(uncommitted));
+      uncommitted.clear();
+      loop.when(
+          log.commit(List.of(change)),
+          _ -> {
+            committing = false;
+            commitOffsets();
+          },
+          _ -> {});
+    }
+  }
+
+  private final class Consumer {
+    private final String id;
+    private final Webhook webhook;
+    private final Queue<Alert> buffer = new ArrayDeque<>();
+    private long offset;
+    private boolean busy;
+    private long backoffMillis = FIRST_BACKOFF_MILLIS;
+    private @Nullable String error;
+
+    Consumer(String id, Webhook webhook) {
+      this.id = id;
+      this.webhook = webhook;
+    }
+
+    boolean isWanted(WatchState state) {
+      StoredWatch watch = state.watches().get(id);
+      return watch != null && Objects.equals(watch.webhook(), webhook);
+    }
+
+    void wake() {
+      if (!busy) {
+        step();
+      }
+    }
+
+    private void step() {
+      WatchState state = log.view().state();
+      StoredWatch watch = state.watches().get(id);
+      busy = false;
+      if (log.hasEnded() || watch == null || consumers.get(id) != this) {
+        return;
+      }
+      offset = Math.max(offset, watch.delivered());
+      if (offset >= watch.lastAlert()) {
+        return;
+      }
+      busy = true;
+      Alert next = buffer.peek();
+      if (!webhook.isAllowedBy(state.prefixes())) {
+        failed("its URL no longer begins with an allowed prefix");
+      } else if (next == null) {
+        scan(state.alerts());
+      } else {
+        post(next);
+      }
+    }
+
+    /** Reads one stretch of the log, so that a long backlog never holds up the loop. */
+    private void scan(AlertLog alerts) {
+      List<Alert> stretch = alerts.after(offset, SCANNED_ALERTS);
+      stretch.stream()
+          .filter(alert -> alert.watch().equals(id))
+          .limit(BUFFERED_ALERTS)
+          .forEach(buffer::add);
+      if (buffer.isEmpty()) {
+        advanceTo(stretch.isEmpty() ? alerts.newest() : stretch.getLast().number());
+      }
+      loop.execute(this::step);
+    }
+
+    private void post(Alert alert) {
+      var request = WebhookRequest.of(webhook, alert, calendar.instant());
+      loop.when(
+          sender.post(webhook.url(), request.headers(), request.body()),
+          status -> {
+            if (status / 100 == 2) {
+              error = null;
+              backoffMillis = FIRST_BACKOFF_MILLIS;
+              advanceTo(buffer.remove().number());
+              step();
+            } else {
+              failed("it answered with status " + status);
+            }
+          },
+          failure -> failed(String.valueOf(failure.getMessage())));
+    }
+
+    private void advanceTo(long number) {
+      offset = number;
+      uncommitted.merge(id, number, Math::max);
+      commitOffsets();
+    }
+
+    private void failed(String why) {
+      error = why;
+      loop.after(backoffMillis, this::step);
+      backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Watch;
+import io.ringstream.service.Cluster;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The watches of a {@link FakeCluster}. */
+record FakeWatches(FakeCluster cluster) implements Cluster.Watches {
+  static final String SECRET = "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw";
+  private static final Watch WATCH =
+      new Watch(
+          "feed", 1, null, 1, 7, new Watch.Delivery("https://h", true, null), "ann", Instant.EPOCH);
+
+  @Override
+  public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by) {
+    return cluster.answer(new Watch.Saved(WATCH, SECRET), "put", id, watch, by);
+  }
+
+  @Override
+  public CompletableFuture<Watch.Definition> definition(String id) {
+    return cluster.answer(
+        new Watch.Definition(List.of("a"), null, "https://h/private", "Splunk private", SECRET),
+        "definition",
+        id);
+  }
+
+  @Override
+  public CompletableFuture<List<Watch>> list() {
+    return cluster.answer(List.of(WATCH), "watches");
+  }
+
+  @Override
+  public CompletableFuture<List<Watch>> delete(String id, String by) {
+    return cluster.answer(List.of(), "delete", id, by);
+  }
+
+  @Override
+  public CompletableFuture<Alert.Page> alerts(long after, int limit) {
+    var alert = new Alert(7, "feed", "a", null, 42, Instant.EPOCH);
+    return cluster.answer(new Alert.Page(List.of(alert), 1, 7), "alerts", after, limit);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> prefixes() {
+    return cluster.answer(List.of("https://h/"), "prefixes");
+  }
+
+  @Override
+  public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by) {
+    return cluster.answer(prefixes, "setPrefixes", prefixes, by);
+  }
+}
