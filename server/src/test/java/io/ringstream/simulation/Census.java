@@ -50,6 +50,8 @@ final class Census {
     STALE_ANSWER,
     LATER_PAGE,
     LONG_PATH,
+    ALERT_RAISED,
+    ALERT_RAISED_AGAIN,
     CUT_DONE,
     ORDER_FAILED,
     ORDER_CANCELLED,

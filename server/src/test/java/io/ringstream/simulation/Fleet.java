@@ -25,6 +25,7 @@ final class Fleet {
   private final World world;
   private final Shape shape;
   private final Network network;
+  private final WebhookReceiver webhooks;
   private final List<Host> hosts = new ArrayList<>();
   private final Map<Integer, LogGroup> groups = new HashMap<>();
   private boolean stormy = true;
@@ -33,6 +34,7 @@ final class Fleet {
     this.world = world;
     this.shape = shape;
     this.network = new Network(world);
+    this.webhooks = new WebhookReceiver(world, this::isStormy);
     List<Member> members =
         IntStream.range(0, shape.nodes())
             .mapToObj(id -> new Member(id, "node-" + id, 1, 2))
@@ -54,6 +56,10 @@ final class Fleet {
 
   Network network() {
     return network;
+  }
+
+  WebhookReceiver webhooks() {
+    return webhooks;
   }
 
   List<Host> hosts() {

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** A machine: its disk, and the node that runs on it for now. */
 final class Host implements ReplicatedLog.Factory {
@@ -100,7 +99,7 @@ final class Host implements ReplicatedLog.Factory {
                     world.nowMicros() < diskFullUntilMicros
                         ? new Vitals.Disk(0.99, true)
                         : new Vitals.Disk(0.1, false),
-                (_, _, _) -> CompletableFuture.completedFuture(200),
+                fleet.webhooks(),
                 new Counters(),
                 shape.stageCapacity()));
   }

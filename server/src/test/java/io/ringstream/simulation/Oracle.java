@@ -111,6 +111,11 @@ final class Oracle {
         - survivors(cut.scope(), effects).size();
   }
 
+  /** Where each order took effect. */
+  List<Long> orderWatermarks() {
+    return effectsByScope.values().stream().map(effect -> effect.order().watermark()).toList();
+  }
+
   Graph at(long watermark) {
     return graphs.computeIfAbsent(watermark, this::workOut);
   }

@@ -36,6 +36,7 @@ final class Simulation {
   private final Sensors sensors;
   private final Analysts analysts;
   private final Operators operators;
+  private final Watchers watchers;
   private Object lastWord;
 
   /** {@code trace} digests every message and reply, with its time. */
@@ -47,6 +48,7 @@ final class Simulation {
     this.sensors = new Sensors(world, fleet, oracle);
     this.analysts = new Analysts(world, fleet, oracle);
     this.operators = new Operators(world, fleet, oracle);
+    this.watchers = new Watchers(world, fleet, oracle);
   }
 
   /** {@code narrator} may be null. */
@@ -70,6 +72,7 @@ final class Simulation {
     sensors.start();
     analysts.start();
     operators.start();
+    watchers.start();
     world.runFor(world.between(10 * SECOND, 45 * SECOND));
 
     world.note(0, () -> "the storm is over");
@@ -94,7 +97,9 @@ final class Simulation {
     }
     demandEveryKindOfAnswer(Freshness.FRESH);
 
+    demand("an alert for every name that matches, posted to its webhook", watchers::review);
     oracle.judge();
+    watchers.judge();
     operators.judge();
     judgeDisks();
   }

@@ -1,0 +1,179 @@
+package io.ringstream.simulation;
+
+import static io.ringstream.simulation.World.MILLI;
+import static io.ringstream.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Watch;
+import io.ringstream.service.Cluster;
+import io.ringstream.simulation.Census.Event;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The clients that set watches and read alerts. */
+final class Watchers {
+  private final World world;
+  private final Fleet fleet;
+  private final Oracle oracle;
+  private final Map<String, Watch.Definition> watches = new TreeMap<>();
+  private final TreeMap<Long, Alert> alerts = new TreeMap<>();
+  private int unconfirmed;
+
+  Watchers(World world, Fleet fleet, Oracle oracle) {
+    this.world = world;
+    this.fleet = fleet;
+    this.oracle = oracle;
+  }
+
+  /** Half of all runs have no watches, and so show cuts that wait for none. */
+  void start() {
+    if (world.chance(0.5)) {
+      persist(
+          node -> node.watches().setPrefixes(List.of(WebhookReceiver.URL), "admin"),
+          () -> world.repeat(3 * SECOND, fleet::isStormy, this::setOne));
+      world.repeat(SECOND, fleet::isStormy, () -> read(world.between(0, alerts.size()), _ -> {}));
+    }
+  }
+
+  /**
+   * Reads on, and says whether every name that matches now has an alert, and whether the webhooks
+   * have had them all. Call it only when the graph no longer changes.
+   */
+  void review(Consumer<Boolean> verdict) {
+    boolean allConfirmed = unconfirmed == 0;
+    read(
+        alerts.size(),
+        complete ->
+            verdict.accept(
+                complete
+                    && allConfirmed
+                    && watches.keySet().stream().allMatch(this::hasAllAlerts)
+                    && alerts.values().stream().allMatch(this::wasPostedIfWanted)));
+  }
+
+  void judge() {
+    var previous = new HashMap<List<String>, Alert>();
+    for (Alert alert : alerts.values()) {
+      Watch.Definition watch = watches.get(alert.watch());
+      Set<String> group = oracle.at(alert.watermark()).groupOf(alert.a());
+      assertThat(watch.a()).contains(alert.a());
+      if (watch.b() == null) {
+        assertThat(alert.b()).isNull();
+        assertThat(group).as("the group of %s", alert).isNotEmpty();
+      } else {
+        assertThat(watch.b()).contains(alert.b());
+        assertThat(group).as("the group of %s", alert).contains(alert.b());
+      }
+      Alert earlier = previous.put(List.of(alert.watch(), alert.a()), alert);
+      if (earlier != null) {
+        world.happened(Event.ALERT_RAISED_AGAIN, alert);
+        assertThat(oracle.orderWatermarks())
+            .as("an order that ended %s before %s", earlier, alert)
+            .anyMatch(
+                at ->
+                    at > earlier.watermark()
+                        && at <= alert.watermark()
+                        && !matches(watch, alert.a(), at));
+      }
+    }
+    fleet
+        .webhooks()
+        .received()
+        .forEach(alert -> assertThat(alerts.get(alert.number())).isEqualTo(alert));
+  }
+
+  /** A new watch, or one of the earlier ones again, which must change nothing. */
+  private void setOne() {
+    String id = "watch-" + world.between(0, 3);
+    Watch.Definition watch =
+        watches.computeIfAbsent(
+            id,
+            _ ->
+                new Watch.Definition(
+                    names(12),
+                    world.chance(0.7) ? names(3) : null,
+                    world.chance(0.5) ? WebhookReceiver.URL : null,
+                    null,
+                    null));
+    persist(node -> node.watches().put(id, watch, "analyst"), () -> {});
+  }
+
+  private List<String> names(int most) {
+    return Stream.generate(() -> Sensors.entity(world.between(0, fleet.shape().entities())))
+        .limit(world.between(1, most))
+        .toList();
+  }
+
+  private <T> void persist(Function<Cluster, CompletableFuture<T>> request, Runnable confirmed) {
+    unconfirmed++;
+    fleet.ask(
+        request,
+        _ -> {
+          unconfirmed--;
+          confirmed.run();
+        },
+        refusal -> {
+          assertThat(refusal.code().isTemporary()).as("%s is temporary", refusal).isTrue();
+          world.after(
+              world.around(300 * MILLI),
+              () -> {
+                unconfirmed--;
+                persist(request, confirmed);
+              });
+        });
+  }
+
+  private void read(long after, Consumer<Boolean> complete) {
+    int seenBefore = alerts.size();
+    fleet.ask(
+        node -> node.watches().alerts(after, 1_000),
+        page -> {
+          assertThat(page.newest()).as("the newest alert").isGreaterThanOrEqualTo(seenBefore);
+          long expected = after;
+          for (Alert alert : page.alerts()) {
+            assertThat(alert.number()).isEqualTo(++expected);
+            hear(alert);
+          }
+          complete.accept(expected == page.newest());
+        },
+        _ -> complete.accept(false));
+  }
+
+  private void hear(Alert alert) {
+    oracle.saw(alert.watermark());
+    Alert known = alerts.putIfAbsent(alert.number(), alert);
+    if (known == null) {
+      world.happened(Event.ALERT_RAISED, alert);
+    } else {
+      assertThat(alert).isEqualTo(known);
+    }
+  }
+
+  private boolean hasAllAlerts(String id) {
+    Watch.Definition watch = watches.get(id);
+    return watch.a().stream()
+        .filter(name -> matches(watch, name, oracle.highestSeen()))
+        .allMatch(
+            name ->
+                alerts.values().stream()
+                    .anyMatch(alert -> alert.watch().equals(id) && alert.a().equals(name)));
+  }
+
+  private boolean wasPostedIfWanted(Alert alert) {
+    return watches.get(alert.watch()).webhook() == null
+        || fleet.webhooks().accepted().contains(alert);
+  }
+
+  private boolean matches(Watch.Definition watch, String name, long watermark) {
+    Set<String> group = oracle.at(watermark).groupOf(name);
+    return watch.b() == null ? !group.isEmpty() : watch.b().stream().anyMatch(group::contains);
+  }
+}
