@@ -1412,15 +1412,23 @@ components:
           description: The ids of the mutes in force at that watermark.
           type: array
           items: {type: string}
+    Unknown:
+      description: >-
+        Those of the names asked about that no unmuted link names, each once. Check it before you
+        trust a negative answer: `10.1.2.3` is unknown where the entity is `host:10.1.2.3`.
+      type: array
+      items: {$ref: "#/components/schemas/Name"}
     Connected:
       allOf: [{$ref: "#/components/schemas/Answer"}]
-      required: [connected]
+      required: [connected, unknown]
       properties:
+        unknown: {$ref: "#/components/schemas/Unknown"}
         connected: {type: boolean}
     Group:
       allOf: [{$ref: "#/components/schemas/Answer"}]
-      required: [group, size]
+      required: [group, size, unknown]
       properties:
+        unknown: {$ref: "#/components/schemas/Unknown"}
         group: {$ref: "#/components/schemas/GroupId"}
         size: {type: integer}
     Summary:
@@ -1433,16 +1441,18 @@ components:
         largest: {type: integer, description: "The size of the largest group."}
     Members:
       allOf: [{$ref: "#/components/schemas/Answer"}]
-      required: [group, size, members, next]
+      required: [group, size, members, next, unknown]
       properties:
+        unknown: {$ref: "#/components/schemas/Unknown"}
         group: {$ref: "#/components/schemas/GroupId"}
         size: {type: integer}
         members: {type: array, items: {$ref: "#/components/schemas/Name"}}
         next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
     Chain:
       allOf: [{$ref: "#/components/schemas/Answer"}]
-      required: [connected, links, truncated]
+      required: [connected, links, truncated, unknown]
       properties:
+        unknown: {$ref: "#/components/schemas/Unknown"}
         connected: {type: boolean}
         links:
           description: In order from `a` to `b`. Empty if they are not connected, or are the same.

@@ -11,13 +11,26 @@ import ssl
 import threading
 import time
 import urllib.parse
+import warnings
 
-__all__ = ["Client", "Refusal"]
+__all__ = ["Client", "Refusal", "UnknownEntity"]
 
 _BATCH_BYTES = 1 << 20
 _REPLY_SECONDS = 8  # A node needs at most 5.
 _SHUN_SECONDS = 10
 _POLL_SECONDS = 0.2
+_PREFIXES = ("", "host:", "domain:", "account:")
+_NAME_BYTES = 512
+
+
+class UnknownEntity(UserWarning):
+    """A question named something that is no entity, so a "no" may only be a misspelling."""
+
+    def __init__(self, name, suggestions=()):
+        hint = f" Did you mean {' or '.join(map(repr, suggestions))}?" if suggestions else ""
+        super().__init__(f"No unmuted link names {name!r}.{hint}")
+        self.name = name
+        self.suggestions = list(suggestions)
 
 
 class Refusal(Exception):
@@ -83,7 +96,7 @@ class Client:
             return self._call("POST", "/v1/links", query, body, headers)
 
     def connected(self, a, b):
-        """Whether a chain of links joins the two, as a bool."""
+        """Whether a chain of links joins the two, as a bool. It warns of an UnknownEntity."""
         return self.ask("connected", a=a, b=b)["connected"]
 
     def group(self, entity, **options):
@@ -106,7 +119,24 @@ class Client:
 
     def ask(self, question, **query):
         """The whole answer to GET /v1/QUESTION. `allow_stale=True` takes an older graph."""
-        return self._call("GET", "/v1/" + question, {"min_watermark": self.watermark, **query})
+        answer = self._call("GET", "/v1/" + question, {"min_watermark": self.watermark, **query})
+        for name in answer.get("unknown", ()):
+            try:
+                meant = self.suggestions(name)
+            except Refusal:
+                meant = []  # The answer stands without a suggestion.
+            warnings.warn(UnknownEntity(name, meant), stacklevel=3)
+        return answer
+
+    def suggestions(self, unknown):
+        """The entities that an unknown name may have meant, such as host:10.1.2.3 for 10.1.2.3."""
+        spellings = dict.fromkeys(p + name for name in (unknown, unknown.lower()) for p in _PREFIXES)
+        names = [name for name in spellings if name != unknown and len(name.encode()) <= _NAME_BYTES]
+        if not names:
+            return []
+        query = {"min_watermark": self.watermark, "allow_stale": True}
+        found = self._call("POST", "/v1/lookup", query, body=_encode({"entities": names}))
+        return [each["entity"] for each in found["entities"] if each["group"] is not None]
 
     def status(self):
         return self._nodes.call("GET", "/v1/status")

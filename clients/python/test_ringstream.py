@@ -15,7 +15,7 @@ import tempfile
 import threading
 import unittest
 
-from ringstream import Client, Refusal
+from ringstream import Client, Refusal, UnknownEntity
 
 NODE = os.environ["RINGSTREAM_URL"].split(",")[0]
 
@@ -55,6 +55,15 @@ class ClientTest(unittest.TestCase):
         self.assertCountEqual(self.client.members(self.hub), [self.hub, *names])
         self.assertTrue(self.client.connected(names[0], names[-1]))
         self.assertFalse(self.client.connected(self.hub, "nobody"))
+
+    def test_a_name_without_its_prefix_is_warned_of(self):
+        self.client.send([{"src": "host:" + self.hub, "dst": self.hub + "b"}])
+
+        with self.assertWarns(UnknownEntity) as caught:
+            self.assertFalse(self.client.connected(self.hub, self.hub + "b"))
+
+        self.assertEqual(caught.warning.name, self.hub)
+        self.assertEqual(caught.warning.suggestions, ["host:" + self.hub])
 
     def test_a_path_has_the_time_and_labels_that_were_sent(self):
         noon = datetime.datetime(2026, 1, 1, 12, tzinfo=datetime.timezone.utc)

@@ -13,10 +13,23 @@ public sealed interface Answer {
   /** The ids of the mutes in force at that watermark. */
   List<String> mutes();
 
-  record Connected(long watermark, boolean stale, List<String> mutes, boolean connected)
+  /**
+   * Whether a chain of links joins two entities.
+   *
+   * @param unknown the names asked about that no unmuted link names, here and in the other answers.
+   *     If there are any, "not connected" may only mean that a name was misspelled.
+   */
+  record Connected(
+      long watermark, boolean stale, List<String> mutes, boolean connected, List<String> unknown)
       implements Answer {}
 
-  record Group(long watermark, boolean stale, List<String> mutes, @Nullable String group, long size)
+  record Group(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      @Nullable String group,
+      long size,
+      List<String> unknown)
       implements Answer {}
 
   record Summary(
@@ -36,7 +49,8 @@ public sealed interface Answer {
       @Nullable String group,
       long size,
       List<String> members,
-      @Nullable String next)
+      @Nullable String next,
+      List<String> unknown)
       implements Answer {}
 
   /** One chain of evidence, which may not be the shortest. */
@@ -46,7 +60,8 @@ public sealed interface Answer {
       List<String> mutes,
       boolean connected,
       List<Link> links,
-      boolean truncated)
+      boolean truncated,
+      List<String> unknown)
       implements Answer {}
 
   /** The groups of many entities at one watermark, in the order asked. */

@@ -144,6 +144,7 @@ public final class Ringstream implements AutoCloseable {
     return transport.save(producer, sequence, body, options, patience);
   }
 
+  /** Look at the answer's {@code unknown} before you trust a "no": see {@link #suggestions}. */
   public Answer.Connected connected(String a, String b) {
     return ask(get("/v1/connected").query("a", a).query("b", b), Answer.Connected.class);
   }
@@ -160,6 +161,17 @@ public final class Ringstream implements AutoCloseable {
   public Answer.Lookup lookup(List<String> entities) {
     var request = new Request("POST", "/v1/lookup").json(Map.of("entities", entities));
     return ask(request, Answer.Lookup.class);
+  }
+
+  /** The entities that an unknown name may have meant, such as host:10.1.2.3 for 10.1.2.3. */
+  public List<String> suggestions(String unknown) {
+    List<String> candidates = Spellings.of(unknown);
+    return candidates.isEmpty()
+        ? List.of()
+        : lookup(candidates).entities().stream()
+            .filter(found -> found.group() != null)
+            .map(Answer.Entity::entity)
+            .toList();
   }
 
   /** The first page of the entity's group. */
@@ -199,7 +211,12 @@ public final class Ringstream implements AutoCloseable {
                 Objects::nonNull,
                 page -> page.next() == null ? null : membersAfter(page, entity, EXPORT_PAGE)));
     return new Answer.Group(
-        first.watermark(), first.stale(), first.mutes(), first.group(), first.size());
+        first.watermark(),
+        first.stale(),
+        first.mutes(),
+        first.group(),
+        first.size(),
+        first.unknown());
   }
 
   /** Writes out the whole spanning tree of the entity's group, and returns that group. */
@@ -213,7 +230,12 @@ public final class Ringstream implements AutoCloseable {
                 Objects::nonNull,
                 page -> page.next() == null ? null : treeAfter(page, entity, EXPORT_PAGE)));
     return new Answer.Group(
-        first.watermark(), first.stale(), first.mutes(), first.group(), first.size());
+        first.watermark(),
+        first.stale(),
+        first.mutes(),
+        first.group(),
+        first.size(),
+        first.group() == null ? List.of(entity) : List.of());
   }
 
   public Answer.Groups largestGroups(int limit) {

@@ -38,7 +38,8 @@ class ExportTest {
 
     ExportFormat.CSV
         .writingTo(lines::add)
-        .members(Stream.of(new Answer.Members(1, false, List.of(), "g", 9, names, null)));
+        .members(
+            Stream.of(new Answer.Members(1, false, List.of(), "g", 9, names, null, List.of())));
 
     assertThat(String.join(" ", lines).replace('"', '`'))
         .isEqualTo("entity `'=1` `'+1` `'-1` `'@a` `' =1` `'＝1` `a;'=1` `''=1` `a-b,``c```");

@@ -13,6 +13,7 @@ import io.ringstream.harness.http.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -45,6 +46,22 @@ class CommandsIT {
     assertThat(ok("ringstream path a3 a1"))
         .containsSubsequence("a3", "seen by tap  tagged t", "a2", "a1");
     assertThat(ok("ringstream status")).contains("Whole", "builder");
+  }
+
+  @Test
+  void aNameWithoutItsPrefixIsNoAllClear() {
+    ok("printf 'host:10.77.0.1 domain:x.test\\n' | ringstream send --format edges");
+
+    for (String question : List.of("connected 10.77.0.1 X.test", "path 10.77.0.1 X.test")) {
+      assertThat(shell("ringstream " + question).output())
+          .contains(" names 10.77.0.1. Did you mean host:10.77.0.1?", "mean domain:x.test?")
+          .doesNotContain("Not connected");
+    }
+    for (String question : List.of("group 10.77.0.1", "members 10.77.0.1", "export 10.77.0.1")) {
+      Command unknown = shell("ringstream " + question);
+      assertThat(unknown.output()).contains("Did you mean host:10.77.0.1?");
+      assertThat(unknown.exitCode()).isEqualTo(1);
+    }
   }
 
   @Test
@@ -123,7 +140,7 @@ class CommandsIT {
 
   @Test
   void muteSplitsAGroupUntilItIsLifted() {
-    ok("printf 'e1 hub\\ne2 hub\\n' | ringstream send");
+    ok("printf 'e1 hub\\ne2 hub\\ne1 e1\\ne2 e2\\n' | ringstream send");
     ok("ringstream mute --id hub --entity hub");
     assertThat(shell("ringstream connected e1 e2").output())
         .contains("Not connected", "muted: hub");

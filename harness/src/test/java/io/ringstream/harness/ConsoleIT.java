@@ -84,6 +84,18 @@ class ConsoleIT {
   }
 
   @Test
+  void aNameWithoutItsPrefixIsNoAllClear() {
+    client.save(line("host:10.77.0.1", "u:b"));
+
+    open("#/look?a=10.77.0.1&b=u:b");
+
+    assertThat(browser.await("h2", "Unknown entity")).doesNotContain("Not connected");
+    browser.await("a.suggestion", "host:10.77.0.1");
+    browser.run("document.querySelector('a.suggestion').click()");
+    browser.await("h2", "Connected by 1 link");
+  }
+
+  @Test
   void aPairIsLookedUpByKeyboardAndItsAddressShowsTheSameEvidence() {
     client.save(
         line("p:laptop", "p:account", NOON, "tap-1", "case-1", "case-2")

@@ -47,7 +47,7 @@ public final class Inquiry implements Cluster.Questions {
 
   @Override
   public CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness) {
-    return sight(List.of(a, b), freshness).thenApply(Inquiry::connected);
+    return sight(List.of(a, b), freshness).thenApply(seen -> connected(a, b, seen));
   }
 
   @Override
@@ -57,7 +57,12 @@ public final class Inquiry implements Cluster.Questions {
             found -> {
               Answer.Entity only = found.entities().getFirst();
               return new Answer.Group(
-                  found.watermark(), found.stale(), found.mutes(), only.group(), only.size());
+                  found.watermark(),
+                  found.stale(),
+                  found.mutes(),
+                  only.group(),
+                  only.size(),
+                  only.group() == null ? List.of(entity) : List.of());
             });
   }
 
@@ -100,7 +105,8 @@ public final class Inquiry implements Cluster.Questions {
                     page.group(),
                     page.size(),
                     page.members(),
-                    page.next()));
+                    page.next(),
+                    page.group() == null ? List.of(entity) : List.of()));
   }
 
   @Override
@@ -178,10 +184,24 @@ public final class Inquiry implements Cluster.Questions {
                     }));
   }
 
-  private static Answer.Connected connected(Sighted seen) {
+  /** Those of the names whose sightings found nothing, each once. */
+  static List<String> unknown(List<String> names, List<Sighting> sightings) {
+    return IntStream.range(0, names.size())
+        .filter(i -> !sightings.get(i).isKnown())
+        .mapToObj(names::get)
+        .distinct()
+        .toList();
+  }
+
+  private static Answer.Connected connected(String a, String b, Sighted seen) {
     Vantage at = seen.vantage();
     boolean connected = seen.sightings().get(0).isConnectedTo(seen.sightings().get(1));
-    return new Answer.Connected(at.watermark(), at.stale(), at.mutes(), connected);
+    return new Answer.Connected(
+        at.watermark(),
+        at.stale(),
+        at.mutes(),
+        connected,
+        unknown(List.of(a, b), seen.sightings()));
   }
 
   private static Answer.Lookup lookup(List<String> entities, Sighted seen) {

@@ -47,7 +47,13 @@ final class PathFinder {
         all -> {
           List<Link> links = all.stream().limit(limit).map(leg -> ((Found) leg).link()).toList();
           return new Answer.Chain(
-              at.watermark(), at.stale(), at.mutes(), connected, links, all.size() > limit);
+              at.watermark(),
+              at.stale(),
+              at.mutes(),
+              connected,
+              links,
+              all.size() > limit,
+              Inquiry.unknown(List.of(a, b), seen));
         });
   }
 

@@ -109,12 +109,20 @@ final class FakeCluster
   @Override
   public CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness) {
     return answer(
-        new Answer.Connected(WATERMARK, false, MUTES, true), "connected", a, b, freshness);
+        new Answer.Connected(WATERMARK, false, MUTES, true, List.of()),
+        "connected",
+        a,
+        b,
+        freshness);
   }
 
   @Override
   public CompletableFuture<Answer.Group> group(String entity, Freshness freshness) {
-    return answer(new Answer.Group(WATERMARK, false, MUTES, null, 0), "group", entity, freshness);
+    return answer(
+        new Answer.Group(WATERMARK, false, MUTES, null, 0, List.of(entity)),
+        "group",
+        entity,
+        freshness);
   }
 
   @Override
@@ -132,14 +140,14 @@ final class FakeCluster
   public CompletableFuture<Answer.Members> members(
       String entity, int limit, String cursor, Freshness freshness) {
     var names = Collections.nCopies(limit, entity);
-    var page = new Answer.Members(WATERMARK, false, MUTES, "g", limit, names, cursor);
+    var page = new Answer.Members(WATERMARK, false, MUTES, "g", limit, names, cursor, List.of());
     return answer(page, "members", entity, limit, cursor, freshness);
   }
 
   @Override
   public CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness) {
     var links = List.of(new Link(a, b, TIME, "s-1", List.of("incident-7"), "dns", "taps", TIME));
-    var chain = new Answer.Chain(WATERMARK, false, MUTES, true, links, false);
+    var chain = new Answer.Chain(WATERMARK, false, MUTES, true, links, false, List.of());
     return answer(chain, "path", a, b, limit, freshness);
   }
 

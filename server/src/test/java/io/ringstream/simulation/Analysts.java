@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The clients that ask questions, and hold each answer against the graph at its watermark. */
 final class Analysts {
@@ -113,7 +114,14 @@ final class Analysts {
     return question(
         "connected " + a + " " + b,
         (node, freshness) -> node.connected(a, b, freshness),
-        (answer, graph) -> assertThat(answer.connected()).isEqualTo(graph.groupOf(a).contains(b)));
+        (answer, graph) -> {
+          assertThat(answer.connected()).isEqualTo(graph.groupOf(a).contains(b));
+          assertThat(answer.unknown()).isEqualTo(unknown(graph, a, b));
+        });
+  }
+
+  private static List<String> unknown(Graph graph, String... names) {
+    return Stream.of(names).distinct().filter(name -> graph.groupOf(name).isEmpty()).toList();
   }
 
   private Question group(String entity) {
@@ -130,6 +138,7 @@ final class Analysts {
         (node, freshness) -> node.path(a, b, limit, freshness),
         (answer, graph) -> {
           assertThat(answer.connected()).isEqualTo(graph.groupOf(a).contains(b));
+          assertThat(answer.unknown()).isEqualTo(unknown(graph, a, b));
           var visited = new ArrayList<>(List.of(a));
           for (Link link : answer.links()) {
             assertThat(graph.has(link)).as("%s is in the graph", link).isTrue();

@@ -18,7 +18,15 @@ public final class ConnectedCommand extends Question {
   @Override
   int ask(Ringstream cluster) {
     Answer.Connected answer = cluster.connected(a, b);
-    show(answer, terminal -> terminal.print(answer.connected() ? "Connected." : "Not connected."));
+    show(
+        answer,
+        terminal -> {
+          if (answer.connected()) {
+            terminal.print("Connected.");
+          } else {
+            printApart(cluster, answer, answer.unknown(), terminal);
+          }
+        });
     return Exit.yesIf(answer.connected());
   }
 }

@@ -41,8 +41,10 @@ public final class ExportCommand extends Question {
             ? cluster.exportTree(entity, chosen, terminal::print)
             : cluster.exportMembers(entity, chosen, terminal::print);
     String extent =
-        group.group() == null ? UNKNOWN + entity : Spelling.count(group.size(), "member");
-    terminal.note(extent + ". " + standing(group));
+        group.group() == null
+            ? unknown(cluster, group, entity)
+            : Spelling.count(group.size(), "member") + ".";
+    terminal.note(extent + " " + standing(group));
     return Exit.yesIf(group.group() != null);
   }
 }

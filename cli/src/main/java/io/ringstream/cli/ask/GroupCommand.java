@@ -21,20 +21,23 @@ public final class GroupCommand extends Question {
   int ask(Ringstream cluster) {
     if (entities.size() == 1) {
       Answer.Group one = cluster.group(entities.getFirst());
-      return report(one, List.of(new Answer.Entity(entities.getFirst(), one.group(), one.size())));
+      return report(
+          cluster, one, List.of(new Answer.Entity(entities.getFirst(), one.group(), one.size())));
     }
     Answer.Lookup many = cluster.lookup(entities);
-    return report(many, many.entities());
+    return report(cluster, many, many.entities());
   }
 
-  private int report(Answer answer, List<Answer.Entity> found) {
-    show(answer, terminal -> found.forEach(entity -> terminal.print(describe(entity))));
+  private int report(Ringstream cluster, Answer answer, List<Answer.Entity> found) {
+    show(
+        answer,
+        terminal -> found.forEach(entity -> terminal.print(describe(cluster, answer, entity))));
     return Exit.yesIf(found.stream().allMatch(entity -> entity.group() != null));
   }
 
-  private static String describe(Answer.Entity found) {
+  private static String describe(Ringstream cluster, Answer answer, Answer.Entity found) {
     return found.group() == null
-        ? UNKNOWN + found.entity() + "."
+        ? unknown(cluster, answer, found.entity())
         : "%s is in group %s, of %s."
             .formatted(found.entity(), found.group(), Spelling.count(found.size(), "entity"));
   }

@@ -37,7 +37,7 @@ public final class MembersCommand extends Question {
       shown += list(page);
     }
     if (!remote.wantsJson()) {
-      remote.terminal().note(extent(page, shown) + " " + standing(page));
+      remote.terminal().note(extent(cluster, page, shown) + " " + standing(page));
     }
     return Exit.yesIf(page.group() != null);
   }
@@ -47,9 +47,9 @@ public final class MembersCommand extends Question {
     return page.members().size();
   }
 
-  private String extent(Answer.Members last, long shown) {
+  private String extent(Ringstream cluster, Answer.Members last, long shown) {
     if (last.group() == null) {
-      return UNKNOWN + entity + ".";
+      return unknown(cluster, last, entity);
     }
     String size = Spelling.count(last.size(), "member");
     return last.next() == null

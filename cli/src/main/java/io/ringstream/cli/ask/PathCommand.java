@@ -30,13 +30,13 @@ public final class PathCommand extends Question {
   @Override
   int ask(Ringstream cluster) {
     Answer.Chain chain = cluster.path(a, b, limit);
-    show(chain, terminal -> draw(chain, terminal));
+    show(chain, terminal -> draw(cluster, chain, terminal));
     return Exit.yesIf(chain.connected());
   }
 
-  private void draw(Answer.Chain chain, Terminal terminal) {
+  private void draw(Ringstream cluster, Answer.Chain chain, Terminal terminal) {
     if (!chain.connected()) {
-      terminal.print("Not connected.");
+      printApart(cluster, chain, chain.unknown(), terminal);
       return;
     }
     String here = a;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares answers with the true graph. They must come in the order of their watermarks. */
@@ -41,6 +42,7 @@ final class Examiner {
     }
     verdict.countAnswer();
     expect(claim, "mutes", claim.answer().mutes().stream().sorted().toList(), graph.mutes());
+    examineUnknown(claim);
     switch (claim.answer()) {
       case Answer.Connected answer -> examineConnected(claim, answer.connected());
       case Answer.Group answer -> examineGroup(claim, answer.group(), answer.size());
@@ -49,6 +51,26 @@ final class Examiner {
       case Answer.Chain answer -> examinePath(claim, answer);
       default -> throw new IllegalArgumentException("No recorder asks for that: " + claim);
     }
+  }
+
+  private void examineUnknown(Claim claim) {
+    int a = claim.question().a();
+    int b = claim.question().b();
+    switch (claim.answer()) {
+      case Answer.Connected answer -> expect(claim, "unknown", answer.unknown(), unknownOf(a, b));
+      case Answer.Chain answer -> expect(claim, "unknown", answer.unknown(), unknownOf(a, b));
+      case Answer.Group answer -> expect(claim, "unknown", answer.unknown(), unknownOf(a));
+      case Answer.Members answer -> expect(claim, "unknown", answer.unknown(), unknownOf(a));
+      default -> {}
+    }
+  }
+
+  private List<String> unknownOf(int... entities) {
+    return IntStream.of(entities)
+        .distinct()
+        .filter(entity -> groups.root(entity) == Groups.UNKNOWN)
+        .mapToObj(workload::name)
+        .toList();
   }
 
   private void examineConnected(Claim claim, boolean connected) {

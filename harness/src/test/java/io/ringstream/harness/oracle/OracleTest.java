@@ -71,7 +71,9 @@ class OracleTest {
         yes ->
             new Story()
                 .acknowledged(0, 1)
-                .answered(about(CONNECTED, 0, 3, 0), new Answer.Connected(1, false, NO_MUTES, yes))
+                .answered(
+                    about(CONNECTED, 0, 3, 0),
+                    new Answer.Connected(1, false, NO_MUTES, yes, List.of(LINKS.name(3))))
                 .acknowledged(1, 2);
     assertCaught(EXACT_ANSWERS, story, false, true);
   }
@@ -81,8 +83,21 @@ class OracleTest {
     Function<Boolean, Story> story =
         yes ->
             saved()
-                .answered(about(CONNECTED, 8, 8, 0), new Answer.Connected(2, false, NO_MUTES, yes));
+                .answered(
+                    about(CONNECTED, 8, 8, 0),
+                    new Answer.Connected(2, false, NO_MUTES, yes, List.of(LINKS.name(8))));
     assertCaught(EXACT_ANSWERS, story, false, true);
+  }
+
+  @Test
+  void catchesAnUnknownEntityThatIsNotReported() {
+    Function<List<String>, Story> story =
+        unknown ->
+            saved()
+                .answered(
+                    about(CONNECTED, 0, 8, 0),
+                    new Answer.Connected(2, false, NO_MUTES, false, unknown));
+    assertCaught(EXACT_ANSWERS, story, List.of(LINKS.name(8)), List.of());
   }
 
   @Test
@@ -338,15 +353,15 @@ class OracleTest {
   }
 
   private static Answer group(long at, String id, long size) {
-    return new Answer.Group(at, false, NO_MUTES, id, size);
+    return new Answer.Group(at, false, NO_MUTES, id, size, List.of());
   }
 
   private static Answer page(long at, String next, int... members) {
     List<String> names = Arrays.stream(members).mapToObj(LINKS::name).toList();
-    return new Answer.Members(at, false, NO_MUTES, "g", 4, names, next);
+    return new Answer.Members(at, false, NO_MUTES, "g", 4, names, next, List.of());
   }
 
   private static Answer path(long at, boolean truncated, Link... links) {
-    return new Answer.Chain(at, false, NO_MUTES, true, List.of(links), truncated);
+    return new Answer.Chain(at, false, NO_MUTES, true, List.of(links), truncated, List.of());
   }
 }

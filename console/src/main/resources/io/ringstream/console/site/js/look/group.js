@@ -8,6 +8,7 @@ import { answered } from "./answered.js";
 import { drawTree } from "./drawing.js";
 import { linksPanel } from "./links.js";
 import { neighbours, surroundings } from "./surroundings.js";
+import { unknownPanel } from "./unknown.js";
 
 const TREE_PAGES = 3;
 const TREE_PAGE_MEMBERS = 2000;
@@ -16,7 +17,7 @@ const PAGE_MEMBERS = 100;
 export function group(subject, freshness, signal) {
   return answered("Group", async () => {
     const found = await tree(subject, freshness);
-    if (found.group === null) return unknown(subject, found);
+    if (found.group === null) return unknownPanel([subject], found, (_, meant) => lookAt(meant));
     const approach = found.next && (await wayInto(found.links, subject, freshness));
     const places = surroundings([...found.links, ...(approach?.links ?? [])], subject);
     const near = places.slice(1).map((place) => place.link);
@@ -74,21 +75,6 @@ function caption({ size }, near, approach) {
       : `The ${all}.`,
     " More links may be stored.",
     approach && ` Some are from watermark ${number(approach.watermark)}.`,
-  );
-}
-
-function unknown(subject, found) {
-  const muted =
-    found.mutes.length > 0 && ` Links muted by ${found.mutes.join(", ")} are no part of it.`;
-  return panel(
-    "Unknown entity",
-    stamp(found),
-    note(
-      "No link in the graph names ",
-      name(subject),
-      ". Names are compared byte for byte.",
-      muted,
-    ),
   );
 }
 

@@ -1,4 +1,5 @@
 // Whether two entities are connected, and the evidence.
+import { lookAt } from "../address.js";
 import { ask } from "../api.js";
 import { el } from "../dom.js";
 import { entity, figure, name, note, panel, stamp } from "../parts.js";
@@ -6,12 +7,17 @@ import { count, quote } from "../text.js";
 import { answered } from "./answered.js";
 import { drawChain } from "./drawing.js";
 import { linksPanel, orderLink } from "./links.js";
+import { unknownPanel } from "./unknown.js";
 
 const MOST_LINKS = 200;
 
 export function pair(a, b, freshness, signal) {
   return answered("Path", async () => {
     const chain = await ask("path", { a, b, limit: MOST_LINKS, ...freshness });
+    if (chain.unknown.length > 0) {
+      const instead = (typed, meant) => lookAt(a === typed ? meant : a, b === typed ? meant : b);
+      return unknownPanel(chain.unknown, chain, instead);
+    }
     if (!chain.connected) return apart(a, b, chain, freshness);
     if (a === b)
       return panel("Connected", stamp(chain), note("These are one and the same entity."));

@@ -1,0 +1,39 @@
+// A name that is no entity, and the entities that it may have meant.
+import { call } from "../api.js";
+import { el } from "../dom.js";
+import { name, note, panel, stamp } from "../parts.js";
+
+const PREFIXES = ["", "host:", "domain:", "account:"];
+
+/** `instead(subject, meant)` is the address of the same question with one name replaced. */
+export async function unknownPanel(subjects, answer, instead) {
+  const muted =
+    answer.mutes.length > 0 && ` Links muted by ${answer.mutes.join(", ")} are no part of it.`;
+  const explain = async (subject) => {
+    const offers = (await suggestions(subject)).map((meant) => [
+      " Did you mean ",
+      el("a.entity.suggestion", { href: instead(subject, meant) }, name(meant)),
+      "?",
+    ]);
+    return note("No link in the graph names ", name(subject), ".", muted, ...offers.flat());
+  };
+  return panel(
+    subjects.length > 1 ? "Unknown entities" : "Unknown entity",
+    stamp(answer),
+    ...(await Promise.all(subjects.map(explain))),
+    note("Names are compared byte for byte, and most begin with host:, domain: or account:."),
+  );
+}
+
+async function suggestions(subject) {
+  const spellings = [subject, subject.toLowerCase()].flatMap((text) =>
+    PREFIXES.map((prefix) => prefix + text),
+  );
+  const entities = [...new Set(spellings)].filter((spelling) => spelling !== subject);
+  try {
+    const found = await call("POST", "lookup?allow_stale=true", { entities }, 1);
+    return found.entities.filter((each) => each.group !== null).map((each) => each.entity);
+  } catch {
+    return []; // The answer stands without a suggestion.
+  }
+}
