@@ -1694,7 +1694,7 @@ components:
         generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
     Node:
       type: object
-      required: [id, url, up, caught_up, control, disk_fill]
+      required: [id, url, up, caught_up, control, disk_fill, slow, slow_cause, delays]
       properties:
         id: {type: integer}
         url: {type: string}
@@ -1704,6 +1704,23 @@ components:
           description: All its copies are complete, may vote, and hold nothing that a purged cut dropped.
         control: {type: boolean}
         disk_fill: {type: number}
+        slow:
+          type: boolean
+          description: >-
+            The cluster keeps work away from it, because it lags behind the others. It still serves
+            requests, but every reply has the header "Ringstream-Slow: true", and clients should
+            prefer another node.
+        slow_cause:
+          type: [string, "null"]
+          description: One of cpu, disk and network while it is slow.
+        delays:
+          type: object
+          description: What its probes measured in the last five seconds. Zeros if it is down.
+          required: [cpu_ms, disk_ms, network_ms]
+          properties:
+            cpu_ms: {type: integer, description: How long in each second its machine kept it from running.}
+            disk_ms: {type: integer, description: How long a small write and its sync took.}
+            network_ms: {type: integer, description: How long a round trip to another node took.}
     Shard:
       type: object
       required: [id, members, leader, copies]

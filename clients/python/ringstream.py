@@ -210,6 +210,8 @@ class _Nodes:
         try:
             connection.request(method, url.path.rstrip("/") + target, body, headers | self._headers)
             response = connection.getresponse()
+            if response.getheader("Ringstream-Slow"):
+                self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
             seconds = response.getheader("Retry-After", "")
             return response.status, int(seconds) if seconds.isdecimal() else 0, _decode(response)
         except ssl.SSLCertVerificationError:

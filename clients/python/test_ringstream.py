@@ -32,6 +32,8 @@ class Relay(http.server.BaseHTTPRequestHandler):
         self.server.seen.append((self.path, reply.status))
         if [status for _, status in self.server.seen].count(200) > self.server.replies_to_lose:
             self.send_response(reply.status)
+            if getattr(self.server, "slow", False):
+                self.send_header("Ringstream-Slow", "true")
             self.end_headers()
             self.wfile.write(text)
 
@@ -99,6 +101,16 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual([status for _, status in relay.seen].count(200), 3)
         self.assertEqual(self.client.summary()["links"], before + 1)
+
+    def test_a_node_that_says_it_is_slow_is_avoided(self):
+        relay = self.relay()
+        relay.slow = True
+        client = Client([f"http://127.0.0.1:{relay.server_port}", NODE])
+
+        for _ in range(6):
+            client.summary()
+
+        self.assertEqual(len(relay.seen), 1)
 
     def test_a_forked_process_is_a_producer_of_its_own(self):
         before = self.client.summary()["links"]

@@ -35,6 +35,16 @@ tests:
             exp_annotations: {summary: "A member is down."}
   - interval: 1m
     input_series:
+      - {series: 'ringstream_slow{job="ringstream",instance="a",node="3",resource="disk"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: RingstreamNodeSlow}
+      - eval_time: 9m
+        alertname: RingstreamNodeSlow
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, node: "3", resource: disk, severity: warning}
+            exp_annotations: {summary: "Node 3 is slow because of its disk."}
+  - interval: 1m
+    input_series:
       - {series: 'ringstream_peer_detours_total{job="ringstream",instance="a"}', values: '0x5 600+600x30'}
     alert_rule_test:
       - {eval_time: 14m, alertname: RingstreamLinkBroken}

@@ -18,6 +18,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A member is down."}
+      - alert: RingstreamNodeSlow
+        expr: ringstream_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} is slow because of its {{ $labels.resource }}."}
       - alert: RingstreamLinkBroken
         expr: rate(ringstream_peer_detours_total[5m]) > 0
         for: 10m

@@ -1,10 +1,11 @@
 /*
  * Preloaded into the nodes of the fault tests, so that the product needs no switches for them. It
- * acts only in a process whose working folder is named node-N, and there it does three things:
+ * acts only in a process whose working folder is named node-N, and there it does four things:
  *
  *  - A connection to port P goes to port P + 20 * (N + 1) instead, where Network.java listens.
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
+ *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
  *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
  *      W inode size-before offset length    B inode thread (a sync begins)    E inode thread (ends)
  */
@@ -22,6 +23,7 @@
 #include <unistd.h>
 
 #define PORTS_PER_NODE 20
+#define SLOW_SYNC_MICROS 450000
 #define REAL(name) \
   static __typeof__(name) *real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
@@ -96,6 +98,7 @@ static int sync_with(int (*real)(int), int fd) {
     return -1;
   }
   NOTE("B %lu %d\n", file.st_ino, gettid());
+  if (access("slow-sync", F_OK) == 0) usleep(SLOW_SYNC_MICROS);
   int result = real(fd);
   if (result == 0) NOTE("E %lu %d\n", file.st_ino, gettid());
   return result;

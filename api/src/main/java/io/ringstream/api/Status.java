@@ -26,9 +26,37 @@ public record Status(
     List<Shard> shards,
     List<Generation> generations) {
 
-  /** A member. {@code caughtUp} means that all its copies are complete and may vote. */
+  /** A node sets this header on every reply while it is {@linkplain Node#slow slow}. */
+  public static final String SLOW_HEADER = "Ringstream-Slow";
+
+  /**
+   * A member.
+   *
+   * @param caughtUp all its copies are complete and may vote
+   * @param slow the cluster keeps work away from it, because it lags behind the others
+   * @param slowCause "cpu", "disk" or "network" if it is slow, and otherwise {@code null}
+   */
   public record Node(
-      int id, String url, boolean up, boolean caughtUp, boolean control, double diskFill) {}
+      int id,
+      String url,
+      boolean up,
+      boolean caughtUp,
+      boolean control,
+      double diskFill,
+      boolean slow,
+      @Nullable String slowCause,
+      Delays delays) {}
+
+  /**
+   * What a node's probes have measured lately.
+   *
+   * @param cpuMs for how long in each second its machine kept it from running
+   * @param diskMs how long a small write and its sync took
+   * @param networkMs how long a round trip to another node took
+   */
+  public record Delays(int cpuMs, int diskMs, int networkMs) {
+    public static final Delays NONE = new Delays(0, 0, 0);
+  }
 
   /** {@code copies} counts the members that are up and complete. */
   public record Shard(int id, List<Integer> members, @Nullable Integer leader, int copies) {}

@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Whose turn it is. Nodes take turns, except those that lately gave no reply. */
+/**
+ * Whose turn it is. Nodes take turns, except those that lately gave no reply or said that they are
+ * slow.
+ */
 final class Rotation {
   /** Long beside the wait for a reply, so that a paused node costs a caller little. */
   static final Duration SHUNNED_FOR = Duration.ofSeconds(30);
@@ -37,14 +40,14 @@ final class Rotation {
       }
       if (nowNanos - untilNanos >= 0) {
         // One request finds out whether it is back, while the others go on avoiding it.
-        silent(url, nowNanos);
+        shun(url, nowNanos);
         return url;
       }
     }
     return advance();
   }
 
-  synchronized void silent(URI url, long nowNanos) {
+  synchronized void shun(URI url, long nowNanos) {
     shunnedUntilNanos.put(url, nowNanos + SHUNNED_FOR.toNanos());
   }
 

@@ -6,6 +6,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -131,12 +132,15 @@ final class Transport implements AutoCloseable {
     try {
       HttpResponse<byte[]> reply = exchange(request.to(node));
       rotation.replied(node);
+      if (reply.headers().firstValue(Status.SLOW_HEADER).isPresent()) {
+        rotation.shun(node, System.nanoTime());
+      }
       return reply.statusCode() / 100 == 2
           ? new Outcome.Served<>(Json.MAPPER.readValue(reply.body(), type))
           : new Outcome.Refused<>(
               Problems.read(reply.statusCode(), reply.body()), retryAfter(reply));
     } catch (IOException | ExecutionException | TimeoutException silence) {
-      rotation.silent(node, System.nanoTime());
+      rotation.shun(node, System.nanoTime());
       if (isUntrusted(silence)) {
         rotation.untrusted(node);
       }

@@ -87,11 +87,25 @@ class RingstreamTest {
   }
 
   @Test
+  void nodeThatSaysItIsSlowIsBelievedAndThenAvoided() throws IOException {
+    var marked = new Reply(200, Map.of("Ringstream-Slow", "true"), AT_7.body());
+    try (var slow = new FakeNode(_ -> marked);
+        var well = new FakeNode(_ -> AT_7);
+        var cluster = Ringstream.connect(List.of(slow.url(), well.url()))) {
+      for (int question = 0; question < 6; question++) {
+        assertThat(cluster.summary().watermark()).isEqualTo(7);
+      }
+      assertThat(slow.heard).hasSize(1);
+      assertThat(well.heard).hasSize(5);
+    }
+  }
+
+  @Test
   void shunnedNodeGetsOneChanceWhenItsTimeIsUp() {
     var dead = URI.create("http://dead");
     var well = URI.create("http://well");
     var rotation = new Rotation(List.of(dead, well));
-    rotation.silent(dead, 0);
+    rotation.shun(dead, 0);
     long later = Rotation.SHUNNED_FOR.toNanos();
     assertThat(
             List.of(

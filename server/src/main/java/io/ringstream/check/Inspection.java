@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One pass over a node's folder.
  *
  * <pre>
- * identity, plan, lock
+ * identity, plan, lock, probe
  * control/log/…                      a Raft log, its vote and its snapshot; the audit log is in these
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * stages/G-S.journal                 stage S of generation G

@@ -162,6 +162,14 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void handOver(List<Integer> successors) {
+    if (isLeader()) {
+      steering.leave(
+          successors.stream().filter(members()::contains).toList(), endpoint.loop().nowMillis());
+    }
+  }
+
+  @Override
   public CompletableFuture<Request.Done> erase() {
     var erased = new CompletableFuture<Request.Done>();
     long through = machine.lastDataIndex();

@@ -31,6 +31,9 @@ public interface ReplicatedLog<R> {
   /** Has the leader move towards these members, and towards being led by the first of them. */
   void steer(List<Integer> wanted, boolean firstIsReady);
 
+  /** Has the leader pass its lead to one of those members. Repeated calls try each in turn. */
+  default void handOver(List<Integer> successors) {}
+
   /** Completes when no entry that this member has applied by now is left in its log files. */
   CompletableFuture<Request.Done> erase();
 

@@ -60,15 +60,20 @@ final class Steering {
     if (staying.isEmpty()) {
       changeTo(Stream.concat(members.stream(), wanted.stream()).toList());
     } else if (!wanted.contains(self)) {
-      if (sinceHandOver >= LEAVE_EVERY_MILLIS) {
-        handOver(staying.get((int) (calls % staying.size())), nowMillis);
-      }
+      leave(staying, nowMillis);
     } else if (!members.equals(Set.copyOf(wanted))) {
       changeTo(wanted);
     } else if (firstIsReady
         && wanted.getFirst() != self
         && sinceHandOver >= HAND_OVER_EVERY_MILLIS) {
       handOver(wanted.getFirst(), nowMillis);
+    }
+  }
+
+  /** Hands the lead to the next of those members, if there is one and a try is due. */
+  void leave(List<Integer> successors, long nowMillis) {
+    if (!busy && !successors.isEmpty() && nowMillis - lastHandOverMillis >= LEAVE_EVERY_MILLIS) {
+      handOver(successors.get((int) (calls % successors.size())), nowMillis);
     }
   }
 

@@ -173,6 +173,10 @@ public final class ControlSeat {
     } else if (plan.control().holders().contains(config.id())) {
       seat.take(plan.control().members());
       seat.taken().ifPresent(taken -> taken.log().steer(plan.control().target(), false));
+      if (plan.isSlow(config.id())) {
+        seat.taken()
+            .ifPresent(taken -> taken.log().handOver(briefing.fitToLead(Plan.CONTROL_GROUP)));
+      }
     } else {
       seat.leave();
     }

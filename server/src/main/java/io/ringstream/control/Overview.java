@@ -9,6 +9,7 @@ import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,6 +55,7 @@ record Overview(
                 ringWarnings(generations.getFirst()),
                 policyWarnings(),
                 nodeWarnings(nodes),
+                slowWarnings(),
                 shardWarnings(shards),
                 watchWarnings)
             .flatMap(List::stream)
@@ -81,7 +83,14 @@ record Overview(
         roster.isUp(id),
         caughtUp,
         plan.control().target().contains(id),
-        roster.lastVitals(id).map(vitals -> vitals.disk().fill()).orElse(0.0));
+        roster.lastVitals(id).map(vitals -> vitals.disk().fill()).orElse(0.0),
+        plan.isSlow(id),
+        plan.slow().stream()
+            .filter(slow -> slow.node() == id)
+            .map(slow -> slow.cause().name().toLowerCase(Locale.ROOT))
+            .findFirst()
+            .orElse(null),
+        roster.vitals(id).map(Vitals::delays).orElse(Status.Delays.NONE));
   }
 
   private Status.Shard shard(int shard) {
@@ -215,6 +224,13 @@ record Overview(
       }
     }
     return warnings;
+  }
+
+  private List<String> slowWarnings() {
+    return state.plan().slow().stream()
+        .filter(slow -> !roster.isDown(slow.node()))
+        .map(slow -> SlowNodes.describe(state.plan(), roster, slow))
+        .toList();
   }
 
   private List<String> shardWarnings(List<Status.Shard> shards) {

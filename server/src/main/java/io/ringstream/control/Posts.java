@@ -27,6 +27,7 @@ final class Posts {
     Collection<Integer> standbys = Rooms.of(plan).standbys().values();
     Comparator<Integer> preference =
         Comparator.<Integer, Boolean>comparing(roster::isSuspect)
+            .thenComparing(plan::isSlow)
             .thenComparing(
                 node -> !holders.contains(node) || !roster.standsBy(node, generation.id(), stage))
             .thenComparing(node -> old == null || node != old.host())

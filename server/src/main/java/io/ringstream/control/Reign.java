@@ -71,6 +71,7 @@ final class Reign implements Rounds.Listener {
   private final OrderSteward orders;
   private final MemberSteward members;
   private final WatchCoordinator watches;
+  private final SlowNodes slowNodes;
   private final long[] reached;
   private final long[] stampedThrough;
   private final int[] leaders;
@@ -105,6 +106,7 @@ final class Reign implements Rounds.Listener {
     this.copies = new CopySteward(roster, config.replaceAfter());
     this.orders = new OrderSteward(roster, watch);
     this.members = new MemberSteward(roster);
+    this.slowNodes = new SlowNodes(roster, loop::nowMillis);
     this.reached = new long[shards];
     this.stampedThrough = new long[shards];
     this.leaders = new int[shards];
@@ -296,6 +298,7 @@ final class Reign implements Rounds.Listener {
     if (loop.nowMillis() >= nextTendMillis) {
       nextTendMillis = loop.nowMillis() + TEND_EVERY_MILLIS;
       orders.tend(draft, scope -> watches.maySwitch(draft, scope));
+      slowNodes.tend(draft);
       ring.tend(draft);
       copies.tend(draft);
       ready =

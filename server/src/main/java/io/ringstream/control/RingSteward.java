@@ -9,6 +9,7 @@ import io.ringstream.plan.Post;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,8 @@ final class RingSteward {
         }
       } else if (!generation.posts().stream().allMatch(post -> isManned(plan, post))) {
         layOut(draft, generation, draft.checkpoint(generation), "a stage has lost its host");
+      } else if (canLeaveSlowHost(plan, generation)) {
+        layOut(draft, generation, draft.checkpoint(generation), "a stage's host is slow");
       } else if (generation.isFull()
           && roster.hasHeardFromAll(plan)
           && roster.room(plan) > generation.fullAt()) {
@@ -111,6 +114,7 @@ final class RingSteward {
       var posts = new ArrayList<>(next.posts());
       if (stage < posts.size()
           && isManned(draft.plan(), posts.get(stage))
+          && !draft.plan().isSlow(posts.get(stage).host())
           && !roster.isSuspect(posts.get(stage).host())) {
         continue;
       }
@@ -136,6 +140,13 @@ final class RingSteward {
     draft.revise(draft.plan().with(next));
     draft.save(next, base);
     return true;
+  }
+
+  private boolean canLeaveSlowHost(Plan plan, Generation generation) {
+    return IntStream.range(0, generation.posts().size())
+        .filter(stage -> plan.isSlow(generation.posts().get(stage).host()))
+        .mapToObj(stage -> Posts.host(plan, roster, generation, stage))
+        .anyMatch(next -> next.filter(post -> !plan.isSlow(post.host())).isPresent());
   }
 
   private boolean isManned(Plan plan, Post post) {

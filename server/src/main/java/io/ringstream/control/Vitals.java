@@ -1,5 +1,6 @@
 package io.ringstream.control;
 
+import io.ringstream.api.Status;
 import io.ringstream.forest.Extent;
 import io.ringstream.plan.LayoutId;
 import java.util.List;
@@ -20,7 +21,8 @@ public record Vitals(
     int stageCapacity,
     int purgedThrough,
     List<Copy> copies,
-    List<Kept> journals) {
+    List<Kept> journals,
+    Status.Delays delays) {
 
   /** {@code full} comes while there is still room for a cut to run. */
   public record Disk(double fill, boolean full) {}

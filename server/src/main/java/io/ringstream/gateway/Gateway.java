@@ -143,6 +143,7 @@ public final class Gateway implements AutoCloseable {
   private void begin(HttpServerRequest request) {
     Connection connection = connections.find(request.connection());
     if (connection != null) {
+      watching.warnIfSlow(request);
       Exchange exchange = new Exchange(request, connection, limits, watching);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)

@@ -51,11 +51,7 @@ final class Watching {
     }
     switch (request.path()) {
       case "/healthz" -> exchange.replyAtOnce(YES);
-      case "/readyz" ->
-          exchange.replyAtOnce(
-              cluster.isReady()
-                  ? YES
-                  : Reply.problem(Refusal.unavailable("This node is not ready: see its status.")));
+      case "/readyz" -> exchange.replyAtOnce(readiness());
       case null, default -> {
         return false;
       }
@@ -85,6 +81,23 @@ final class Watching {
 
   void refused(Code code) {
     counters.add(Metric.REFUSALS_TOTAL, 1, code);
+  }
+
+  /** Tells the client, in the reply to come, if it would be better served by another node. */
+  void warnIfSlow(HttpServerRequest request) {
+    if (cluster.isSlow()) {
+      request.response().putHeader(Status.SLOW_HEADER, "true");
+    }
+  }
+
+  private Reply readiness() {
+    if (cluster.isSlow()) {
+      return Reply.problem(
+          Refusal.unavailable("This node is slow, so use another: see its status."));
+    }
+    return cluster.isReady()
+        ? YES
+        : Reply.problem(Refusal.unavailable("This node is not ready: see its status."));
   }
 
   private Reply page(Status status, Optional<List<Order>> cuts) {

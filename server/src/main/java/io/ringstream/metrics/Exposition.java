@@ -16,8 +16,8 @@ final class Exposition {
     put(metric, Long.toString(value), labels);
   }
 
-  void putReal(Metric metric, double value) {
-    put(metric, Double.isInfinite(value) ? "+Inf" : Double.toString(value), new Object[0]);
+  void putReal(Metric metric, double value, Object... labels) {
+    put(metric, Double.isInfinite(value) ? "+Inf" : Double.toString(value), labels);
   }
 
   void put(Metric metric, boolean value, Object... labels) {

@@ -18,6 +18,13 @@ public enum Metric {
   IN_TOUCH("1 if this node hears from control. If not, it leaves out all metrics below."),
   DISK_FILL_RATIO("The share of this node's disk, or of its disk-limit, that is used."),
   DISK_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),
+  PROBE_DELAY_SECONDS(
+      "How long this node waits for a sync, for a round trip, and each second for the CPU.",
+      "resource"),
+  SLOW(
+      "1 if work is kept away from this node because it lags in that resource.",
+      "node",
+      "resource"),
   CLUSTER_WHOLE("1 if every member is up and everything has all its copies."),
   CLUSTER_NODES("The members that are up, and that are down.", "state"),
   CLUSTER_WATERMARK("The newest watermark."),

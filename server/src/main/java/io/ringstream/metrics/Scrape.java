@@ -24,7 +24,7 @@ public final class Scrape {
     counters.writeTo(page);
     page.put(Metric.IN_TOUCH, status.controlLeader() != null);
     if (status.controlLeader() != null) {
-      putDisk(page, status, nowSeconds);
+      putOwn(page, status, nowSeconds);
       putCluster(page, status);
       putRing(page, status, nowSeconds);
       cuts.ifPresent(all -> putCuts(page, all));
@@ -32,14 +32,22 @@ public final class Scrape {
     return page.text();
   }
 
-  private void putDisk(Exposition page, Status status, long nowSeconds) {
+  private void putOwn(Exposition page, Status status, long nowSeconds) {
     for (Status.Node node : status.nodes()) {
       if (node.id() == status.node()) {
         page.putReal(Metric.DISK_FILL_RATIO, node.diskFill());
         page.putReal(
             Metric.DISK_UNTIL_FULL_SECONDS, disk.secondsUntilFull(nowSeconds, node.diskFill()));
+        putProbe(page, node, "cpu", node.delays().cpuMs());
+        putProbe(page, node, "disk", node.delays().diskMs());
+        putProbe(page, node, "network", node.delays().networkMs());
       }
     }
+  }
+
+  private static void putProbe(Exposition page, Status.Node node, String resource, int millis) {
+    page.putReal(Metric.PROBE_DELAY_SECONDS, millis / 1e3, resource);
+    page.put(Metric.SLOW, resource.equals(node.slowCause()), node.id(), resource);
   }
 
   private static void putCluster(Exposition page, Status status) {

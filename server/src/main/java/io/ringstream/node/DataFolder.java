@@ -11,6 +11,7 @@ import io.ringstream.net.Loop;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -69,6 +70,17 @@ final class DataFolder {
 
   Vitals.Disk disk() {
     return disk;
+  }
+
+  /** Overwrites one byte of a file that holds no data, and syncs it. Blocks. */
+  void syncProbe() {
+    Path file = config.data().resolve("probe");
+    try (var probe = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      probe.write(ByteBuffer.allocate(1));
+      probe.force(true);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void claim(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package io.ringstream.node;
 
 import com.github.luben.zstd.util.Native;
+import com.sun.management.OperatingSystemMXBean;
 import io.ringstream.config.ConfigFile;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
@@ -14,9 +15,12 @@ import io.ringstream.net.TcpPeers;
 import io.ringstream.net.ThreadLoop;
 import io.ringstream.net.Tls;
 import io.ringstream.net.Watchdog;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** The node's process. Its one argument is the configuration file. */
@@ -59,11 +63,21 @@ public final class Main {
             InstantSource.system(),
             folder::disk,
             new HttpWebhookSender(),
+            machine(folder),
             peers.counters(),
             Stage.capacityOf(config.budget().stageBytes()));
     Gateway.start(config, tls, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
+  }
+
+  private static Probes.Machine machine(DataFolder folder) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    var syncs = new ThreadLoop("disk-probe");
+    return new Probes.Machine(
+        new ThreadLoop("probes"),
+        () -> TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()),
+        () -> CompletableFuture.runAsync(folder::syncProbe, syncs));
   }
 
   /** Without it a node would seem well, until the first batch that is worth compressing. */

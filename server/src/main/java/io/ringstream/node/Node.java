@@ -52,6 +52,7 @@ public final class Node implements Cluster {
   private final Inquiry inquiry;
   private final OrderDesk desk;
   private final TokenDesk tokens;
+  private final Probes probes;
   private String lastAdvice = "";
 
   public Node(NodeConfig config, Surroundings world) {
@@ -91,6 +92,7 @@ public final class Node implements Cluster {
     new PolicyRunner(loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
     briefing.watch(loops.main(), this::advise);
     this.tokens = new TokenDesk(config, loops.main(), briefing, control, world.calendar());
+    this.probes = new Probes(world.machine(), world.peers(), briefing);
     control.startHeartbeats(this::vitals);
   }
 
@@ -168,6 +170,12 @@ public final class Node implements Cluster {
     return control.isInTouch() && briefing.ready().contains(config.id());
   }
 
+  @Override
+  public boolean isSlow() {
+    Plan plan = briefing.latest();
+    return plan != null && plan.isSlow(config.id());
+  }
+
   private <T> T asMember(T service) {
     Plan plan = briefing.latest();
     if (plan != null && plan.member(config.id()).isEmpty()) {
@@ -203,6 +211,7 @@ public final class Node implements Cluster {
         world.stageCapacity(),
         purgedThrough,
         copies,
-        ring.vitals());
+        ring.vitals(),
+        probes.delays());
   }
 }

@@ -24,5 +24,6 @@ public record Surroundings(
     InstantSource calendar,
     Supplier<Vitals.Disk> disk,
     WebhookSender webhooks,
+    Probes.Machine machine,
     Counters counters,
     int stageCapacity) {}

@@ -73,6 +73,14 @@ public final class Briefing {
     return ready;
   }
 
+  /** The members of that group that should be given its lead: those that are ready and not slow. */
+  public List<Integer> fitToLead(int group) {
+    Plan known = plan();
+    return known.placement(group).target().stream()
+        .filter(node -> ready.contains(node) && !known.isSlow(node))
+        .toList();
+  }
+
   /**
    * Gives {@code listener} the plan, on {@code loop}: now if there is one, and after each change.
    */

@@ -44,10 +44,12 @@ final class Sources {
    */
   Source choose(int shard, int leader, long from, long to) {
     Plan plan = briefing.plan();
-    List<Integer> copies = inOrderOfHope(plan.placement(shard).holders(), leader);
+    List<Integer> copies = plan.slowLast(inOrderOfHope(plan.placement(shard).holders(), leader));
     List<Integer> idle =
         copies.stream()
-            .filter(node -> briefing.ready().contains(node) && !isAtAnEnd(plan, node))
+            .filter(
+                node ->
+                    briefing.ready().contains(node) && !isAtAnEnd(plan, node) && !plan.isSlow(node))
             .toList();
     if (to - from < BACKLOG_LINKS
         || refusals[shard] > 0

@@ -49,6 +49,9 @@ public interface Cluster {
   /** Whether this node is a member, hears from control, and has caught up. It asks nobody. */
   boolean isReady();
 
+  /** Whether this node lags behind the others, so that clients should prefer them. */
+  boolean isSlow();
+
   /** Saves links. */
   interface Links {
     /** Completes with the batch's watermark once it is acknowledged. */

@@ -144,10 +144,7 @@ public final class Shards {
         .taken()
         .ifPresent(
             taken -> {
-              taken
-                  .log()
-                  .steer(
-                      placement.target(), briefing.ready().contains(placement.target().getFirst()));
+              steer(shard, placement, taken.log());
               if (copy.caredFor != taken) {
                 copy.caredFor = taken;
                 new Caretaker(
@@ -155,6 +152,15 @@ public final class Shards {
               }
             });
     intake(shard, copy).ifPresent(Intake::tick);
+  }
+
+  /** The first member of a placement leads if it is fit to, and a slow node leads nothing. */
+  private void steer(int shard, Placement placement, ReplicatedLog<?> log) {
+    List<Integer> fit = briefing.fitToLead(shard);
+    log.steer(placement.target(), fit.contains(placement.target().getFirst()));
+    if (briefing.plan().isSlow(config.id())) {
+      log.handOver(fit);
+    }
   }
 
   /** Begins or ends the intake, as the log's leadership comes and goes. */

@@ -42,7 +42,17 @@ class OverviewTest {
 
   @Test
   void oneHeartbeatTellsHowFullTheRingIs() {
-    roster.heard(0, new Vitals(1, 1, new Vitals.Disk(0, false), CAPACITY, 0, List.of(), List.of()));
+    roster.heard(
+        0,
+        new Vitals(
+            1,
+            1,
+            new Vitals.Disk(0, false),
+            CAPACITY,
+            0,
+            List.of(),
+            List.of(),
+            Status.Delays.NONE));
 
     assertThat(fill()).isEqualTo(0.4);
   }
@@ -133,7 +143,8 @@ class OverviewTest {
         founded().groups().stream()
             .map(group -> new Vitals.Copy(group, true, true, Set.of(0)))
             .toList(),
-        List.of(new Vitals.Kept(founded().serving().layoutId(), 0, Long.MAX_VALUE, false)));
+        List.of(new Vitals.Kept(founded().serving().layoutId(), 0, Long.MAX_VALUE, false)),
+        Status.Delays.NONE);
   }
 
   private static Directive cut(int number, boolean purged) {

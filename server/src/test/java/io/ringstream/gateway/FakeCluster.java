@@ -58,6 +58,8 @@ final class FakeCluster
   /** Whether it then still knows them well enough to tell of its health. */
   volatile boolean remembersTokens;
 
+  volatile boolean slow;
+
   final List<Batch> batches = new CopyOnWriteArrayList<>();
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
@@ -92,7 +94,9 @@ final class FakeCluster
   public CompletableFuture<Status> status() {
     var stage = new Status.Stage(0, 0, List.of(1), false, 3, 100);
     var ring = new Status.Generation(1, true, 1, Status.RingState.RUNNING, 42, 0.1, List.of(stage));
-    var node = new Status.Node(0, "http://127.0.0.1:7400", true, true, true, 0.2);
+    var node =
+        new Status.Node(
+            0, "http://127.0.0.1:7400", true, true, true, 0.2, false, null, Status.Delays.NONE);
     var shard = new Status.Shard(0, List.of(0), null, 1);
     return answer(
         new Status(
@@ -330,6 +334,11 @@ final class FakeCluster
   @Override
   public CompletableFuture<Roll> remove(int node, String by) {
     return answer(ROLL, "remove", node, by);
+  }
+
+  @Override
+  public boolean isSlow() {
+    return slow;
   }
 
   @Override

@@ -203,6 +203,21 @@ class OverloadOverHttpTest extends GatewayFixture {
     assertThat(hoard.getFirst().isHungUpOn()).isTrue();
   }
 
+  @Test
+  void aSlowNodeStillServesButSendsClientsAndLoadBalancersElsewhere() throws Exception {
+    start();
+    Wire wire = connect();
+    assertThat(wire.get("/readyz").status()).isEqualTo(200);
+    assertThat(wire.call(POST, LINK).headers()).doesNotContainKey("Ringstream-Slow");
+
+    cluster.slow = true;
+    assertThat(wire.get("/readyz").status()).isEqualTo(503);
+    assertThat(wire.get("/healthz").status()).isEqualTo(200);
+    Response saved = wire.call(POST, LINK);
+    assertThat(saved.status()).isEqualTo(200);
+    assertThat(saved.headers()).containsKey("Ringstream-Slow");
+  }
+
   private static String from(String producer) {
     return "Ringstream-Producer: " + producer + "\r\nRingstream-Sequence: 0";
   }

@@ -23,6 +23,8 @@ final class Census {
     PARTITION,
     CONNECTION_LOST,
     DETOUR,
+    SLOWDOWN,
+    SLOW_LEADER_REPLACED,
     LOG_STOPPED,
     LOST_FOR_GOOD,
     NODE_DRAINED,

@@ -80,6 +80,7 @@ final class Fleet {
     network.heal();
     for (Host host : hosts) {
       host.fillDisk(0);
+      host.speedUp();
       host.start();
     }
   }

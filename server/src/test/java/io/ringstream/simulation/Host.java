@@ -11,11 +11,14 @@ import io.ringstream.control.Vitals;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Loops;
 import io.ringstream.node.Node;
+import io.ringstream.node.Probes;
 import io.ringstream.node.Surroundings;
+import io.ringstream.plan.SlowNode;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A machine: its disk, and the node that runs on it for now. */
 final class Host implements ReplicatedLog.Factory {
@@ -31,6 +34,8 @@ final class Host implements ReplicatedLog.Factory {
   private Port port;
   private Node node;
   private long diskFullUntilMicros;
+  private SlowNode.Cause slowness;
+  private int slowdowns;
 
   Host(World world, Fleet fleet, int id, List<Member> members, Disk disk) {
     this.world = world;
@@ -100,6 +105,7 @@ final class Host implements ReplicatedLog.Factory {
                         ? new Vitals.Disk(0.99, true)
                         : new Vitals.Disk(0.1, false),
                 fleet.webhooks(),
+                new Probes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 shape.stageCapacity()));
   }
@@ -118,6 +124,56 @@ final class Host implements ReplicatedLog.Factory {
 
   void fillDisk(long micros) {
     diskFullUntilMicros = world.nowMicros() + micros;
+  }
+
+  /** Makes one resource slow for that long, in place of any that is slow now. */
+  void slowDown(SlowNode.Cause resource, long micros) {
+    speedUp();
+    int slowdown = slowdowns;
+    slowness = resource;
+    if (resource == SlowNode.Cause.NETWORK) {
+      fleet.network().slowDown(id(), 300 * MILLI);
+    } else if (resource == SlowNode.Cause.CPU) {
+      stutter(slowdown);
+    }
+    world.after(
+        micros,
+        () -> {
+          if (slowdown == slowdowns) {
+            speedUp();
+          }
+        });
+  }
+
+  void speedUp() {
+    slowdowns++;
+    slowness = null;
+    fleet.network().slowDown(id(), 0);
+  }
+
+  /** What a slow disk or network adds to this node's part in committing a log entry. */
+  long commitDelayMicros() {
+    return syncMicros() + fleet.network().slownessMicros(id());
+  }
+
+  /** Stops the process for 400 ms of every 500. */
+  private void stutter(int slowdown) {
+    if (slowdown == slowdowns) {
+      if (isUp()) {
+        life.pause(400 * MILLI);
+      }
+      world.after(500 * MILLI, () -> stutter(slowdown));
+    }
+  }
+
+  private long syncMicros() {
+    return slowness == SlowNode.Cause.DISK ? 450 * MILLI : 0;
+  }
+
+  private CompletableFuture<?> sync() {
+    var synced = new CompletableFuture<Void>();
+    world.after(MILLI + syncMicros(), () -> synced.complete(null));
+    return synced;
   }
 
   /** As Ratis does after a long pause. */

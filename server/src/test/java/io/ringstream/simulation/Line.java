@@ -174,7 +174,9 @@ final class Line {
     }
 
     void put(Runnable arrival) {
-      packets.add(new Packet(world.nowMicros() + network.delayMicros(), arrival));
+      packets.add(
+          new Packet(
+              world.nowMicros() + network.delayMicros() + network.slownessMicros(from), arrival));
       if (!pumping) {
         pumping = true;
         pump();

@@ -115,6 +115,17 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void handOver(List<Integer> successors) {
+    List<Integer> members = successors.stream().filter(members()::contains).toList();
+    if (isLeader()
+        && group.isLedBy(this)
+        && !members.isEmpty()
+        && group.handOver(world.oneOf(members))) {
+      world.happened(Event.SLOW_LEADER_REPLACED, node());
+    }
+  }
+
+  @Override
   public CompletableFuture<Request.Done> erase() {
     var erased = new CompletableFuture<Request.Done>();
     int through = lastData;
@@ -143,7 +154,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   long latenessMicros() {
-    return host.latenessMicros();
+    return host.latenessMicros() + host.commitDelayMicros();
   }
 
   boolean isAwake() {
@@ -248,7 +259,9 @@ final class LogMember<R> implements ReplicatedLog<R> {
       disk.snapshotAt = applied;
     }
     CompletableFuture<R> waiting = appended.remove(applied);
-    if (waiting != null) {
+    if (waiting != null && host.commitDelayMicros() > 0) {
+      loop.after(host.commitDelayMicros() / MILLI, () -> waiting.complete(result));
+    } else if (waiting != null) {
       waiting.complete(result);
     }
   }

@@ -26,6 +26,7 @@ final class Network {
   private final Set<LayoutId> layoutsSeen = new HashSet<>();
   private final Set<List<?>> standbysSeen = new HashSet<>();
   private final Map<Integer, Long> detourMicros = new HashMap<>();
+  private final Map<Integer, Long> slownessMicros = new HashMap<>();
   private List<Integer> headAndLeader = List.of();
 
   /** What any of {@code from} sends to any of {@code to} does not arrive. */
@@ -38,6 +39,15 @@ final class Network {
 
   long delayMicros() {
     return 20 + world.around(meanDelayMicros);
+  }
+
+  /** Everything that the node sends takes that much longer. */
+  void slowDown(int from, long micros) {
+    slownessMicros.put(from, micros);
+  }
+
+  long slownessMicros(int from) {
+    return slownessMicros.getOrDefault(from, 0L);
   }
 
   boolean carries(int from, int to) {

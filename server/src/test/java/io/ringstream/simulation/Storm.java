@@ -3,6 +3,7 @@ package io.ringstream.simulation;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
+import io.ringstream.plan.SlowNode;
 import io.ringstream.service.Cluster;
 import io.ringstream.simulation.Census.Event;
 import java.nio.file.Path;
@@ -59,6 +60,7 @@ final class Storm {
             _ -> isolateHeadWithLeader(),
             this::loseConnection,
             this::detour,
+            this::slowDown,
             this::stopLog,
             this::drain);
     all.stream().filter(_ -> world.chance(0.4)).forEach(faults::add);
@@ -185,6 +187,12 @@ final class Storm {
     fleet
         .network()
         .detour(host.id(), world.oneOf(List.of(20 * MILLI, 500 * MILLI, 4 * SECOND)), aWhile());
+  }
+
+  private void slowDown(Host host) {
+    strike(Event.SLOWDOWN, host);
+    host.slowDown(
+        world.oneOf(List.of(SlowNode.Cause.values())), world.between(SECOND, 30 * SECOND));
   }
 
   private void stopLog(Host host) {

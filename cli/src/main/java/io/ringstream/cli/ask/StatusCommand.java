@@ -80,7 +80,8 @@ public final class StatusCommand implements Callable<Integer> {
     var rows = new ArrayList<List<String>>();
     rows.add(List.of("NODE", "URL", "STATE", "DISK", "SHARDS", "CONTROL"));
     for (Status.Node node : status.nodes()) {
-      String state = node.caughtUp() ? "up" : "catching up";
+      String state =
+          node.slow() ? "SLOW " + node.slowCause() : node.caughtUp() ? "up" : "catching up";
       String role = Objects.equals(status.controlLeader(), node.id()) ? "leader" : "member";
       rows.add(
           List.of(

@@ -18,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 
 /**
  * Carries all that nodes send each other, through one relay for each ordered pair. Clients go round
@@ -43,9 +44,12 @@ public final class Network implements AutoCloseable {
   private volatile Conditions conditions = Conditions.PERFECT;
 
   private record Conditions(
-      BiPredicate<Integer, Integer> isCut, Duration delay, double loss, Narrows narrows) {
+      BiPredicate<Integer, Integer> isCut,
+      IntFunction<Duration> delayFrom,
+      double loss,
+      Narrows narrows) {
     static final Conditions PERFECT =
-        new Conditions((_, _) -> false, Duration.ZERO, 0, Narrows.NONE);
+        new Conditions((_, _) -> false, _ -> Duration.ZERO, 0, Narrows.NONE);
   }
 
   private record Narrows(BiPredicate<Integer, Integer> isNarrow, long bytesPerSecond) {
@@ -70,17 +74,26 @@ public final class Network implements AutoCloseable {
 
   /** Replaces the last conditions, and returns once some bytes have been held up. */
   void cut(BiPredicate<Integer, Integer> fromTo) {
-    impose(new Conditions(fromTo, Duration.ZERO, 0, Narrows.NONE));
+    impose(new Conditions(fromTo, _ -> Duration.ZERO, 0, Narrows.NONE));
   }
 
   /** A lost packet holds up its stream until it is sent again, and some break the connection. */
   void degrade(Duration delay, double loss) {
-    impose(new Conditions((_, _) -> false, delay, loss, Narrows.NONE));
+    impose(new Conditions((_, _) -> false, _ -> delay, loss, Narrows.NONE));
+  }
+
+  /** Everything that one node sends arrives that much later. */
+  void delay(int node, Duration delay) {
+    impose(
+        new Conditions(
+            (_, _) -> false, from -> from == node ? delay : Duration.ZERO, 0, Narrows.NONE));
   }
 
   /** Each connection between those nodes carries no more than that. */
   public void narrow(BiPredicate<Integer, Integer> fromTo, long bytesPerSecond) {
-    impose(new Conditions((_, _) -> false, Duration.ZERO, 0, new Narrows(fromTo, bytesPerSecond)));
+    impose(
+        new Conditions(
+            (_, _) -> false, _ -> Duration.ZERO, 0, new Narrows(fromTo, bytesPerSecond)));
   }
 
   public void heal() {
@@ -159,9 +172,10 @@ public final class Network implements AutoCloseable {
   private boolean travel(Packet packet, int from, int to) throws InterruptedException {
     awaitPassage(from, to);
     Conditions now = conditions;
-    if (now.delay().isPositive()) {
+    Duration delay = now.delayFrom().apply(from);
+    if (delay.isPositive()) {
       hindered.incrementAndGet();
-      Thread.sleep(now.delay().minusNanos(System.nanoTime() - packet.sentNanos()));
+      Thread.sleep(delay.minusNanos(System.nanoTime() - packet.sentNanos()));
     }
     if (now.narrows().isNarrow().test(from, to)) {
       hindered.incrementAndGet();

@@ -10,10 +10,13 @@ import io.ringstream.harness.http.Await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** What can be done to the nodes of a drill and to their disks. Each deed goes in its diary. */
@@ -141,6 +144,35 @@ final class Nodes {
     mayStop.add(node);
     Io.run(() -> Files.createSymbolicLink(folder(node).resolve("fail-sync"), Path.of(name)));
     note("the next sync of " + name + " fails on node " + node);
+  }
+
+  void slowSyncs(int node, boolean slow) {
+    Path flag = folder(node).resolve("slow-sync");
+    Io.run(slow ? () -> Files.createFile(flag) : () -> Files.delete(flag));
+    note("the syncs of node " + node + (slow ? " are slow" : " are quick again"));
+  }
+
+  /** Stops the node for 400 ms of every 500, for as long as {@code meanwhile} runs. */
+  void stutter(int node, Runnable meanwhile) {
+    note("node " + node + " stutters");
+    var over = new AtomicBoolean();
+    Runnable stops =
+        () -> {
+          while (!over.get()) {
+            cluster.pause(node);
+            Await.sleep(Duration.ofMillis(400));
+            cluster.resume(node);
+            Await.sleep(Duration.ofMillis(100));
+          }
+        };
+    CompletableFuture<Void> stopping =
+        CompletableFuture.runAsync(stops, Thread::startVirtualThread);
+    try {
+      meanwhile.run();
+    } finally {
+      over.set(true);
+      stopping.join();
+    }
   }
 
   boolean hasFailedSync(int node) {

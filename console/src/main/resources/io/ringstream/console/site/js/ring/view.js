@@ -186,7 +186,7 @@ function nodes(status) {
         ),
     ],
   ];
-  const trouble = (node) => (node.up ? Number(!node.caught_up) : 2);
+  const trouble = (node) => (node.up ? Number(node.slow || !node.caught_up) : 2);
   return panel(
     "Nodes",
     el("span.stamp", {}, "those in trouble first"),
@@ -199,5 +199,6 @@ function nodes(status) {
 
 function state(node) {
   if (!node.up) return badge("bad", "down");
+  if (node.slow) return badge("warn", `slow ${node.slow_cause}`);
   return node.caught_up ? badge("good", "up") : badge("warn", "catching up");
 }

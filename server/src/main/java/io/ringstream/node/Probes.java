@@ -1,0 +1,146 @@
+package io.ringstream.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Status.Delays;
+import io.ringstream.net.Loop;
+import io.ringstream.net.Peers;
+import io.ringstream.net.Request;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.Plan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Measures how long this node's machine makes it wait for the CPU, the disk and the network. Every
+ * node runs the same small probes, whatever its load or its roles, so that control can compare the
+ * results. Each figure is the median of the last five seconds, which a single pause does not move.
+ */
+public final class Probes {
+  private static final long TICK_MILLIS = 50;
+  private static final long SAMPLE_MILLIS = 1_000;
+  private static final int SAMPLES = 5;
+  private static final int PINGED_PEERS = 3;
+  private static final long PING_TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * What the probes need of the machine.
+   *
+   * @param loop a loop that does no other work
+   * @param cpuMillis the CPU time that the process has used
+   * @param syncDisk starts a small write to the data folder, and completes once that is synced
+   */
+  public record Machine(
+      Loop loop, LongSupplier cpuMillis, Supplier<CompletableFuture<?>> syncDisk) {}
+
+  /** The network's thread answers it, so the round trip includes none of the peer's work. */
+  record Ping() implements Request<Request.Done> {
+    @Override
+    public boolean mayDetour() {
+      return false;
+    }
+  }
+
+  private final Machine machine;
+  private final Loop loop;
+  private final Peers peers;
+  private final Briefing briefing;
+  private final Median cpu = new Median();
+  private final Median disk = new Median();
+  private final Median network = new Median();
+  private long sampledAtMillis;
+  private long withheldMillis;
+  private boolean syncing;
+  private long syncStartMillis;
+  private int nextPeer;
+
+  Probes(Machine machine, Peers peers, Briefing briefing) {
+    this.machine = machine;
+    this.loop = machine.loop();
+    this.peers = peers;
+    this.briefing = briefing;
+    this.sampledAtMillis = loop.nowMillis();
+    peers.serve(Ping.class, _ -> completedFuture(Request.Done.DONE));
+    loop.execute(this::tick);
+  }
+
+  /** Any thread may call. */
+  Delays delays() {
+    return new Delays(cpu.value, disk.value, network.value);
+  }
+
+  /**
+   * A timer is also late when the node's own threads or its garbage collector have the core. That
+   * is load and not a fault, so the CPU time that the process used meanwhile is subtracted.
+   */
+  private void tick() {
+    long dueMillis = loop.nowMillis() + TICK_MILLIS;
+    long usedBefore = machine.cpuMillis().getAsLong();
+    loop.after(
+        TICK_MILLIS,
+        () -> {
+          long now = loop.nowMillis();
+          long usedMillis = machine.cpuMillis().getAsLong() - usedBefore;
+          withheldMillis += Math.max(0, now - dueMillis - usedMillis);
+          if (now - sampledAtMillis >= SAMPLE_MILLIS) {
+            cpu.add(withheldMillis * SAMPLE_MILLIS / (now - sampledAtMillis));
+            withheldMillis = 0;
+            sampledAtMillis = now;
+            probeDisk();
+            probeNetwork();
+          }
+          tick();
+        });
+  }
+
+  private void probeDisk() {
+    if (syncing) {
+      disk.add(loop.nowMillis() - syncStartMillis);
+      return;
+    }
+    syncing = true;
+    syncStartMillis = loop.nowMillis();
+    loop.when(machine.syncDisk().get(), _ -> synced(), _ -> synced());
+  }
+
+  private void synced() {
+    syncing = false;
+    disk.add(loop.nowMillis() - syncStartMillis);
+  }
+
+  /** The quickest of a few peers counts, so that a slow or dead peer is not held against us. */
+  private void probeNetwork() {
+    Plan plan = briefing.latest();
+    List<Integer> others =
+        plan == null
+            ? List.of()
+            : plan.memberIds().stream().filter(node -> node != peers.self()).toList();
+    long sentMillis = loop.nowMillis();
+    var quickest = new CompletableFuture<Long>();
+    for (int i = 0; i < Math.min(PINGED_PEERS, others.size()); i++) {
+      nextPeer = (nextPeer + 1) % others.size();
+      peers
+          .call(others.get(nextPeer), new Ping(), PING_TIMEOUT_MILLIS)
+          .thenRun(() -> quickest.complete(loop.nowMillis() - sentMillis));
+    }
+    loop.when(quickest, network::add, _ -> {});
+  }
+
+  /** The median of the last few samples, of which those not yet taken count as 0. */
+  private static final class Median {
+    private final long[] samples = new long[SAMPLES];
+    private int next;
+    volatile int value;
+
+    void add(long millis) {
+      samples[next] = millis;
+      next = (next + 1) % SAMPLES;
+      long[] sorted = samples.clone();
+      Arrays.sort(sorted);
+      value = Math.clamp(sorted[SAMPLES / 2], 0, 60_000);
+    }
+  }
+}
