@@ -33,6 +33,7 @@ tags:
   - {name: cuts, description: Deleting links in bulk}
   - {name: mutes, description: Keeping noisy links out of the groups}
   - {name: taggings, description: Tagging stored links}
+  - {name: holds, description: Protecting links from every cut}
   - {name: policies, description: Cuts that the cluster orders by itself}
   - {name: watches, description: Alerts when a name appears or two become connected}
   - {name: access, description: Who may do what}
@@ -376,7 +377,9 @@ paths:
       summary: Delete the links saved so far that match a predicate
       description: |
         The cut takes effect all at once, and never touches a link that arrives after it is ordered.
+        It spares the links that a hold is true of.
         The same request again returns the same cut; another under that id gets 409.
+        An analyst's token may place 30 orders at once, and then one in 30 s; beyond that it gets 429.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -384,7 +387,7 @@ paths:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/NewCut"}
-            example: {"drop": "time < now - duration('720h') && !('incident-7' in tags)"}
+            example: {"drop": "time < now - duration('720h') && !('incident-7' in tags)", "max_dropped": 20000000}
       responses:
         "202":
           description: The cut is ordered.
@@ -401,7 +404,7 @@ paths:
       tags: [cuts]
       summary: How far a cut has got
       parameters:
-        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/CutId"
       responses:
         "200":
           description: The cut.
@@ -419,7 +422,7 @@ paths:
       description: |
         Once the cut has taken effect, this gets 409.
       parameters:
-        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/CutId"
       responses:
         "200":
           description: The order as it now stands.
@@ -442,7 +445,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: "#/components/schemas/NewCut"}
+            schema: {$ref: "#/components/schemas/NewDryRun"}
             example: {"drop": "sensor == 's-17'"}
       responses:
         "200":
@@ -611,6 +614,69 @@ paths:
               schema: {$ref: "#/components/schemas/Order"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/holds:
+    get:
+      operationId: listHolds
+      tags: [holds]
+      summary: The holds that are in force
+      responses:
+        "200":
+          description: The holds.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Holds"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/holds/{id}:
+    put:
+      operationId: setHold
+      tags: [holds]
+      summary: Make every cut spare the links that match a predicate
+      description: |
+        A cut spares each link that a hold in force at its scope is true of, with `now` and the tags as
+        that cut sees them. That goes for an admin's cuts and a policy's too. A hold that cannot be
+        evaluated at a cut's time keeps every link.
+        Setting or changing a hold cancels, in the same step, every cut that has not taken effect.
+        The same request again changes nothing, and lists the same cuts.
+        There may be 64 holds, of 256 KiB in all.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewHold"}
+            example: {"keep": "time >= now - duration('720h')"}
+      responses:
+        "200":
+          description: All the holds that are now in force, and the cuts that this one cancelled.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Holds"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: liftHold
+      tags: [holds]
+      summary: Lift a hold
+      description: Cuts that were ordered before still spare its links.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: All the holds that are still in force.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Holds"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1174,6 +1240,13 @@ components:
       required: true
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
       example: week-52
+    CutId:
+      name: id
+      in: path
+      required: true
+      description: A policy's cuts have its id, a tilde and a number. Nobody else can choose such an id.
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}(~[0-9]{1,10})?$"}
+      example: weekly~7
 
   headers:
     RetryAfter:
@@ -1536,6 +1609,40 @@ components:
       additionalProperties: false
       properties:
         drop: {$ref: "#/components/schemas/Predicate"}
+        max_dropped:
+          type: integer
+          minimum: 0
+          description: If the cut would drop more links than this, it fails and drops nothing.
+    NewDryRun:
+      type: object
+      required: [drop]
+      additionalProperties: false
+      properties:
+        drop: {$ref: "#/components/schemas/Predicate"}
+    NewHold:
+      type: object
+      required: [keep]
+      additionalProperties: false
+      properties:
+        keep: {$ref: "#/components/schemas/Predicate"}
+    Holds:
+      type: object
+      required: [holds, cancelled]
+      properties:
+        holds:
+          type: object
+          description: By id.
+          additionalProperties:
+            type: object
+            required: [keep, set_by, set_at]
+            properties:
+              keep: {$ref: "#/components/schemas/Predicate"}
+              set_by: {type: string}
+              set_at: {type: string, format: date-time}
+        cancelled:
+          type: array
+          items: {type: string}
+          description: In the reply to a PUT, the ids of the cuts that setting the hold cancelled.
     NewMute:
       type: object
       required: [where]
@@ -1560,6 +1667,7 @@ components:
           description: The last two changed nothing.
         predicate: {$ref: "#/components/schemas/Predicate"}
         tag: {type: [string, "null"], description: "What a tagging adds."}
+        max_dropped: {type: [integer, "null"], description: "A cut that would drop more links fails."}
         ordered_by: {type: string}
         ordered_at: {type: string, format: date-time}
         scope:
@@ -1569,6 +1677,10 @@ components:
         dropped:
           type: [integer, "null"]
           description: The links that this cut removed and no earlier one had.
+        held: {type: [integer, "null"], description: "The links that this cut spared only because of a hold."}
+        matched:
+          type: [integer, "null"]
+          description: For a tagging or a mute that is done, the links in its scope that it was true of.
         kept: {type: [integer, "null"], description: "About how many links were left: counted a moment before it took effect."}
         purged: {type: boolean, description: "No member's disk holds the dropped links any more."}
         progress: {type: [number, "null"], description: "From 0 to 1, while running."}
@@ -1591,11 +1703,12 @@ components:
         taggings: {type: array, items: {$ref: "#/components/schemas/Order"}}
     DryRun:
       type: object
-      required: [watermark, would_drop, would_keep, exact]
+      required: [watermark, would_drop, would_keep, held, exact]
       properties:
         watermark: {$ref: "#/components/schemas/Watermark"}
         would_drop: {type: integer}
-        would_keep: {type: integer}
+        would_keep: {type: integer, description: "All other links, the held ones included."}
+        held: {type: integer, description: "The links that match, and that only a hold would save."}
         exact: {type: boolean, description: "False if a sample was scaled up, for want of time."}
 
     Policy:
@@ -1664,6 +1777,10 @@ components:
               id: {type: string}
               where: {$ref: "#/components/schemas/Predicate"}
               now_millis: {type: integer}
+        holds:
+          type: object
+          description: The predicate of each hold, by id.
+          additionalProperties: {$ref: "#/components/schemas/Predicate"}
     BackupPage:
       type: object
       required: [reached, links, data]

@@ -142,22 +142,39 @@ class Client:
         return self._nodes.call("GET", "/v1/status")
 
     def dry_run(self, drop):
-        """What a cut with this CEL predicate would drop."""
+        """What a cut with this CEL predicate would drop, and what holds would save."""
         return self._call("POST", "/v1/dry-runs", body=_encode({"drop": drop}))
 
-    def cut(self, id, drop, *, wait=3600):
+    def cut(self, id, drop, *, max_dropped=None, wait=3600):
         """Deletes the links saved so far that match the CEL predicate, and returns the cut.
 
         It waits up to `wait` seconds for the cut to end, so look at its "state". The same call
-        again finds the same cut.
+        again finds the same cut. If it would drop more than `max_dropped`, it fails and drops nothing.
         """
         path = "/v1/cuts/" + urllib.parse.quote(id, safe="")
         deadline = time.monotonic() + wait
-        cut = self._call("PUT", path, body=_encode({"drop": drop}))
+        limit = {} if max_dropped is None else {"max_dropped": max_dropped}
+        cut = self._call("PUT", path, body=_encode({"drop": drop} | limit))
         while cut["state"] in ("queued", "running") and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
             cut = self._call("GET", path)
         return cut
+
+    def holds(self):
+        """The holds that are in force, by id."""
+        return self._call("GET", "/v1/holds")["holds"]
+
+    def set_hold(self, id, keep):
+        """Makes every later cut spare the links that match the CEL predicate. Only an admin may.
+
+        It cancels the cuts that have not taken effect, and returns their ids.
+        """
+        path = "/v1/holds/" + urllib.parse.quote(id, safe="")
+        return self._call("PUT", path, body=_encode({"keep": keep}))["cancelled"]
+
+    def lift_hold(self, id):
+        """Ends a hold. Cuts that were ordered before still spare its links."""
+        self._call("DELETE", "/v1/holds/" + urllib.parse.quote(id, safe=""))
 
     def _become_producer(self):
         """Once in each process: a forked one's batches must not pass for its parent's retries."""

@@ -93,6 +93,19 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.watermark, cut["watermark"])
         self.assertIsNone(self.client.group(self.hub)["group"])
 
+    def test_a_hold_and_a_limit_each_keep_links_from_a_cut(self):
+        self.client.send([(self.hub, self.hub)] * 3, tags=[self.hub])
+        drop = f'"{self.hub}" in tags'
+        self.assertEqual(self.client.cut(secrets.token_hex(4), drop, max_dropped=2)["state"], "failed")
+
+        self.assertEqual(self.client.set_hold("case", drop), [])
+        self.assertEqual(self.client.holds()["case"]["keep"], drop)
+        cut = self.client.cut(secrets.token_hex(4), drop)
+        self.client.lift_hold("case")
+
+        self.assertEqual((cut["dropped"], cut["held"]), (0, 3))
+        self.assertEqual(self.client.holds(), {})
+
     def test_a_batch_counts_once_though_replies_are_lost(self):
         before = self.client.summary()["links"]
         relay = self.relay(replies_to_lose=2)

@@ -1,6 +1,7 @@
 package io.ringstream.api;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The point at which a backup is made. The cluster keeps nothing for it: whoever makes the backup
@@ -9,8 +10,19 @@ import java.util.List;
  * @param planVersion a node whose plan is older cannot know all the orders up to the watermark
  * @param ends for each shard, the position at which its links end
  * @param mutes those in force at the watermark
+ * @param holds the predicate of each hold that was in force when the backup began, by id
  */
-public record Backup(long watermark, long planVersion, List<Long> ends, List<Mute> mutes) {
+public record Backup(
+    long watermark,
+    long planVersion,
+    List<Long> ends,
+    List<Mute> mutes,
+    Map<String, String> holds) {
+  public Backup {
+    // Backups made by version 0.1 lack this field.
+    holds = holds == null ? Map.of() : holds;
+  }
+
   /** {@code now} in its predicate is {@code nowMillis}. */
   public record Mute(String id, String where, long nowMillis) {}
 

@@ -21,6 +21,7 @@ import io.ringstream.cli.kafka.KafkaCommand;
 import io.ringstream.cli.local.LocalCommand;
 import io.ringstream.cli.local.NodeCommand;
 import io.ringstream.cli.order.CutCommand;
+import io.ringstream.cli.order.HoldCommand;
 import io.ringstream.cli.order.MuteCommand;
 import io.ringstream.cli.order.PolicyCommand;
 import io.ringstream.cli.order.TagCommand;
@@ -82,6 +83,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CutCommand.class,
       MuteCommand.class,
       TagCommand.class,
+      HoldCommand.class,
       PolicyCommand.class,
       StatusCommand.class,
       NodesCommand.class,

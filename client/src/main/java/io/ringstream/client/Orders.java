@@ -53,7 +53,7 @@ public final class Orders {
     }
   }
 
-  Order place(String id, Map<String, String> body) {
+  Order place(String id, Map<String, ?> body) {
     return call(new Request("PUT", path, id).json(body));
   }
 

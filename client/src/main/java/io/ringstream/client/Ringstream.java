@@ -3,6 +3,7 @@ package io.ringstream.client;
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.DryRun;
+import io.ringstream.api.Holds;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
@@ -272,6 +273,27 @@ public final class Ringstream implements AutoCloseable {
   /** Orders that the links saved so far be deleted, if they match the CEL predicate. */
   public Order cut(String id, String drop) {
     return cuts().place(id, Map.of("drop", drop));
+  }
+
+  /** The same, but the cut fails and drops nothing if it would drop more than so many links. */
+  public Order cut(String id, String drop, long maxDropped) {
+    return cuts().place(id, Map.of("drop", drop, "max_dropped", maxDropped));
+  }
+
+  public Holds holds() {
+    return call(get("/v1/holds"), Holds.class);
+  }
+
+  /**
+   * Makes every later cut spare the links that match the CEL predicate, and cancels the cuts that
+   * have not taken effect.
+   */
+  public Holds setHold(String id, String keep) {
+    return call(new Request("PUT", "/v1/holds", id).json(Map.of("keep", keep)), Holds.class);
+  }
+
+  public Holds liftHold(String id) {
+    return call(new Request("DELETE", "/v1/holds", id), Holds.class);
   }
 
   /** Orders that matching links, past and future, be kept out of the groups. */

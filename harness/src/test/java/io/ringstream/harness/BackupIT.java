@@ -75,6 +75,7 @@ class BackupIT {
     order(client, "/v1/taggings/more", Map.of("tag", "17th", "where", "src == 'a'"));
     order(client, "/v1/mutes/earlier", Map.of("where", "src == 'dns' && time < now"));
     client.save(Handmade.line("dns", "a", Instant.EPOCH, "") + Handmade.line("dns", "c"));
+    client.send(Request.put("/v1/holds/case", Map.of("keep", "'17th' in tags")));
     backup(old).requireSuccess();
     LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(3));
     Path page = folder().resolve("shard-0/00000000.page");
@@ -93,6 +94,8 @@ class BackupIT {
     assertThat(fresh.client().connected("dns", "c")).as("a link after the mute's now").isTrue();
     assertThat(chain(fresh.client()).links()).isEqualTo(chain(client).links());
     assertThat(chain(fresh.client()).links().getFirst().tags()).hasSize(17);
+    assertThat(fresh.client().send(Request.get("/v1/holds")).json().at("/holds/case/keep").asText())
+        .isEqualTo("'17th' in tags");
   }
 
   @Test

@@ -132,6 +132,40 @@ class CommandsIT {
   }
 
   @Test
+  void holdSavesLinksFromASlipAndTheCutCarriesALimit() throws IOException {
+    ok("printf 'h1 h2\\nh2 h3 1000\\n' | ringstream send --sensor slip");
+    assertThat(
+            ok(
+                "ringstream hold set recent --where 'sensor == \"slip\" && time > now - duration(\"720h\")'"))
+        .contains("recent");
+    String cut = "ringstream cut --yes --where 'sensor == \"slip\"' --id ";
+
+    Command limited = shell(cut + "none --max-dropped 0");
+    assertThat(limited.output()).contains("failed, and changed nothing");
+    assertThat(limited.exitCode()).isEqualTo(1);
+    assertThat(ok(cut + "slip"))
+        .contains(
+            "1 link would go",
+            "Holds save 1 matching link",
+            "1 link dropped",
+            "1 of them by a hold");
+    assertThat(json("ringstream cut show slip").get("max_dropped").asLong()).isEqualTo(101);
+    assertThat(ok(cut + "slip")).as("the same command again").contains("1 link dropped");
+    assertThat(ok("ringstream connected h1 h2")).startsWith("Connected.");
+    assertThat(ok("ringstream hold lift recent")).contains("There are no holds");
+  }
+
+  @Test
+  void taggingThatMatchesNothingWarns() {
+    ok("echo host:10.7.7.7 e2 | ringstream send");
+    assertThat(ok("ringstream tag ev1 --entity 10.7.7.7"))
+        .contains("Warning: it matched no stored link");
+    assertThat(ok("ringstream tag ev1 --entity host:10.7.7.7"))
+        .contains("1 link matched")
+        .doesNotContain("Warning");
+  }
+
+  @Test
   void faultInAPredicateIsPointedAt() {
     Command cut = shell("ringstream cut --where 'true && colour'");
     assertThat(cut.output()).startsWith("  true && colour\n          ^\n");

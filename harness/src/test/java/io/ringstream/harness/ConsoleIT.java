@@ -12,6 +12,7 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Request;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -241,6 +243,23 @@ class ConsoleIT {
 
     browser.await("[data-order='cut/tidy']", "5 dropped");
     assertThat(client.group("c:a").size()).isEqualTo(3);
+    assertThat(client.cuts().getFirst().maxDropped()).isEqualTo(105);
+  }
+
+  @Test
+  void aPreviewShowsWhatHoldsSaveAndATaggingThatMatchesNothingIsFlagged() {
+    client.save(line("h:a", "h:b", NOON, "held") + line("h:c", "h:d", NOON, "held"));
+    client.send(Request.put("/v1/holds/case", Map.of("keep", "src == 'h:a'")));
+    client.send(Request.put("/v1/taggings/typo", Map.of("tag", "t", "where", "src == 'a'")));
+
+    open("#/orders?where=sensor%3D%3D'held'");
+    browser.tabTo("#preview");
+    browser.press(ENTER);
+
+    browser.await(".preview", "Drops 1 link");
+    browser.await(".preview", "Holds save 1 other matching link");
+    browser.await("[data-hold='case']", "src == 'h:a'");
+    browser.await("[data-order='tagging/typo']", "Matched no link");
   }
 
   @Test

@@ -146,7 +146,7 @@ class CutIT {
             .send(Request.post("/v1/dry-runs", Map.of("drop", "sensor == 'dry'")))
             .as(DryRun.class);
 
-    assertThat(dryRun).isEqualTo(new DryRun(dryRun.watermark(), 7, links - 7, true));
+    assertThat(dryRun).isEqualTo(new DryRun(dryRun.watermark(), 7, links - 7, 0, true));
     assertThat(client.summary().links()).isEqualTo(links);
   }
 

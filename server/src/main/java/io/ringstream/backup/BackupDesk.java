@@ -21,6 +21,7 @@ import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.StandingHold;
 import io.ringstream.service.Cluster;
 import io.ringstream.shard.ShardMessages.Export;
 import io.ringstream.shard.ShardMessages.Exported;
@@ -100,7 +101,8 @@ public record BackupDesk(
         present.watermark(),
         present.planVersion(),
         LongStream.of(present.positions()).boxed().toList(),
-        mutes);
+        mutes,
+        StandingHold.predicates(plan.holds()));
   }
 
   /** A copy's refusal is final: another that has yet to hear of the cut would only put it off. */

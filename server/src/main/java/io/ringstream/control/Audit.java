@@ -8,10 +8,12 @@ import io.ringstream.config.Member;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.StandingHold;
 import io.ringstream.plan.StandingPolicy;
 import io.ringstream.plan.Terms;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -71,23 +73,37 @@ final class Audit {
   }
 
   void note(Plan before, Plan after) {
-    noteOrders(before.orders(), after.orders(), before.settledOrders());
+    noteHolds(before.holds(), after.holds());
+    noteOrders(before, after);
     notePolicies(before.policies(), after.policies());
     noteTokens(before.keyring(), after.keyring());
     noteMembers(before, after);
   }
 
-  private void noteOrders(List<Directive> before, List<Directive> after, int settled) {
-    for (int index = settled; index < after.size(); index++) {
-      Directive order = after.get(index);
+  private void noteHolds(Map<String, StandingHold> before, Map<String, StandingHold> after) {
+    after.forEach(
+        (id, hold) -> {
+          if (!hold.equals(before.get(id))) {
+            add("hold.set", id, hold.keep());
+          }
+        });
+    before.keySet().stream()
+        .filter(id -> !after.containsKey(id))
+        .forEach(id -> add("hold.lifted", id, ""));
+  }
+
+  private void noteOrders(Plan before, Plan after) {
+    int settled = before.settledOrders();
+    Iterator<Directive> earlier = before.orders(settled, before.placedOrders()).iterator();
+    for (Directive order : after.orders(settled, after.placedOrders())) {
       Terms terms = order.terms();
       String kind = word(terms.kind()) + ".";
-      if (index >= before.size()) {
+      if (!earlier.hasNext()) {
         add(
             kind + "ordered",
             terms.id(),
             (terms.tag() == null ? "" : terms.tag() + " where ") + terms.predicate());
-      } else if (!order.state().equals(before.get(index).state())) {
+      } else if (!order.state().equals(earlier.next().state())) {
         switch (order.state()) {
           case Directive.Done done when done.purged() -> add(kind + "purged", terms.id(), "");
           case Directive.Done done ->

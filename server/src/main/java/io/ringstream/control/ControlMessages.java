@@ -14,6 +14,7 @@ import io.ringstream.plan.Directive;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Revision;
+import io.ringstream.plan.StandingHold;
 import io.ringstream.plan.StandingPolicy;
 import io.ringstream.plan.Terms;
 import java.util.List;
@@ -105,7 +106,8 @@ public final class ControlMessages {
   public record Overflowed(LayoutId layout, Checkpoint lastExact, Checkpoint last)
       implements Request<Done> {}
 
-  public record Place(Terms terms) implements Change<Orders> {}
+  /** For a cut, {@code holds} are the predicates that were compiled into its terms, by id. */
+  public record Place(Terms terms, Map<String, String> holds) implements Change<Orders> {}
 
   public record Withdraw(Order.Kind kind, String id, String by, long atMillis)
       implements Change<Orders> {}
@@ -124,6 +126,15 @@ public final class ControlMessages {
   public record ListPolicies() implements Request<Policies> {}
 
   public record Policies(Map<String, StandingPolicy> policies) {}
+
+  public record SetHold(String id, String keep, int bytes, String by, long atMillis)
+      implements Change<HoldList> {}
+
+  public record LiftHold(String id, String by) implements Change<HoldList> {}
+
+  public record ListHolds() implements Request<HoldList> {}
+
+  public record HoldList(Map<String, StandingHold> holds) {}
 
   /** Creates a token, gives it a new secret or retires its old one. */
   public record SetToken(Token token) implements Change<Keyring> {}

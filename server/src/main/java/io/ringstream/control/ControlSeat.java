@@ -14,6 +14,8 @@ import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Hearsay;
 import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.LiftHold;
+import io.ringstream.control.ControlMessages.ListHolds;
 import io.ringstream.control.ControlMessages.ListPolicies;
 import io.ringstream.control.ControlMessages.ListTokens;
 import io.ringstream.control.ControlMessages.Lost;
@@ -27,6 +29,7 @@ import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlMessages.Remove;
 import io.ringstream.control.ControlMessages.RemovePolicy;
 import io.ringstream.control.ControlMessages.RevokeToken;
+import io.ringstream.control.ControlMessages.SetHold;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.SetToken;
 import io.ringstream.control.ControlMessages.Withdraw;
@@ -117,6 +120,12 @@ public final class ControlSeat {
         request ->
             reign()
                 .policies(request.by(), draft -> OrderSteward.removePolicy(draft, request.id())));
+    endpoint.serve(
+        SetHold.class, set -> reign().holds(set.by(), draft -> HoldChanges.set(draft, set)));
+    endpoint.serve(
+        LiftHold.class,
+        lift -> reign().holds(lift.by(), draft -> HoldChanges.lift(draft, lift.id())));
+    endpoint.serve(ListHolds.class, _ -> reign().holds(Audit.CLUSTER, _ -> {}));
     endpoint.serve(ListPolicies.class, _ -> reign().policies("", _ -> {}));
     endpoint.serve(
         Admit.class,

@@ -58,7 +58,16 @@ final class Draft {
    * are not settled, and must fit a log entry with room to spare for the cluster's own repairs.
    */
   void reviseIfItFits(Plan next) {
-    if (Wire.encode(revision(next)).length > ReplicatedLog.MAX_ENTRY_BYTES / 2) {
+    reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES / 2, next);
+  }
+
+  /** For a change that users' orders must not be able to crowd out. */
+  void reviseUrgently(Plan next) {
+    reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES * 3 / 4, next);
+  }
+
+  private void reviseWithin(int bytes, Plan next) {
+    if (Wire.encode(revision(next)).length + Wire.encode(audit.entries()).length > bytes) {
       throw new Refusal(
           Code.BACKPRESSURE,
           "The policies, and the orders that have yet to end or be purged, leave no room for this: wait for them, or withdraw some.");

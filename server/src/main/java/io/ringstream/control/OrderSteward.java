@@ -3,6 +3,7 @@ package io.ringstream.control;
 import io.ringstream.api.Code;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.forest.Tally;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
@@ -13,7 +14,9 @@ import io.ringstream.plan.Directive.Failed;
 import io.ringstream.plan.Directive.Queued;
 import io.ringstream.plan.Directive.Running;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.StandingHold;
 import io.ringstream.plan.StandingPolicy;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.LinkPredicate;
@@ -24,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -32,6 +36,10 @@ import java.util.stream.LongStream;
  */
 final class OrderSteward {
   private static final int MAX_WAITING = 64;
+
+  /** Analysts leave the rest of the queue to admins and policies. */
+  private static final int MAX_WAITING_FOR_ANALYSTS = 48;
+
   private static final int MAX_POLICIES = 16;
 
   // Taggings are applied at every read, for good. Together they may cost what one cut may.
@@ -46,9 +54,11 @@ final class OrderSteward {
 
   private final Roster roster;
   private final RingWatch watch;
+  private final OrderQuotas quotas;
   private final OrderWeights weights = new OrderWeights();
 
-  OrderSteward(Roster roster, RingWatch watch) {
+  OrderSteward(Roster roster, RingWatch watch, LongSupplier nowMillis) {
+    this.quotas = new OrderQuotas(nowMillis);
     this.roster = roster;
     this.watch = watch;
   }
@@ -80,12 +90,15 @@ final class OrderSteward {
         Code.NOT_FOUND, "There is no " + kind.name().toLowerCase(Locale.ROOT) + " " + id + ".");
   }
 
-  void place(Draft draft, Terms terms) {
+  void place(Draft draft, ControlMessages.Place request) {
+    Terms terms = request.terms();
     Directive known = find(draft.plan(), terms.kind(), terms.id()).orElse(null);
     if (known == null || (known.kind() == Order.Kind.UNMUTE && known.state() instanceof Done)) {
-      enqueue(draft, terms);
+      requireCurrentHolds(draft.plan(), request);
+      enqueueWithinQuota(draft, terms);
     } else if (!known.terms().predicate().equals(terms.predicate())
-        || !Objects.equals(known.terms().tag(), terms.tag())) {
+        || !Objects.equals(known.terms().tag(), terms.tag())
+        || !Objects.equals(known.terms().maxDropped(), terms.maxDropped())) {
       throw new Refusal(
           Code.CONFLICT,
           "The id " + terms.id() + " is taken by an order with other terms: choose another.");
@@ -126,7 +139,7 @@ final class OrderSteward {
         policies.put(
             request.id(),
             new StandingPolicy(
-                request.policy(), request.by(), request.atMillis(), draft.plan().orders().size()));
+                request.policy(), request.by(), request.atMillis(), draft.plan().placedOrders()));
     if (policies.size() > MAX_POLICIES) {
       throw new Refusal(
           Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
@@ -155,7 +168,7 @@ final class OrderSteward {
   /** What is yet to be fed arrived after the scope, so all of it is kept. */
   void takeEffectThoughFull(Draft draft, Checkpoint last) {
     long saved = LongStream.of(draft.positions()).sum();
-    takeEffect(draft, last.counts().dropped(), last.links() + saved - last.fed());
+    takeEffect(draft, last.counts(), last.links() + saved - last.fed());
   }
 
   /** The building generation has no room for what the running order leaves. */
@@ -184,25 +197,62 @@ final class OrderSteward {
   void tend(Draft draft, LongPredicate maySwitch) {
     markPurged(draft);
     Plan plan = draft.plan();
-    if (plan.endedOrders() < plan.orders().size()) {
-      Directive next = plan.orders().get(plan.endedOrders());
+    Directive next = plan.currentOrder().orElse(null);
+    if (next != null) {
       Generation building = plan.building();
       if (building == null) {
         start(draft, next);
+      } else if (exceedsItsLimit(next, draft.checkpoint(building).counts())) {
+        failOverLimit(draft, next);
+      } else if (plan.leavesGroupsAlone(next)) {
+        finishCounting(draft, next, draft.checkpoint(building));
       } else if (draft.checkpoint(building).hasReached(next.positions())
           && watch.hasCaughtUp(building, draft.watermark())
           && maySwitch.test(next.scope())) {
         Checkpoint reached = watch.progress(building).orElse(draft.checkpoint(building));
-        takeEffect(draft, draft.checkpoint(building).counts().dropped(), reached.links());
+        takeEffect(draft, draft.checkpoint(building).counts(), reached.links());
       }
+    }
+  }
+
+  /** The node that took a cut compiled the holds that it knew of, which may have changed since. */
+  private static void requireCurrentHolds(Plan plan, ControlMessages.Place request) {
+    if (request.terms().kind() == Order.Kind.CUT
+        && !request.holds().equals(StandingHold.predicates(plan.holds()))) {
+      throw Refusal.unavailable("The holds have just changed. Send the cut again.");
+    }
+  }
+
+  private void enqueueWithinQuota(Draft draft, Terms terms) {
+    Plan plan = draft.plan();
+    if (plan.keyring()
+        .named(terms.by())
+        .filter(token -> token.role() == Token.Role.ANALYST)
+        .isEmpty()) {
+      enqueue(draft, terms);
+      return;
+    }
+    long waitMillis = quotas.waitMillis(terms.by());
+    if (waitMillis > 0) {
+      throw new Refusal(
+          Code.BACKPRESSURE,
+          "The token %s has placed too many orders. It may place the next in %d s."
+              .formatted(terms.by(), Math.ceilDiv(waitMillis, 1_000)));
+    }
+    requireFewerWaiting(plan, MAX_WAITING_FOR_ANALYSTS);
+    enqueue(draft, terms);
+    quotas.charge(terms.by(), Wire.encode(terms.formula()).length + terms.predicate().length());
+  }
+
+  private static void requireFewerWaiting(Plan plan, int limit) {
+    if (plan.orders().stream().filter(order -> !order.hasEnded()).count() >= limit) {
+      throw new Refusal(Code.BACKPRESSURE, limit + " orders are waiting already.");
     }
   }
 
   private void enqueue(Draft draft, Terms terms) {
     Plan plan = draft.plan();
-    if (plan.orders().size() - plan.endedOrders() >= MAX_WAITING) {
-      throw new Refusal(Code.BACKPRESSURE, MAX_WAITING + " orders are waiting already.");
-    }
+    requireFewerWaiting(plan, MAX_WAITING);
     requireRoomInHistory(plan, terms);
     if (terms.kind() == Order.Kind.TAGGING) {
       requireRoomForTagging(plan, terms);
@@ -211,7 +261,7 @@ final class OrderSteward {
     draft.reviseIfItFits(
         plan.with(
             new Directive(
-                plan.orders().size() + 1,
+                plan.placedOrders() + 1,
                 terms,
                 draft.watermark() + 1,
                 draft.positions(),
@@ -245,34 +295,53 @@ final class OrderSteward {
     }
   }
 
+  /** Even a tagging that changes no group gets a generation, which only counts what it matches. */
   private static void start(Draft draft, Directive order) {
     Plan plan = draft.plan();
-    boolean changesGroups =
-        order.kind() != Order.Kind.TAGGING
-            || plan.mutes(order.number() - 1).stream()
-                .anyMatch(mute -> LinkPredicate.of(mute.terms().formula()).readsTags());
-    if (changesGroups) {
-      var building = Generation.empty(order.number() + 1L, order.number(), plan.shards().size());
-      draft.revise(plan.with(order.in(new Running())).withGenerations(plan.serving(), building));
-    } else {
-      // Tags are added as links are read, so there is nothing to wait for.
-      end(draft, order, new Done(draft.nextWatermark(), 0, 0, false));
-    }
+    var building = Generation.empty(order.number() + 1L, order.number(), plan.shards().size());
+    draft.revise(plan.with(order.in(new Running())).withGenerations(plan.serving(), building));
   }
 
   private static Directive running(Draft draft) {
-    return draft.plan().orders().get(draft.plan().endedOrders());
+    return draft.plan().currentOrder().orElseThrow();
   }
 
-  private static void takeEffect(Draft draft, long dropped, long kept) {
+  private static void takeEffect(Draft draft, OrderCounts counts, long kept) {
+    Directive order = running(draft);
+    if (exceedsItsLimit(order, counts)) {
+      failOverLimit(draft, order);
+      return;
+    }
     long watermark = draft.nextWatermark();
+    long dropped = order.kind() == Order.Kind.CUT ? counts.dropped() : 0;
     Plan plan = draft.plan();
     draft.revise(
-        plan.with(running(draft).in(new Done(watermark, dropped, kept, false)))
+        plan.with(order.in(new Done(watermark, dropped, kept, false, counts)))
             .withGenerations(Objects.requireNonNull(plan.building()).withFloor(watermark), null));
   }
 
-  private static void end(Draft draft, Directive order, Directive.State outcome) {
+  /** Its generation has no links, and is dropped. Tags are added as links are read. */
+  private static void finishCounting(Draft draft, Directive tagging, Checkpoint counted) {
+    if (counted.hasReached(tagging.positions())) {
+      end(draft, tagging, new Done(draft.nextWatermark(), 0, 0, false, counted.counts()));
+    }
+  }
+
+  private static boolean exceedsItsLimit(Directive order, OrderCounts counts) {
+    Long limit = order.terms().maxDropped();
+    return limit != null && counts.dropped() > limit;
+  }
+
+  private static void failOverLimit(Draft draft, Directive cut) {
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "It would drop more than its max_dropped of %,d links. Nothing was changed.",
+            cut.terms().maxDropped());
+    end(draft, cut, new Failed(reason));
+  }
+
+  static void end(Draft draft, Directive order, Directive.State outcome) {
     Plan plan = draft.plan().with(order.in(outcome));
     draft.revise(
         order.state() instanceof Running ? plan.withGenerations(plan.serving(), null) : plan);
@@ -292,13 +361,9 @@ final class OrderSteward {
                         .orElse(0))
             .min()
             .orElse(0);
-    for (Directive order :
-        plan.orders().subList(Math.min(plan.settledOrders(), purgedThrough), purgedThrough)) {
+    for (Directive order : plan.orders(plan.settledOrders(), purgedThrough)) {
       if (order.awaitsPurge() && order.state() instanceof Done done) {
-        draft.revise(
-            draft
-                .plan()
-                .with(order.in(new Done(done.watermark(), done.dropped(), done.kept(), true))));
+        draft.revise(draft.plan().with(order.in(done.asPurged())));
       }
     }
   }

@@ -16,6 +16,7 @@ import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.control.ControlMessages.Extended;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.HoldList;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Lost;
 import io.ringstream.control.ControlMessages.News;
@@ -104,7 +105,7 @@ final class Reign implements Rounds.Listener {
     this.watch = new RingWatch(loop::nowMillis);
     this.ring = new RingSteward(roster, watch);
     this.copies = new CopySteward(roster, config.replaceAfter());
-    this.orders = new OrderSteward(roster, watch);
+    this.orders = new OrderSteward(roster, watch, loop::nowMillis);
     this.members = new MemberSteward(roster);
     this.slowNodes = new SlowNodes(roster, loop::nowMillis);
     this.reached = new long[shards];
@@ -231,7 +232,7 @@ final class Reign implements Rounds.Listener {
 
   CompletableFuture<Orders> place(Place request) {
     return rounds.petition(
-        by(request.terms().by(), draft -> orders.place(draft, request.terms())),
+        by(request.terms().by(), draft -> orders.place(draft, request)),
         state -> find(state, request.terms().kind(), request.terms().id()));
   }
 
@@ -247,6 +248,10 @@ final class Reign implements Rounds.Listener {
 
   CompletableFuture<Policies> policies(String author, Consumer<Draft> change) {
     return rounds.petition(by(author, change), state -> new Policies(state.plan().policies()));
+  }
+
+  CompletableFuture<HoldList> holds(String author, Consumer<Draft> change) {
+    return rounds.petition(by(author, change), state -> new HoldList(state.plan().holds()));
   }
 
   CompletableFuture<Roll> changeMembers(String author, BiConsumer<MemberSteward, Draft> change) {

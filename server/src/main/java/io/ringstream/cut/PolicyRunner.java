@@ -121,7 +121,7 @@ public final class PolicyRunner {
   private void check() {
     Plan plan = briefing.latest();
     CompletableFuture<?> work = completedFuture(true);
-    if (plan != null && leads.getAsBoolean() && plan.endedOrders() == plan.orders().size()) {
+    if (plan != null && leads.getAsBoolean() && plan.currentOrder().isEmpty()) {
       for (var policy : plan.policies().entrySet()) {
         work =
             work.thenCompose(_ -> run(plan, policy.getKey(), policy.getValue()))
@@ -152,7 +152,7 @@ public final class PolicyRunner {
     }
     String by = StandingPolicy.author(name);
     List<Directive> earlier = plan.cutsOfPolicy(name);
-    String id = freeId(plan, name, earlier.size() + 1);
+    String id = standing.nextCutId(name, earlier);
     return switch (standing.policy()) {
       case Policy.Schedule schedule -> {
         long periodMillis = schedule.everySeconds() * 1_000;
@@ -221,13 +221,6 @@ public final class PolicyRunner {
                           by)
                       .thenApply(_ -> true);
             });
-  }
-
-  private static String freeId(Plan plan, String name, int count) {
-    String id = name.substring(0, Math.min(name.length(), 100)) + "." + count;
-    return plan.orders().stream().anyMatch(order -> order.terms().id().equals(id))
-        ? freeId(plan, name, count + 1)
-        : id;
   }
 
   private static String unspared(Policy.Aging aging) {

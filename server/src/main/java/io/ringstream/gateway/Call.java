@@ -12,6 +12,7 @@ final class Call {
   static final String PRODUCER = "Ringstream-Producer";
   static final String SEQUENCE = "Ringstream-Sequence";
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  private static final Pattern ORDER_ID = Pattern.compile(ID + "(~[0-9]{1,10})?");
 
   private final HttpServerRequest request;
   private final Route route;
@@ -69,10 +70,19 @@ final class Call {
 
   /** The last segment of the path, as the id of an order or a policy. */
   String id() {
+    return id(ID);
+  }
+
+  /** The id of an order that exists. Only a policy gives its cuts ids with a tilde. */
+  String orderId() {
+    return id(ORDER_ID);
+  }
+
+  private String id(Pattern pattern) {
     String path = request.path();
     String id = Strict.unescape("id", path.substring(path.lastIndexOf('/') + 1));
-    if (!ID.matcher(id).matches()) {
-      throw Strict.invalid("id", "must match " + ID);
+    if (!pattern.matcher(id).matches()) {
+      throw Strict.invalid("id", "must match " + pattern);
     }
     return id;
   }

@@ -1,6 +1,7 @@
 package io.ringstream.gateway;
 
 import io.ringstream.api.DryRun;
+import io.ringstream.api.Holds;
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Order.Kind;
@@ -11,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns requests into cuts, mutes, taggings and policies. The cluster checks their predicates. */
+/**
+ * Turns requests into cuts, mutes, taggings, holds and policies. The cluster checks their
+ * predicates.
+ */
 final class OrderEndpoints {
   private static final long MAX_PERIOD_SECONDS = Duration.ofDays(3650).toSeconds();
   private static final int MAX_EXCEPT_TAGS = 64;
@@ -26,8 +30,13 @@ final class OrderEndpoints {
   }
 
   CompletableFuture<Order> cut(Call call) {
-    String drop = call.json().only("drop").text("drop");
-    return cluster.orders().place(Kind.CUT, call.id(), drop, null, call.caller());
+    JsonBody body = call.json().only("drop", "max_dropped");
+    String drop = body.text("drop");
+    if (!body.has("max_dropped")) {
+      return cluster.orders().place(Kind.CUT, call.id(), drop, null, call.caller());
+    }
+    long maxDropped = body.whole("max_dropped", 0, Strict.MAX_WHOLE);
+    return cluster.orders().placeLimitedCut(call.id(), drop, maxDropped, call.caller());
   }
 
   CompletableFuture<Order> mute(Call call) {
@@ -42,11 +51,11 @@ final class OrderEndpoints {
   }
 
   Route.Endpoint finding(Kind kind) {
-    return call -> cluster.orders().find(kind, call.id());
+    return call -> cluster.orders().find(kind, call.orderId());
   }
 
   Route.Endpoint withdrawing(Kind kind) {
-    return call -> cluster.orders().withdraw(kind, call.id(), call.caller());
+    return call -> cluster.orders().withdraw(kind, call.orderId(), call.caller());
   }
 
   CompletableFuture<Map<String, List<Order>>> list(Kind kind, String field) {
@@ -55,6 +64,16 @@ final class OrderEndpoints {
 
   CompletableFuture<DryRun> dryRun(Call call) {
     return cluster.orders().dryRun(call.json().only("drop").text("drop"));
+  }
+
+  CompletableFuture<Holds> setHold(Call call) {
+    return cluster
+        .orders()
+        .setHold(call.id(), call.json().only("keep").text("keep"), call.caller());
+  }
+
+  CompletableFuture<Holds> liftHold(Call call) {
+    return cluster.orders().liftHold(call.id(), call.caller());
   }
 
   CompletableFuture<Policies> policies() {

@@ -64,6 +64,10 @@ final class Routes {
     add(GET, "/v1/taggings/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.TAGGING));
     add(DELETE, "/v1/taggings/{id}", ORDER, 200, LIGHT, NONE, orders.withdrawing(Kind.TAGGING));
 
+    add(GET, "/v1/holds", ASK, 200, LIGHT, NONE, _ -> cluster.orders().holds());
+    add(PUT, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, orders::setHold);
+    add(DELETE, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, orders::liftHold);
+
     add(GET, "/v1/policies", ASK, 200, LIGHT, NONE, _ -> orders.policies());
     add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::setPolicy);
     add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::removePolicy);

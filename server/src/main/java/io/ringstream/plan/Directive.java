@@ -4,6 +4,7 @@ import io.ringstream.api.Order;
 import io.ringstream.net.Wire;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order as control keeps it. Orders run one at a time, by their numbers.
@@ -19,7 +20,18 @@ public record Directive(int number, Terms terms, long scope, long[] positions, S
 
   public record Running() implements State {}
 
-  public record Done(long watermark, long dropped, long kept, boolean purged) implements State {}
+  /** {@code counts} is null for an order that version 0.1 carried out. */
+  public record Done(
+      long watermark, long dropped, long kept, boolean purged, @Nullable OrderCounts counts)
+      implements State {
+    public Done(long watermark, long dropped, long kept, boolean purged) {
+      this(watermark, dropped, kept, purged, null);
+    }
+
+    public Done asPurged() {
+      return new Done(watermark, dropped, kept, true, counts);
+    }
+  }
 
   public record Cancelled() implements State {}
 

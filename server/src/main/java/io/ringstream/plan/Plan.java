@@ -1,6 +1,9 @@
 package io.ringstream.plan;
 
+import io.ringstream.predicate.LinkPredicate;
+import io.ringstream.api.Code;
 import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
 import io.ringstream.config.Member;
 import io.ringstream.forest.Label;
 import io.ringstream.net.Stored;
@@ -10,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param removed former members, whose ids are never given again, for they might come back
  * @param serving the generation that answers
  * @param building the generation that the running order needs, if there is one
- * @param orders every order ever placed; number n is at index n - 1
+ * @param orders by number: all after the retired ones, and the few of those that still matter
+ * @param retiredOrders how many of the first orders every member has purged and has in its history
+ * @param holds by id
  * @param slow members that lag behind their peers, from which work is kept away
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
  *     as received then; 0 until control has set it, in its first round
@@ -39,6 +45,8 @@ public record Plan(
     Generation serving,
     @Nullable Generation building,
     List<Directive> orders,
+    int retiredOrders,
+    Map<String, StandingHold> holds,
     Map<String, StandingPolicy> policies,
     Keyring keyring,
     List<SlowNode> slow,
@@ -71,6 +79,8 @@ public record Plan(
         Generation.empty(1, 0, shards.size()),
         null,
         List.of(),
+        0,
+        Map.of(),
         Map.of(),
         Keyring.EMPTY,
         List.of(),
@@ -154,21 +164,54 @@ public record Plan(
         .filter(generation -> generation.layout() == layout.layout());
   }
 
-  /** How many of the first orders have ended, one way or another. */
-  public int endedOrders() {
-    return (int) orders.stream().takeWhile(Directive::hasEnded).count();
+  /** How many orders have ever been placed, which is the number of the last. */
+  public int placedOrders() {
+    return orders.isEmpty() ? retiredOrders : Math.max(retiredOrders, orders.getLast().number());
   }
 
-  /** How many of the first orders had ended by that watermark, which this plan must have seen. */
+  /** The orders numbered above {@code after}, up to {@code through}, that the plan still has. */
+  public List<Directive> orders(int after, int through) {
+    return orders.stream()
+        .filter(order -> order.number() > after && order.number() <= through)
+        .toList();
+  }
+
+  /** The order that is running, or is the next to run. */
+  public Optional<Directive> currentOrder() {
+    return orders.stream().filter(order -> !order.hasEnded()).findFirst();
+  }
+
+  /** How many of the first orders have ended, one way or another. */
+  public int endedOrders() {
+    return ordersBefore(order -> !order.hasEnded());
+  }
+
+  /**
+   * How many of the first orders had ended by that watermark, which this plan must have seen.
+   *
+   * @throws Refusal if a retired order took effect after that watermark
+   */
   public int ordersInEffectAt(long watermark) {
-    return (int)
-        orders.stream()
-            .takeWhile(
-                order ->
-                    order.hasEnded()
-                        && !(order.state() instanceof Directive.Done done
-                            && done.watermark() > watermark))
-            .count();
+    int count =
+        ordersBefore(
+            order ->
+                !order.hasEnded()
+                    || (order.state() instanceof Directive.Done done
+                        && done.watermark() > watermark));
+    if (count < retiredOrders) {
+      throw new Refusal(
+          Code.CURSOR_EXPIRED,
+          "Too many orders have taken effect since watermark " + watermark + ": start again.");
+    }
+    return count;
+  }
+
+  private int ordersBefore(Predicate<Directive> first) {
+    return orders.stream()
+        .filter(first)
+        .mapToInt(order -> order.number() - 1)
+        .findFirst()
+        .orElseGet(this::placedOrders);
   }
 
   /**
@@ -196,7 +239,7 @@ public record Plan(
 
   /** How many of the first orders will never change again. */
   public int settledOrders() {
-    return (int) orders.stream().takeWhile(Directive::isSettled).count();
+    return ordersBefore(order -> !order.isSettled());
   }
 
   /**
@@ -204,7 +247,7 @@ public record Plan(
    */
   public List<Directive> mutes(int ordersThrough) {
     var inForce = new LinkedHashMap<String, Directive>();
-    for (Directive order : orders.subList(0, ordersThrough)) {
+    for (Directive order : orders(0, ordersThrough)) {
       if (order.counts() && order.kind() == Order.Kind.MUTE) {
         inForce.put(order.terms().id(), order);
       } else if (order.counts() && order.kind() == Order.Kind.UNMUTE) {
@@ -212,6 +255,13 @@ public record Plan(
       }
     }
     return List.copyOf(inForce.values());
+  }
+
+  /** Whether the order leaves the groups as they are: a tagging, unless a mute depends on tags. */
+  public boolean leavesGroupsAlone(Directive order) {
+    return order.kind() == Order.Kind.TAGGING
+        && mutes(order.number() - 1).stream()
+            .noneMatch(mute -> LinkPredicate.of(mute.terms().formula()).readsTags());
   }
 
   public Plan withVersion(long next) {
@@ -225,7 +275,7 @@ public record Plan(
         shards,
         serving,
         building,
-        orders,
+        orders, retiredOrders, holds,
         policies,
         keyring,
         slow,
@@ -246,7 +296,7 @@ public record Plan(
         shards,
         serving,
         building,
-        orders,
+        orders, retiredOrders, holds,
         policies,
         keyring,
         slow,
@@ -269,6 +319,8 @@ public record Plan(
         serving,
         building,
         orders,
+        retiredOrders,
+        holds,
         policies,
         keyring,
         slow,
@@ -286,7 +338,7 @@ public record Plan(
         shards,
         answering,
         next,
-        orders,
+        orders, retiredOrders, holds,
         policies,
         keyring,
         slow,
@@ -312,6 +364,8 @@ public record Plan(
         serving,
         building,
         List.copyOf(all),
+        retiredOrders,
+        holds,
         policies,
         keyring,
         slow,
@@ -321,10 +375,10 @@ public record Plan(
   /** Replaces the order that has the same number, or adds the next one. */
   public Plan with(Directive order) {
     var all = new ArrayList<>(orders);
-    if (order.number() > all.size()) {
+    if (order.number() > placedOrders()) {
       all.add(order);
     } else {
-      all.set(order.number() - 1, order);
+      all.replaceAll(known -> known.number() == order.number() ? order : known);
     }
     return withOrders(all);
   }
@@ -346,7 +400,7 @@ public record Plan(
         shards,
         serving,
         building,
-        orders,
+        orders, retiredOrders, holds,
         all,
         keyring,
         slow,
@@ -355,7 +409,7 @@ public record Plan(
 
   public Plan withUpgradedMillis(long millis) {
     return new Plan(
-        version, key, members, draining, removed, control, shards, serving, building, orders,
+        version, key, members, draining, removed, control, shards, serving, building, orders, retiredOrders, holds,
         policies, keyring, slow, millis);
   }
 
@@ -370,9 +424,27 @@ public record Plan(
         shards,
         serving,
         building,
-        orders,
+        orders, retiredOrders, holds,
         policies,
         tokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public Plan withHolds(Map<String, StandingHold> all) {
+    return new Plan(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        orders, retiredOrders, all,
+        policies,
+        keyring,
         slow,
         upgradedMillis);
   }
@@ -389,6 +461,8 @@ public record Plan(
         serving,
         building,
         orders,
+        retiredOrders,
+        holds,
         policies,
         keyring,
         List.copyOf(lagging),

@@ -17,6 +17,16 @@ public record StandingPolicy(Policy policy, String by, long sinceMillis, int ord
     return "policy " + name;
   }
 
+  /**
+   * The id of its next cut. No user may choose an id with a tilde. The number exceeds that of any
+   * earlier id, and other orders do not change it, so two nodes that both think they lead agree.
+   */
+  public String nextCutId(String name, List<Directive> itsCuts) {
+    return name
+        + "~"
+        + (Math.max(ordersBefore, itsCuts.isEmpty() ? 0 : itsCuts.getLast().number()) + 1);
+  }
+
   /** A policy that is set anew starts afresh: the old one may have failed for what it spared. */
   public int failuresInARow(List<Directive> itsCuts) {
     return (int)

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predicate as it was written
  * @param formula the predicate once checked, with {@code now} fixed
+ * @param held for a cut, the holds that were in force at its scope, with the same {@code now}
+ * @param maxDropped a cut that would drop more links than this fails
  */
 public record Terms(
     Order.Kind kind,
@@ -17,4 +19,23 @@ public record Terms(
     Formula formula,
     @Nullable String tag,
     String by,
-    long atMillis) {}
+    long atMillis,
+    @Nullable Formula held,
+    @Nullable Long maxDropped) {
+
+  /** An order without holds or a limit. */
+  public Terms(
+      Order.Kind kind,
+      String id,
+      String predicate,
+      Formula formula,
+      @Nullable String tag,
+      String by,
+      long atMillis) {
+    this(kind, id, predicate, formula, tag, by, atMillis, null, null);
+  }
+
+  public Terms sparing(@Nullable Formula holds) {
+    return new Terms(kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped);
+  }
+}

@@ -91,7 +91,7 @@ final class Head {
     this.lastExact = generation.base();
     this.lastSent = generation.base();
     if (generation.id() != plan.serving().id()) {
-      pump.stopFirstAt(plan.orders().get(plan.endedOrders()).positions());
+      pump.stopFirstAt(plan.currentOrder().orElseThrow().positions());
     }
     // The first parcel is empty, and comes back when every stage has loaded.
     send(List.of());

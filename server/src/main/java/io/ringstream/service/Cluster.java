@@ -6,6 +6,7 @@ import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Holds;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
@@ -101,6 +102,9 @@ public interface Cluster {
     CompletableFuture<Order> place(
         Order.Kind kind, String id, String predicate, @Nullable String tag, String by);
 
+    /** Orders a cut that fails if it would drop more than {@code maxDropped} links. */
+    CompletableFuture<Order> placeLimitedCut(String id, String drop, long maxDropped, String by);
+
     /** For a mute that is being lifted or has been, the order that lifts it. */
     CompletableFuture<Order> find(Order.Kind kind, String id);
 
@@ -111,6 +115,13 @@ public interface Cluster {
     CompletableFuture<Order> withdraw(Order.Kind kind, String id, String by);
 
     CompletableFuture<DryRun> dryRun(String predicate);
+
+    CompletableFuture<Holds> holds();
+
+    /** Setting or changing a hold cancels every cut that has not taken effect. */
+    CompletableFuture<Holds> setHold(String id, String keep, String by);
+
+    CompletableFuture<Holds> liftHold(String id, String by);
 
     CompletableFuture<Map<String, Policy>> policies();
 

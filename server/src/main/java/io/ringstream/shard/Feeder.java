@@ -13,7 +13,6 @@ import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
-import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.shard.ShardMessages.Borrow;
 import io.ringstream.shard.ShardMessages.CountNames;
 import io.ringstream.shard.ShardMessages.Export;
@@ -151,7 +150,7 @@ final class Feeder {
     Plan plan = briefing.atLeast(request.planVersion());
     ShardMachine copy = copies.apply(request.shard());
     Rules rules = rules(plan, request.shard(), plan.ordersInEffectAt(request.watermark()), copy);
-    var surveyor = new Surveyor(LinkPredicate.of(request.formula()));
+    var surveyor = new Surveyor(request);
     return new Sampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
         .feed(surveyor::count)
         .thenApply(

@@ -7,6 +7,7 @@ import io.ringstream.net.Loop;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
+import io.ringstream.plan.Terms;
 import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.predicate.Verdict;
 import io.ringstream.store.Segment;
@@ -31,9 +32,26 @@ final class Rules {
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
   private final int last;
+  private final boolean countsOnly;
   private final long upgradedMillis;
 
-  private record Rule(int number, @Nullable String tag, LinkPredicate predicate, long end) {
+  /** {@code held} is what a cut spares. A mute is a rule only while its matches are counted. */
+  private record Rule(
+      int number, Terms terms, LinkPredicate predicate, @Nullable LinkPredicate held, long end) {
+    static Rule of(Directive order, int shard) {
+      Terms terms = order.terms();
+      return new Rule(
+          order.number(),
+          terms,
+          LinkPredicate.of(terms.formula()),
+          terms.held() == null ? null : LinkPredicate.of(terms.held()),
+          order.positions()[shard]);
+    }
+
+    boolean isCut() {
+      return terms.kind() == Order.Kind.CUT;
+    }
+
     boolean mayTouch(long from, long earliestMillis, long latestMillis) {
       return from < end && predicate.over(earliestMillis, latestMillis) != Verdict.NONE;
     }
@@ -54,18 +72,18 @@ final class Rules {
    */
   Rules(Plan plan, int shard, int ordersThrough, int purgedThrough) {
     this.last = ordersThrough;
-    this.upgradedMillis = plan.upgradedMillis();
-    for (Directive order : plan.orders().subList(0, ordersThrough)) {
+this.countsOnly = plan.currentOrder().filter(order -> order.number() == last && plan.leavesGroupsAlone(order)).isPresent();
+this.upgradedMillis = plan.upgradedMillis();
+for (Directive order : plan.orders(0, ordersThrough)) {
       boolean applies =
-          order.kind() == Order.Kind.TAGGING
-              || (order.kind() == Order.Kind.CUT && order.number() > purgedThrough);
+          switch (order.kind()) {
+            case TAGGING -> true;
+            case CUT -> order.number() > purgedThrough;
+            case MUTE -> !order.hasEnded();
+            case UNMUTE -> false;
+          };
       if (applies && order.counts()) {
-        rules.add(
-            new Rule(
-                order.number(),
-                order.terms().tag(),
-                LinkPredicate.of(order.terms().formula()),
-                order.positions()[shard]));
+        rules.add(Rule.of(order, shard));
       }
     }
     plan.mutes(ordersThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.terms().formula())));
@@ -73,7 +91,7 @@ final class Rules {
 
   /** The position up to which there may be something to drop. */
   long cutsEnd() {
-    return rules.stream().filter(rule -> rule.tag() == null).mapToLong(Rule::end).max().orElse(0);
+    return rules.stream().filter(Rule::isCut).mapToLong(Rule::end).max().orElse(0);
   }
 
   boolean mayDropFrom(Segment segment) {
@@ -124,7 +142,7 @@ final class Rules {
     long[] positions = stored.positions();
     var rows = new BitSet();
     rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));
-    int dropped = 0;
+    OrderCounts counts = OrderCounts.NONE;
     for (Rule rule : rules) {
       if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
         continue;
@@ -132,26 +150,32 @@ final class Rules {
       BitSet matching = rule.predicate().matches(chunk);
       matching.clear(rowsBefore(positions, rule.end()), positions.length);
       matching.and(rows);
-      if (rule.tag() != null) {
-        chunk = chunk.tagged(matching, rule.tag());
-      } else {
+      int matched = matching.cardinality();
+      if (rule.held() != null && matched > 0) {
+        matching.andNot(rule.held().matches(chunk));
+      }
+      if (rule.number() == last) {
+        counts = new OrderCounts(matched, matched - matching.cardinality());
+      }
+      if (rule.isCut()) {
         rows.andNot(matching);
-        dropped += rule.number() == last ? matching.cardinality() : 0;
+      } else if (rule.terms().tag() != null) {
+        chunk = chunk.tagged(matching, rule.terms().tag());
       }
     }
-    return new Sifted(chunk, positions, rows, new OrderCounts(dropped, 0));
+    return new Sifted(chunk, positions, rows, counts);
   }
 
-  /** The surviving rows that are part of the graph. */
+  /** The surviving rows that are part of the graph. A generation that only counts has no graph. */
   BitSet unmuted(Sifted sifted) {
-    var rows = (BitSet) sifted.rows().clone();
+    var rows = countsOnly ? new BitSet() : (BitSet) sifted.rows().clone();
     mutes.forEach(mute -> rows.andNot(mute.matches(sifted.chunk())));
     return rows;
   }
 
   private boolean mayDrop(long from, long earliestMillis, long latestMillis) {
     return rules.stream()
-        .anyMatch(rule -> rule.tag() == null && rule.mayTouch(from, earliestMillis, latestMillis));
+        .anyMatch(rule -> rule.isCut() && rule.mayTouch(from, earliestMillis, latestMillis));
   }
 
   private static int rowsBefore(long[] positions, long position) {

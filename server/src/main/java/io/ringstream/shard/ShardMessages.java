@@ -122,15 +122,28 @@ public final class ShardMessages {
 
   /** To any copy: what would a cut do at that watermark, where the shard ended at {@code to}? */
   public record Survey(
-      int shard, long to, long watermark, long planVersion, Formula formula, long budgetMillis)
+      int shard,
+      long to,
+      long watermark,
+      long planVersion,
+      Formula formula,
+      @Nullable Formula held,
+      long budgetMillis)
       implements Request<Surveyed> {}
 
   /**
    * Counts, scaled up from a sample unless {@code exact}.
    *
+   * @param matching the links that the cut would drop
+   * @param held those of the others that match, and that a hold saves
    * @param matchingTimes the times of some of the matching links, drawn at random
    */
-  public record Surveyed(long matching, long others, boolean exact, long[] matchingTimes) {}
+  public record Surveyed(
+      long matching, long others, long held, boolean exact, long[] matchingTimes) {
+    public Surveyed(long matching, long others, boolean exact, long[] matchingTimes) {
+      this(matching, others, 0, exact, matchingTimes);
+    }
+  }
 
   /** To any copy: the busiest entities in that generation's links before {@code to}. */
   public record CountNames(int shard, long to, long generation, int limit, long budgetMillis)

@@ -16,12 +16,13 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.Text;
 import io.ringstream.watch.WatchState;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OrderStewardTest {
   private final OrderSteward steward =
-      new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0));
+      new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0), () -> 0);
   private final Draft draft =
       new Draft(
           new ControlState(
@@ -67,8 +68,8 @@ class OrderStewardTest {
 
   private void startAfter100Links(Order.Kind kind) {
     draft.advance(new long[] {100}, new long[1]);
-    steward.place(draft, new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
-    steward.tend(draft, _ -> true);
+place(new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
+steward.tend(draft, _ -> true);
   }
 
   private static Checkpoint fed(long links) {
@@ -77,10 +78,14 @@ class OrderStewardTest {
   }
 
   private void tag(String id, Formula where) {
-    steward.place(draft, new Terms(Order.Kind.TAGGING, id, "", where, "tag", "desk", 0));
+    place(new Terms(Order.Kind.TAGGING, id, "", where, "tag", "desk", 0));
   }
 
   private void placeLargeCut(int number) {
-    steward.place(draft, Plans.largeCut(number));
+    place(Plans.largeCut(number));
+  }
+
+  private void place(Terms terms) {
+    steward.place(draft, new ControlMessages.Place(terms, Map.of()));
   }
 }

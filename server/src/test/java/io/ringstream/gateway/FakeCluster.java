@@ -7,6 +7,7 @@ import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Holds;
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
@@ -197,9 +198,12 @@ final class FakeCluster
             Order.State.QUEUED,
             predicate,
             tag,
+            null,
             by,
             TIME,
             7,
+            null,
+            null,
             null,
             null,
             null,
@@ -208,6 +212,32 @@ final class FakeCluster
             null,
             null);
     return answer(queued, "place", kind, id, predicate, tag, by);
+  }
+
+  @Override
+  public CompletableFuture<Order> placeLimitedCut(
+      String id, String drop, long maxDropped, String by) {
+    return answer(done(Order.Kind.CUT, id), "placeLimitedCut", id, drop, maxDropped, by);
+  }
+
+  @Override
+  public CompletableFuture<Holds> holds() {
+    return answer(new Holds(Map.of("h", new Holds.Hold("true", "me", TIME)), List.of()), "holds");
+  }
+
+  @Override
+  public CompletableFuture<Holds> setHold(String id, String keep, String by) {
+    return answer(
+        new Holds(Map.of(id, new Holds.Hold(keep, by, TIME)), List.of("c")),
+        "setHold",
+        id,
+        keep,
+        by);
+  }
+
+  @Override
+  public CompletableFuture<Holds> liftHold(String id, String by) {
+    return answer(new Holds(Map.of(), List.of()), "liftHold", id, by);
   }
 
   @Override
@@ -227,7 +257,7 @@ final class FakeCluster
 
   @Override
   public CompletableFuture<DryRun> dryRun(String predicate) {
-    return answer(new DryRun(WATERMARK, 5, 4, true), "dryRun", predicate);
+    return answer(new DryRun(WATERMARK, 5, 4, 1, true), "dryRun", predicate);
   }
 
   @Override
@@ -308,7 +338,24 @@ final class FakeCluster
 
   private static Order done(Order.Kind kind, String id) {
     return new Order(
-        kind, id, Order.State.DONE, "true", null, "me", TIME, 7, 8L, 5L, 4L, true, 1.0, 0L, null);
+        kind,
+        id,
+        Order.State.DONE,
+        "true",
+        null,
+        9L,
+        "me",
+        TIME,
+        7,
+        8L,
+        5L,
+        1L,
+        6L,
+        4L,
+        true,
+        1.0,
+        0L,
+        null);
   }
 
   @Override
@@ -354,7 +401,13 @@ final class FakeCluster
   @Override
   public CompletableFuture<Backup> begin() {
     return answer(
-        new Backup(WATERMARK, 3, List.of(9L), List.of(new Backup.Mute("m", "true", 0))), "begin");
+        new Backup(
+            WATERMARK,
+            3,
+            List.of(9L),
+            List.of(new Backup.Mute("m", "true", 0)),
+            Map.of("h", "true")),
+        "begin");
   }
 
   @Override

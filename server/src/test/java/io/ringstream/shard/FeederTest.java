@@ -38,7 +38,7 @@ class FeederTest {
   private static final long LINKS = 3;
   private static final long WATERMARK = 5;
   private static final Formula ALL = new Formula.Constant(true);
-  private static final Survey DRY_RUN = new Survey(0, LINKS, WATERMARK, 1, ALL, 1_000);
+  private static final Survey DRY_RUN = new Survey(0, LINKS, WATERMARK, 1, ALL, null, 1_000);
 
   private final ManualLoop scan = new ManualLoop();
   private final ManualPeers peers = new ManualPeers();

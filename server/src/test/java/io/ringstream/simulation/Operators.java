@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Order;
+import io.ringstream.plan.OrderCounts;
 import io.ringstream.simulation.Census.Event;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ final class Operators {
   private final Map<String, Criterion> criteria = new HashMap<>();
   private final TreeMap<Long, Order> byScope = new TreeMap<>();
   private final Set<String> withdrawn = new HashSet<>();
+  private final Map<String, Long> limits = new HashMap<>();
   private int unconfirmed;
 
   Operators(World world, Fleet fleet, Oracle oracle) {
@@ -49,6 +51,9 @@ final class Operators {
   void place(Order.Kind kind, Criterion criterion) {
     String id = "order-" + criteria.size();
     criteria.put(id, criterion);
+    if (kind == Order.Kind.CUT && criterion != Criterion.EVERYTHING && world.chance(0.3)) {
+      limits.put(id, (long) world.between(0, world.oneOf(List.of(3, 100, 1_000))));
+    }
     unconfirmed++;
     place(
         kind,
@@ -68,7 +73,7 @@ final class Operators {
   }
 
   /** Call it once all orders have ended, and the fate of every batch is known. */
-  void judge() {
+  void judge(Set<String> cancelledByHolds) {
     long previous = 0;
     for (Order order : byScope.values()) {
       if (order.state() == Order.State.DONE) {
@@ -78,19 +83,44 @@ final class Operators {
             .isGreaterThanOrEqualTo(order.scope());
         previous = order.watermark();
       }
-      if (order.dropped() != null) {
-        long doubt =
-            criteria.get(order.id()) == Criterion.EVERYTHING ? oracle.anonymousInDoubt() : 0;
-        assertThat(order.dropped() - oracle.droppedBy(order))
-            .as("surplus in %s", order)
-            .isBetween(0L, doubt);
+      if (order.state() == Order.State.DONE && order.kind() != Order.Kind.UNMUTE) {
+        judgeCounts(order);
       }
-      if (order.state() == Order.State.FAILED) {
+      if (cancelledByHolds.contains(order.id())) {
+        assertThat(order.state())
+            .as("%s, which a hold overtook", order)
+            .isEqualTo(Order.State.CANCELLED);
+      } else if (order.state() == Order.State.CANCELLED) {
+        assertThat(withdrawn).contains(order.id());
+      }
+      if (order.state() == Order.State.FAILED && order.reason().contains("max_dropped")) {
+        world.happened(Event.CUT_OVER_ITS_LIMIT, order);
+        assertThat(oracle.countsOf(order, criteria.get(order.id())).dropped())
+            .as("what %s would drop", order)
+            .isGreaterThan(limits.get(order.id()));
+      } else if (order.state() == Order.State.FAILED) {
         assertThat(2 * oracle.entitiesEver())
             .as("the most blocks needed by %s", order)
             .isGreaterThanOrEqualTo(
                 fleet.shape().leastBlocksWhenFull(fleet.shape().fewestWorkers()));
       }
+    }
+  }
+
+  private void judgeCounts(Order order) {
+    Criterion criterion = criteria.get(order.id());
+    OrderCounts truth = oracle.countsOf(order, criterion);
+    if (order.kind() != Order.Kind.CUT) {
+      assertThat(order.matched()).as("matched by %s", order).isEqualTo(truth.matched());
+      return;
+    }
+    long doubt = criterion == Criterion.EVERYTHING ? oracle.anonymousInDoubt() : 0;
+    assertThat(order.dropped() - truth.dropped()).as("surplus in %s", order).isBetween(0L, doubt);
+    assertThat(order.dropped())
+        .isLessThanOrEqualTo(limits.getOrDefault(order.id(), Long.MAX_VALUE));
+    assertThat(order.held()).as("held from %s", order).isEqualTo(truth.held());
+    if (truth.held() > 0) {
+      world.happened(Event.LINKS_HELD, order);
     }
   }
 
@@ -111,7 +141,11 @@ final class Operators {
 
   private void place(Order.Kind kind, String id, String tag, long seenBefore) {
     fleet.ask(
-        node -> node.orders().place(kind, id, criteria.get(id).cel(), tag, "operator"),
+        node ->
+            limits.containsKey(id)
+                ? node.orders()
+                    .placeLimitedCut(id, criteria.get(id).cel(), limits.get(id), "operator")
+                : node.orders().place(kind, id, criteria.get(id).cel(), tag, "operator"),
         order -> {
           unconfirmed--;
           assertThat(order.scope()).as("the scope of %s", order).isGreaterThan(seenBefore);
@@ -183,10 +217,7 @@ final class Operators {
             },
             order);
       }
-      case CANCELLED -> {
-        assertThat(withdrawn).contains(order.id());
-        world.happened(Event.ORDER_CANCELLED, order);
-      }
+      case CANCELLED -> world.happened(Event.ORDER_CANCELLED, order);
       case FAILED -> world.happened(Event.ORDER_FAILED, order);
       case QUEUED, RUNNING -> {}
     }
@@ -194,7 +225,13 @@ final class Operators {
 
   private static List<Object> outcome(Order order) {
     return Arrays.asList(
-        order.kind(), order.id(), order.state(), order.watermark(), order.dropped());
+        order.kind(),
+        order.id(),
+        order.state(),
+        order.watermark(),
+        order.dropped(),
+        order.held(),
+        order.matched());
   }
 
   private static Order.Kind kindOf(Order order) {

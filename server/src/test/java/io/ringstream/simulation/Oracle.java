@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
+import io.ringstream.plan.OrderCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ final class Oracle {
   private final List<Runnable> verdicts = new ArrayList<>();
   private final Map<Long, Graph> graphs = new HashMap<>();
   private final Map<Set<String>, String> groupIds = new HashMap<>();
+  private final Map<String, List<Criterion>> holdsByCut = new HashMap<>();
   private long highestSeen;
   private long highestCutSeen;
   private long highestAnswered = -1;
@@ -104,11 +106,24 @@ final class Oracle {
             .count();
   }
 
-  /** The links that a cut removed, and no earlier one had. */
-  long droppedBy(Order cut) {
-    List<Effect> effects = List.copyOf(effectsByScope.headMap(cut.scope(), true).values());
-    return survivors(cut.scope(), effects.subList(0, effects.size() - 1)).size()
-        - survivors(cut.scope(), effects).size();
+  /** Call it before any verdict. */
+  void learnHolds(Map<String, List<Criterion>> byCut) {
+    holdsByCut.putAll(byCut);
+    graphs.clear();
+  }
+
+  /** What an order finds in its scope, among the links that earlier orders have left. */
+  OrderCounts countsOf(Order order, Criterion criterion) {
+    List<Effect> earlier = List.copyOf(effectsByScope.headMap(order.scope(), false).values());
+    List<Link> matched =
+        survivors(order.scope(), earlier).stream().filter(criterion.matches()).toList();
+    return new OrderCounts(
+        matched.size(), matched.stream().filter(link -> isHeld(order, link)).count());
+  }
+
+  private boolean isHeld(Order order, Link link) {
+    return order.kind() == Order.Kind.CUT
+        && holdsByCut.get(order.id()).stream().anyMatch(hold -> hold.matches().test(link));
   }
 
   /** Where each order took effect. */
@@ -153,10 +168,10 @@ final class Oracle {
     return all;
   }
 
-  private static void apply(Effect effect, List<Link> links) {
+  private void apply(Effect effect, List<Link> links) {
     Predicate<Link> matches = effect.criterion().matches();
     switch (effect.order().kind()) {
-      case CUT -> links.removeIf(matches);
+      case CUT -> links.removeIf(matches.and(link -> !isHeld(effect.order(), link)));
       case TAGGING ->
           links.replaceAll(link -> matches.test(link) ? tagged(link, effect.order().tag()) : link);
       case MUTE, UNMUTE -> {}

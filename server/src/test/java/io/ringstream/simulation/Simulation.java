@@ -37,6 +37,7 @@ final class Simulation {
   private final Analysts analysts;
   private final Operators operators;
   private final Watchers watchers;
+  private final HoldSetter holds;
   private Object lastWord;
 
   /** {@code trace} digests every message and reply, with its time. */
@@ -49,6 +50,7 @@ final class Simulation {
     this.analysts = new Analysts(world, fleet, oracle);
     this.operators = new Operators(world, fleet, oracle);
     this.watchers = new Watchers(world, fleet, oracle);
+    this.holds = new HoldSetter(world, fleet);
   }
 
   /** {@code narrator} may be null. */
@@ -73,12 +75,14 @@ final class Simulation {
     analysts.start();
     operators.start();
     watchers.start();
+    holds.start();
     world.runFor(world.between(10 * SECOND, 45 * SECOND));
 
     world.note(0, () -> "the storm is over");
     fleet.calm();
     // A request to drain a node or to lift a mute may still be on its way.
     world.runFor(10 * SECOND);
+    demand("every hold is lifted", holds::liftAll);
     demand(
         "every node is a working member",
         met ->
@@ -97,10 +101,10 @@ final class Simulation {
     }
     demandEveryKindOfAnswer(Freshness.FRESH);
 
-    demand("an alert for every name that matches, posted to its webhook", watchers::review);
-    oracle.judge();
-    watchers.judge();
-    operators.judge();
+demand("an alert for every name that matches, posted to its webhook", watchers::review);
+oracle.judge();
+watchers.judge();
+operators.judge(holds.findings().cancelled());
     judgeDisks();
   }
 
@@ -149,6 +153,8 @@ final class Simulation {
     demand(
         "every order has ended, and every cut is purged",
         met -> operators.review(Operators::isSettled, met));
+demand("the audit log can be read", holds::readAuditLog);
+oracle.learnHolds(holds.findings().holdsByCut());
     for (Host host : fleet.hosts()) {
       demand(
           "node " + host.id() + " says that the cluster is whole",

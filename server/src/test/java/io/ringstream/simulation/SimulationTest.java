@@ -17,6 +17,8 @@ class SimulationTest {
             Event.NEW_LAYOUT,
             Event.RING_FULL,
             Event.CUT_DONE,
+            Event.LINKS_HELD,
+            Event.CUT_OVER_ITS_LIMIT,
             Event.SNAPSHOT_JUMP,
             Event.PARTITION,
             Event.POWER_LOSS);

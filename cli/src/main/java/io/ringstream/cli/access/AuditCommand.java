@@ -16,7 +16,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ringstream audit}. */
-@Command(name = "audit", description = "Show who changed what: orders, policies, tokens and nodes.")
+@Command(
+    name = "audit",
+    description = "Show who changed what: orders, holds, policies, tokens and nodes.")
 public final class AuditCommand implements Callable<Integer> {
   @Mixin private Remote remote;
 

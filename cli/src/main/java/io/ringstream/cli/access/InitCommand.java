@@ -119,6 +119,8 @@ public final class InitCommand implements Callable<Integer> {
     terminal.print("  export RINGSTREAM_CA=" + Authority.certificateIn(dir).toAbsolutePath());
     terminal.print(
         "  export RINGSTREAM_TOKEN=$(cat " + dir.resolve(ADMIN_TOKEN).toAbsolutePath() + ")");
+    terminal.print("Before you give out tokens, protect recent links from a mistaken cut:");
+    terminal.print("  ringstream hold set retention --newer-than 30d");
   }
 
   private void enlarge(SortedMap<Integer, ConfigFile> known, Terminal terminal) throws IOException {

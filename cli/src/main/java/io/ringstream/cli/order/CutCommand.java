@@ -1,13 +1,17 @@
 package io.ringstream.cli.order;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Orders;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,6 +35,13 @@ public final class CutCommand extends OrderCommand {
       description = "Do not ask.")
   private boolean yes;
 
+  @Option(
+      names = "--max-dropped",
+      paramLabel = "COUNT",
+      description =
+          "Fail, and drop nothing, if more links would go. Default: a little above the count that is shown.")
+  private @Nullable Long maxDropped;
+
   @Override
   public Integer call() throws IOException {
     Terminal terminal = remote.terminal();
@@ -42,11 +53,21 @@ public final class CutCommand extends OrderCommand {
       }
       terminal.note("Drop: " + selection.predicate());
       terminal.note(describe(dryRun));
+      Long limit = limit(cluster, dryRun);
+      if (limit != null) {
+        terminal.note(
+            "The cut fails, and drops nothing, if more than "
+                + Spelling.number(limit)
+                + " would go.");
+      }
       if (!yes && !terminal.confirm("Delete them for good?")) {
         terminal.note("Nothing was ordered.");
         return Exit.NO;
       }
-      return place(cluster, Order.Kind.CUT, cluster::cut);
+      return place(
+          cluster,
+          Order.Kind.CUT,
+          (id, drop) -> limit == null ? cluster.cut(id, drop) : cluster.cut(id, drop, limit));
     }
   }
 
@@ -60,11 +81,41 @@ public final class CutCommand extends OrderCommand {
     return cluster.cuts();
   }
 
+  /**
+   * A command that is run again with its id must repeat the limit, though the count has changed.
+   */
+  private @Nullable Long limit(Ringstream cluster, DryRun dryRun) {
+    if (maxDropped != null) {
+      return maxDropped;
+    }
+    Optional<Order> earlier = placing.chosenId().flatMap(id -> find(cluster, id));
+    return earlier.isPresent() ? earlier.get().maxDropped() : Long.valueOf(limitFor(dryRun));
+  }
+
+  /** It leaves room for links that arrive before the cut is ordered, and for a sample's error. */
+  static long limitFor(DryRun dryRun) {
+    return dryRun.wouldDrop() + dryRun.wouldDrop() / (dryRun.exact() ? 20 : 4) + 100;
+  }
+
+  private static Optional<Order> find(Ringstream cluster, String id) {
+    try {
+      return Optional.of(cluster.cuts().find(id));
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.NOT_FOUND) {
+        throw refusal;
+      }
+      return Optional.empty();
+    }
+  }
+
   private static String describe(DryRun dryRun) {
-    return "%s%s would go, and %s would stay."
+    return "%s%s would go, and %s would stay.%s"
         .formatted(
             dryRun.exact() ? "" : "Judging by a sample, ",
             Spelling.count(dryRun.wouldDrop(), "link"),
-            dryRun.wouldKeep() == 0 ? "NONE" : Spelling.number(dryRun.wouldKeep()));
+            dryRun.wouldKeep() == 0 ? "NONE" : Spelling.number(dryRun.wouldKeep()),
+            dryRun.held() == 0
+                ? ""
+                : " Holds save " + Spelling.count(dryRun.held(), "matching link") + ".");
   }
 }

@@ -75,5 +75,6 @@ public abstract class OrderCommand implements Callable<Integer> {
 
   private void report(Order order) {
     remote.show(order, terminal -> terminal.print(OrderText.sentence(order)));
+    OrderText.warning(order).ifPresent(remote.terminal()::note);
   }
 }

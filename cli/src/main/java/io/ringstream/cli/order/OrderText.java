@@ -6,6 +6,8 @@ import io.ringstream.api.Order;
 import io.ringstream.cli.terminal.Spelling;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** Orders, in words. */
 final class OrderText {
@@ -28,6 +30,16 @@ final class OrderText {
         };
   }
 
+  /** Whoever has mistyped a name must not believe that the evidence is now protected. */
+  static Optional<String> warning(Order order) {
+    return Objects.equals(order.matched(), 0L)
+        ? Optional.of(
+            "Warning: it matched no stored link"
+                + (order.kind() == Order.Kind.TAGGING ? ", so nothing was tagged" : "")
+                + ". Names have a prefix, as in host:10.1.2.3.")
+        : Optional.empty();
+  }
+
   static String progress(Order order) {
     return Spelling.bar(requireNonNullElse(order.progress(), 0.0))
         + (order.secondsLeft() == null
@@ -40,6 +52,9 @@ final class OrderText {
     rows.add(List.of("links", links(order)));
     rows.add(List.of("ordered", Spelling.time(order.orderedAt()) + " by " + order.orderedBy()));
     rows.add(List.of("scope", "watermark " + Spelling.number(order.scope())));
+    if (order.maxDropped() != null) {
+      rows.add(List.of("limit", Spelling.count(order.maxDropped(), "link")));
+    }
     if (order.kind() == Order.Kind.CUT && order.state() == Order.State.DONE) {
       rows.add(List.of("purged", order.purged() ? "yes, from every disk" : "not yet"));
     }
@@ -67,6 +82,9 @@ final class OrderText {
     if (order.state() == Order.State.RUNNING && order.progress() != null) {
       return state + ", " + Spelling.percent(order.progress());
     }
+    if (order.matched() != null) {
+      return state + ", matched " + Spelling.number(order.matched());
+    }
     return order.kind() == Order.Kind.CUT && order.dropped() != null
         ? state + ", dropped " + Spelling.number(order.dropped())
         : state;
@@ -78,6 +96,9 @@ final class OrderText {
 
   private static String effect(Order order) {
     String watermark = Spelling.number(requireNonNullElse(order.watermark(), order.scope()));
+    if (order.matched() != null) {
+      return watermark + ": " + Spelling.count(order.matched(), "link") + " matched";
+    }
     if (order.kind() != Order.Kind.CUT || order.dropped() == null) {
       return watermark;
     }
@@ -85,6 +106,9 @@ final class OrderText {
         + ": "
         + Spelling.count(order.dropped(), "link")
         + " dropped"
-        + (order.kept() == null ? "" : ", about " + Spelling.number(order.kept()) + " kept");
+        + (order.kept() == null ? "" : ", about " + Spelling.number(order.kept()) + " kept")
+        + (requireNonNullElse(order.held(), 0L) == 0
+            ? ""
+            : ", " + Spelling.number(requireNonNullElse(order.held(), 0L)) + " of them by a hold");
   }
 }

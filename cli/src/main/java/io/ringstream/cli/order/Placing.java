@@ -5,6 +5,7 @@ import io.ringstream.cli.terminal.Spelling;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,6 +21,10 @@ final class Placing {
 
   @Option(names = "--no-wait", description = "Return once it is ordered, not once it is done.")
   boolean noWait;
+
+  Optional<String> chosenId() {
+    return Optional.ofNullable(id);
+  }
 
   String id(Order.Kind kind) {
     if (id != null) {

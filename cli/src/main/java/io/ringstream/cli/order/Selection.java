@@ -61,7 +61,10 @@ final class Selection {
 
   /** Hands the predicate to the cluster, and points at the fault in it if the cluster finds one. */
   <T> T submit(Terminal terminal, Function<String, T> request) {
-    String predicate = predicate();
+    return submit(terminal, predicate(), request);
+  }
+
+  static <T> T submit(Terminal terminal, String predicate, Function<String, T> request) {
     try {
       return request.apply(predicate);
     } catch (Refusal refusal) {
@@ -84,14 +87,14 @@ final class Selection {
   }
 
   /** CEL knows no days. */
-  private static String celDuration(Duration age) {
+  static String celDuration(Duration age) {
     return age.equals(Duration.ofHours(age.toHours()))
         ? age.toHours() + "h"
         : age.toMillis() % 1000 == 0 ? Spelling.period(age) : age.toMillis() + "ms";
   }
 
   /** A name may have been chosen by an attacker, and must not be able to widen a cut. */
-  private static String quote(String text) {
+  static String quote(String text) {
     String escaped = text.replace("\\", "\\\\").replace("\"", "\\\"");
     return '"' + escaped.replace("\n", "\\n").replace("\r", "\\r") + '"';
   }

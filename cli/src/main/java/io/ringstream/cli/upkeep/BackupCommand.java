@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description = {
-      "Copy the stored links and the mutes, as they stand at one watermark, into a new folder.",
+      "Copy the stored links, the mutes and the holds, as they stand at one watermark, into a new folder.",
       "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
     })
 public final class BackupCommand implements Callable<Integer> {

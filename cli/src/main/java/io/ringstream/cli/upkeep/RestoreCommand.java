@@ -59,7 +59,9 @@ public final class RestoreCommand implements Callable<Integer> {
         throw new Failure(
             "This cluster has links already: use a new one, or add --resume if they are this backup's.");
       }
-      // The mutes come first, while they cost nothing, and since the forest may not fit without.
+      contents.point().holds().forEach(cluster::setHold);
+      // The mutes come before the links, while they cost nothing, and since the forest may not fit
+      // without.
       contents.point().mutes().forEach(mute -> restore(cluster, mute));
       forEachPage(contents, "Restored", terminal, (slot, data) -> restore(cluster, slot, data));
       return compare(contents, cluster.summary(), terminal);

@@ -1,11 +1,23 @@
 package io.ringstream.harness.history;
 
+import io.ringstream.harness.workload.Rule;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The whole record of a run that began on an empty cluster. */
 public record History(
-    List<Sending> sendings, List<Asking> askings, List<Ordering> orderings, List<Probe> probes) {
+    List<Sending> sendings,
+    List<Asking> askings,
+    List<Ordering> orderings,
+    List<Probe> probes,
+    List<HoldChange> holdChanges) {
+
+  /** A run without holds. */
+  public History(
+      List<Sending> sendings, List<Asking> askings, List<Ordering> orderings, List<Probe> probes) {
+    this(sendings, askings, orderings, probes, List.of());
+  }
 
   /**
    * One batch, sent until it got a final reply.
@@ -22,6 +34,9 @@ public record History(
   /** One request about an order, and its tries. */
   public record Ordering(Instruction instruction, Verb verb, List<Exchange> exchanges) {}
 
+  /** The setting of a hold, or its lifting if {@code keep} is null. */
+  public record HoldChange(String id, @Nullable Rule keep, List<Exchange> exchanges) {}
+
   public enum Verb {
     PLACE,
     LOOK
@@ -35,7 +50,7 @@ public record History(
   /** With the batches that other generators sent. */
   public History plus(Stream<Sending> others) {
     List<Sending> all = Stream.concat(sendings.stream(), others).toList();
-    return new History(all, askings, orderings, probes);
+    return new History(all, askings, orderings, probes, holdChanges);
   }
 
   public Stream<Exchange> exchanges() {

@@ -9,23 +9,28 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An order as its client gives it. */
-public record Instruction(Kind kind, String id, Rule rule, @Nullable Tag tag) {
+public record Instruction(
+    Kind kind, String id, Rule rule, @Nullable Tag tag, @Nullable Long maxDropped) {
 
   public static Instruction cut(String id, Rule drop) {
-    return new Instruction(Kind.CUT, id, drop, null);
+    return new Instruction(Kind.CUT, id, drop, null, null);
+  }
+
+  public static Instruction cut(String id, Rule drop, long maxDropped) {
+    return new Instruction(Kind.CUT, id, drop, null, maxDropped);
   }
 
   public static Instruction tagging(String id, Tag tag, Rule where) {
-    return new Instruction(Kind.TAGGING, id, where, tag);
+    return new Instruction(Kind.TAGGING, id, where, tag, null);
   }
 
   public static Instruction mute(String id, Rule where) {
-    return new Instruction(Kind.MUTE, id, where, null);
+    return new Instruction(Kind.MUTE, id, where, null, null);
   }
 
   /** The order that lifts this mute, to be given once the mute is done. */
   public Instruction lifting() {
-    return new Instruction(Kind.UNMUTE, id, rule, null);
+    return new Instruction(Kind.UNMUTE, id, rule, null, null);
   }
 
   public String path() {
@@ -38,7 +43,12 @@ public record Instruction(Kind kind, String id, Rule rule, @Nullable Tag tag) {
 
   public Request request() {
     return switch (kind) {
-      case CUT -> Request.put(path(), Map.of("drop", rule.cel()));
+      case CUT ->
+          Request.put(
+              path(),
+              maxDropped == null
+                  ? Map.of("drop", rule.cel())
+                  : Map.of("drop", rule.cel(), "max_dropped", maxDropped));
       case TAGGING ->
           Request.put(
               path(), Map.of("tag", Objects.requireNonNull(tag).text(), "where", rule.cel()));

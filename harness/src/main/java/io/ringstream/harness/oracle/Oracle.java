@@ -25,7 +25,9 @@ public final class Oracle {
   private Oracle(Workload workload, History history) {
     this.workload = workload;
     this.acks = new Acks(workload, history.sendings(), seen, verdict);
-    this.orders = new Orders(history.orderings(), seen, verdict);
+    this.orders =
+        new Orders(
+            history.orderings(), new HoldTimeline(history.holdChanges(), verdict), seen, verdict);
     this.claims =
         history.askings().stream()
             .flatMap(asking -> Claim.of(asking, new Replies(verdict)).stream())
@@ -74,5 +76,6 @@ public final class Oracle {
       boolean exact = !effect.is(Kind.CUT) || effect.dropped() == truth;
       verdict.require(exact, DROPPED_IS_EXACT, effect, "should have dropped", truth);
     }
+    new CountChecker(workload, acks, effects, verdict).check(orders.overLimit());
   }
 }

@@ -1,5 +1,6 @@
 package io.ringstream.harness.oracle;
 
+import static io.ringstream.harness.oracle.Promise.HOLDS_CANCEL_CUTS;
 import static io.ringstream.harness.oracle.Promise.ORDERS_ARE_STABLE;
 import static io.ringstream.harness.oracle.Promise.ORDERS_TAKE_TURNS;
 import static java.util.Objects.requireNonNullElse;
@@ -19,17 +20,26 @@ import java.util.Map;
 /** What became of each order, as the cluster told it. */
 final class Orders {
   private final Verdict verdict;
+  private final HoldTimeline holds;
   private final Sightings cutsSeenDone = new Sightings();
   private final Map<Instruction, Long> placedNanos = new HashMap<>();
+  private final Map<Instruction, Long> acceptedNanos = new HashMap<>();
   private final Map<Instruction, Long> scopes = new HashMap<>();
   private final Map<Instruction, Outcome> outcomes = new HashMap<>();
 
   private final Map<Instruction, Long> endedNanos = new HashMap<>();
   private final Map<Instruction, Long> lastUnderWayNanos = new HashMap<>();
 
-  private record Outcome(Order.State state, long watermark, long dropped) {}
+  private record Outcome(
+      Order.State state,
+      long watermark,
+      long dropped,
+      long held,
+      long matched,
+      boolean overLimit) {}
 
-  Orders(List<Ordering> orderings, Sightings seen, Verdict verdict) {
+  Orders(List<Ordering> orderings, HoldTimeline holds, Sightings seen, Verdict verdict) {
+    this.holds = holds;
     this.verdict = verdict;
     for (Ordering ordering : orderings) {
       Instruction instruction = ordering.instruction();
@@ -53,6 +63,14 @@ final class Orders {
         .filter(entry -> entry.getValue().state() == Order.State.DONE)
         .map(entry -> effect(entry.getKey(), entry.getValue()))
         .sorted(Comparator.comparingLong(Effect::scope))
+        .toList();
+  }
+
+  /** The cuts that failed for their {@code max_dropped}. They had no effect. */
+  List<Effect> overLimit() {
+    return outcomes.entrySet().stream()
+        .filter(entry -> entry.getValue().overLimit())
+        .map(entry -> effect(entry.getKey(), entry.getValue()))
         .toList();
   }
 
@@ -81,8 +99,18 @@ final class Orders {
         lastUnderWayNanos.getOrDefault(instruction, Long.MIN_VALUE)
             <= endedNanos.getOrDefault(instruction, Long.MAX_VALUE);
     verdict.require(staysEnded, ORDERS_ARE_STABLE, instruction, "was under way after", outcome);
-    boolean wanted = outcome.state() != Order.State.CANCELLED;
-    verdict.require(wanted, ORDERS_ARE_STABLE, instruction, "was cancelled, but by nobody");
+    boolean cancelled = outcome.state() == Order.State.CANCELLED;
+    boolean listed = instruction.kind() == Kind.CUT && holds.cancelled(instruction.id());
+    verdict.require(
+        !cancelled || listed, ORDERS_ARE_STABLE, instruction, "was cancelled, but by nobody");
+    verdict.require(
+        cancelled || !listed, HOLDS_CANCEL_CUTS, instruction, "was listed, but is", outcome);
+    boolean outlasted =
+        instruction.kind() == Kind.CUT
+            && holds.wasSetBetween(
+                acceptedNanos.getOrDefault(instruction, Long.MAX_VALUE),
+                lastUnderWayNanos.getOrDefault(instruction, Long.MIN_VALUE));
+    verdict.require(!outlasted, HOLDS_CANCEL_CUTS, instruction, "went on after a hold was set");
   }
 
   private void accept(Instruction instruction, Order order, Exchange exchange, Sightings seen) {
@@ -90,12 +118,20 @@ final class Orders {
     boolean same = order.scope() == scope && order.kind() == instruction.kind();
     verdict.require(same, ORDERS_ARE_STABLE, instruction, "had scope", scope, exchange);
     seen.add(exchange, order.scope());
+    acceptedNanos.merge(instruction, exchange.receivedNanos(), Math::min);
     if (!Client.hasEnded(order)) {
       lastUnderWayNanos.merge(instruction, exchange.sentNanos(), Math::max);
     } else if (same) {
       endedNanos.merge(instruction, exchange.receivedNanos(), Math::min);
       long watermark = requireNonNullElse(order.watermark(), -1L);
-      var outcome = new Outcome(order.state(), watermark, requireNonNullElse(order.dropped(), -1L));
+      var outcome =
+          new Outcome(
+              order.state(),
+              watermark,
+              requireNonNullElse(order.dropped(), -1L),
+              requireNonNullElse(order.held(), -1L),
+              requireNonNullElse(order.matched(), -1L),
+              requireNonNullElse(order.reason(), "").contains("max_dropped"));
       Outcome first = outcomes.computeIfAbsent(instruction, _ -> outcome);
       verdict.require(first.equals(outcome), ORDERS_ARE_STABLE, instruction, first, exchange);
       if (order.state() == Order.State.DONE) {
@@ -109,6 +145,13 @@ final class Orders {
 
   private Effect effect(Instruction instruction, Outcome outcome) {
     long scope = scopes.getOrDefault(instruction, -1L);
-    return new Effect(instruction, scope, outcome.watermark(), outcome.dropped());
+    return new Effect(
+        instruction,
+        scope,
+        outcome.watermark(),
+        outcome.dropped(),
+        outcome.held(),
+        outcome.matched(),
+        holds.inForceAt(placedNanos.getOrDefault(instruction, 0L)));
   }
 }

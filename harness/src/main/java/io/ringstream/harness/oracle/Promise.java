@@ -22,6 +22,12 @@ public enum Promise {
   ORDERS_TAKE_TURNS,
   /** {@code dropped} counts the links that this cut removed and no earlier one had. */
   DROPPED_IS_EXACT,
+  /** {@code held} and {@code matched} count exactly the links that the contract names. */
+  COUNTS_ARE_EXACT,
+  /** A cut fails for its {@code max_dropped} if, and only if, it would drop more. */
+  MAX_DROPPED,
+  /** Setting a hold cancels every cut that has not taken effect, and the reply lists them. */
+  HOLDS_CANCEL_CUTS,
   /** An answer describes exactly the graph at its watermark. */
   EXACT_ANSWERS,
   /** A group's id depends on its members alone, and no two groups at one watermark share one. */

@@ -46,7 +46,8 @@ final class Rules {
       boolean applies = effect.is(Kind.TAGGING) || (effect.is(Kind.CUT) && inForce);
       if (applies
           && effect.scope() >= batchWatermark
-          && order.rule().test().matches(batch, row, promised)) {
+          && order.rule().test().matches(batch, row, promised)
+          && !(effect.is(Kind.CUT) && effect.spares(batch, row, promised))) {
         if (effect.is(Kind.CUT)) {
           droppedBy[i]++;
           return DROPPED;

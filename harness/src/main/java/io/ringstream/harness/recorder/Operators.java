@@ -2,6 +2,7 @@ package io.ringstream.harness.recorder;
 
 import io.ringstream.api.Order;
 import io.ringstream.harness.history.Exchange;
+import io.ringstream.harness.history.History.HoldChange;
 import io.ringstream.harness.history.History.Ordering;
 import io.ringstream.harness.history.History.Verb;
 import io.ringstream.harness.history.Instruction;
@@ -9,6 +10,7 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
+import io.ringstream.harness.workload.Rule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Gives orders, and watches each until it ends. */
 final class Operators implements AutoCloseable {
@@ -28,6 +31,7 @@ final class Operators implements AutoCloseable {
   private final Crew watchers = new Crew();
   private final Queue<Ordering> orderings = new ConcurrentLinkedQueue<>();
   private final Map<Instruction, Order> lastSeen = new ConcurrentHashMap<>();
+  private final Queue<HoldChange> holdChanges = new ConcurrentLinkedQueue<>();
   private final Crew clerk = new Crew();
   private volatile boolean dismissed;
 
@@ -41,6 +45,18 @@ final class Operators implements AutoCloseable {
       watchers.start(() -> watch(instruction));
     }
     return order;
+  }
+
+  /** Sets a hold, or lifts it if {@code keep} is null. */
+  void changeHold(String id, @Nullable Rule keep) {
+    String path = "/v1/holds/" + id;
+    Request request =
+        keep == null ? Request.delete(path) : Request.put(path, Map.of("keep", keep.cel()));
+    holdChanges.add(new HoldChange(id, keep, wire.untilFinal(request)));
+  }
+
+  List<HoldChange> holdChanges() {
+    return List.copyOf(holdChanges);
   }
 
   void hire(Routine routine, Duration pause) {

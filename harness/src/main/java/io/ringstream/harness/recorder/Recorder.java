@@ -11,6 +11,7 @@ import io.ringstream.harness.history.Question;
 import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +92,15 @@ public final class Recorder implements AutoCloseable {
   /** Returns once the order is accepted, and goes on watching it. */
   public Order order(Instruction instruction) {
     return operators.place(instruction);
+  }
+
+  /** No cut may be placed meanwhile, or the oracle cannot tell which came first. */
+  public void setHold(String id, Rule keep) {
+    operators.changeHold(id, keep);
+  }
+
+  public void liftHold(String id) {
+    operators.changeHold(id, null);
   }
 
   /** The order as its watcher last saw it. */
@@ -180,7 +190,11 @@ public final class Recorder implements AutoCloseable {
     sensors.awaitAll();
     close();
     return new History(
-        sensors.sendings(), analysts.askings(), operators.orderings(), analysts.probes());
+        sensors.sendings(),
+        analysts.askings(),
+        operators.orderings(),
+        analysts.probes(),
+        operators.holdChanges());
   }
 
   @Override

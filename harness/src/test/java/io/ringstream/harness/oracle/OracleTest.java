@@ -248,7 +248,7 @@ class OracleTest {
   void catchesACutThatOverlooksAnUnfinishedTagging() {
     Instruction tagging = Instruction.tagging("keep", Tag.INCIDENT, Rule.touches(LINKS, 4));
     Function<Integer, Story> story =
-        dropped -> saved().queued(tagging, 3).done(CUT, 4, 5, dropped).done(tagging, 3, 6, 0);
+        dropped -> saved().queued(tagging, 3).done(CUT, 4, 5, dropped).done(tagging, 3, 6, 1);
     assertCaught(DROPPED_IS_EXACT, story, 2, 3);
   }
 
@@ -256,7 +256,7 @@ class OracleTest {
   void catchesATaggingThatSavesALinkFromAnEarlierCut() {
     Instruction tagging = Instruction.tagging("keep", Tag.INCIDENT, ALL);
     Function<Integer, Story> story =
-        dropped -> saved().queued(CUT, 3).done(tagging, 4, 4, 0).done(CUT, 3, 5, dropped);
+        dropped -> saved().queued(CUT, 3).done(tagging, 4, 4, 1).done(CUT, 3, 5, dropped);
     assertCaught(DROPPED_IS_EXACT, story, 3, 0);
   }
 
@@ -265,7 +265,7 @@ class OracleTest {
     Instruction mute = Instruction.mute("m", INNOCENT);
     assertCaught(
         EXACT_ANSWERS,
-        answer -> saved().done(mute, 3, 4, 0).acknowledged(2, 5).answered(SUMMARY, answer),
+        answer -> saved().done(mute, 3, 4, 3).acknowledged(2, 5).answered(SUMMARY, answer),
         new Answer.Summary(5, false, List.of("m"), 6, 2, 1, 2),
         new Answer.Summary(5, false, List.of("m"), 1, 2, 1, 2),
         new Answer.Summary(5, false, List.of("m"), 6, 4, 2, 2),
@@ -278,7 +278,7 @@ class OracleTest {
     assertCaught(
         EXACT_ANSWERS,
         answer ->
-            saved().done(mute, 3, 4, 0).done(mute.lifting(), 5, 6, 0).answered(SUMMARY, answer),
+            saved().done(mute, 3, 4, 3).done(mute.lifting(), 5, 6, 0).answered(SUMMARY, answer),
         summary(6, 4, 6, 2, 4),
         summary(6, 4, 2, 1, 2));
   }
@@ -326,7 +326,7 @@ class OracleTest {
     Link tagged = LINKS.link(0, 1, Tag.SUSPECT);
     Function<Answer, Story> story =
         path ->
-            saved().queued(tagging, 3).answered(about(PATH, 1, 2, 9), path).done(tagging, 3, 5, 0);
+            saved().queued(tagging, 3).answered(about(PATH, 1, 2, 9), path).done(tagging, 3, 5, 4);
     assertCaught(PATHS_ARE_REAL, story, path(4, false, ONE_TWO), path(4, false, tagged));
     assertCaught(PATHS_ARE_REAL, story, path(5, false, tagged), path(5, false, ONE_TWO));
   }

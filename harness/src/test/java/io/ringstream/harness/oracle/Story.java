@@ -3,9 +3,11 @@ package io.ringstream.harness.oracle;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
+import io.ringstream.api.Order.Kind;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Asking;
+import io.ringstream.harness.history.History.HoldChange;
 import io.ringstream.harness.history.History.Ordering;
 import io.ringstream.harness.history.History.Sending;
 import io.ringstream.harness.history.History.Verb;
@@ -15,6 +17,7 @@ import io.ringstream.harness.http.Client.Receipt;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.workload.Batch;
 import io.ringstream.harness.workload.Naming;
+import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Tag;
 import io.ringstream.harness.workload.Workload;
 import java.time.Instant;
@@ -39,6 +42,7 @@ final class Story implements Workload {
   private final List<Sending> sendings = new ArrayList<>();
   private final List<Asking> askings = new ArrayList<>();
   private final List<Ordering> orderings = new ArrayList<>();
+  private final List<HoldChange> holdChanges = new ArrayList<>();
   private long nanos;
 
   static Reply ok(Object body) {
@@ -73,14 +77,37 @@ final class Story implements Workload {
     return told(order, ok(Map.of("kind", order.kind(), "state", "queued", "scope", scope)));
   }
 
-  Story done(Instruction order, long scope, long watermark, long dropped) {
+  Story held(String id, Rule keep, String... cancelled) {
+    Reply reply = ok(Map.of("holds", Map.of(), "cancelled", List.of(cancelled)));
+    holdChanges.add(new HoldChange(id, keep, List.of(exchange(reply))));
+    return this;
+  }
+
+  Story ended(Instruction order, long scope, String state, String reason) {
+    return told(
+        order, ok(Map.of("kind", order.kind(), "state", state, "scope", scope, "reason", reason)));
+  }
+
+  /** {@code count} is what a cut dropped, or what another order matched. */
+  Story done(Instruction order, long scope, long watermark, long count) {
+    return done(order, scope, watermark, count, 0);
+  }
+
+  Story done(Instruction order, long scope, long watermark, long count, long held) {
     Map<String, Object> body =
         Map.of(
-            "kind", order.kind(),
-            "state", "done",
-            "scope", scope,
-            "watermark", watermark,
-            "dropped", dropped);
+            "kind",
+            order.kind(),
+            "state",
+            "done",
+            "scope",
+            scope,
+            "watermark",
+            watermark,
+            order.kind() == Kind.CUT ? "dropped" : "matched",
+            count,
+            "held",
+            held);
     return told(order, ok(body));
   }
 
@@ -90,7 +117,8 @@ final class Story implements Workload {
   }
 
   Set<Promise> broken() {
-    return Oracle.judge(this, new History(sendings, askings, orderings, List.of())).broken();
+    return Oracle.judge(this, new History(sendings, askings, orderings, List.of(), holdChanges))
+        .broken();
   }
 
   static Question about(Question.Kind kind, int a, int b, int limit) {

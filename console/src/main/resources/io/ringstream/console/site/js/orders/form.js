@@ -2,28 +2,30 @@
 import { address } from "../address.js";
 import { call } from "../api.js";
 import { el, fill } from "../dom.js";
-import { bar, button, panel } from "../parts.js";
+import { badge, bar, button, panel } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, legible, number, percent, rearm } from "../text.js";
+
+export const NAMES_HAVE_PREFIXES = "Names have a prefix, as in host:10.1.2.3.";
 
 const KINDS = {
   cut: {
     title: "Cut",
     meaning:
       "Deletes the matching links saved so far, all at once and for good. Links that arrive later are not touched.",
-    body: (where) => ({ drop: where }),
+    body: ({ where, limit }) => ({ drop: where, max_dropped: limit }),
   },
   mute: {
     title: "Mute",
     meaning:
       "Keeps matching links, past and future, out of the groups for everyone. They stay stored, and lifting the mute brings them back.",
-    body: (where) => ({ where }),
+    body: ({ where }) => ({ where }),
   },
   tagging: {
     title: "Tagging",
     meaning:
       "Adds a tag to the matching links saved so far. Every later cut sees it, so a tag can keep evidence.",
-    body: (where, tag) => ({ where, tag }),
+    body: ({ where, tag }) => ({ where, tag }),
   },
 };
 
@@ -138,16 +140,30 @@ function fields(terms) {
 async function preview(order, result) {
   const run = await call("POST", "dry-runs", { drop: order.where });
   const all = run.would_drop + run.would_keep;
-  const share = all && run.would_drop / all;
-  const links = `${run.exact ? "" : "about "}${count(run.would_drop, "link")}`;
   const isCut = order.kind === "cut";
-  const give = () => place(order, result);
+  // Holds save links from a cut only. A mute or a tagging reaches them too.
+  const reached = run.would_drop + (isCut ? 0 : run.held);
+  const share = all && reached / all;
+  const about = run.exact ? "" : "about ";
+  const links = about + count(reached, "link");
+  // The limit leaves room for links that arrive meanwhile, and for a sample's error.
+  const limit = reached + Math.floor(reached / (run.exact ? 20 : 4)) + 100;
+  const give = () => place({ ...order, limit }, result);
+  const hasHeld = isCut && run.held > 0;
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
   return el(
     "div.preview",
     {},
-    el("p", {}, "Matches ", el("strong", {}, links), ` of ${number(all)} (${percent(share)})`),
+    el(
+      "p",
+      {},
+      hasHeld ? "Drops " : "Matches ",
+      el("strong", {}, links),
+      ` of ${number(all)} (${percent(share)})`,
+    ),
     bar(share, isCut ? "bad" : "busy"),
+    hasHeld && el("p", {}, `Holds save ${about}${count(run.held, "other matching link")}.`),
+    reached + run.held === 0 && el("p", {}, badge("bad", "No match"), " ", NAMES_HAVE_PREFIXES),
     el(
       "p.hint",
       {},
@@ -158,7 +174,7 @@ async function preview(order, result) {
       {},
       button(
         `${verb} ${links}${isCut ? "…" : ""}`,
-        isCut ? () => confirmCut(order, links, share, give) : give,
+        isCut ? () => confirmCut({ ...order, limit }, links, share, give) : give,
         { id: "give", class: isCut ? "danger" : "primary" },
       ),
     ),
@@ -183,6 +199,7 @@ function confirmCut(order, links, share, give) {
         {},
         `That is ${percent(share)} of all that is stored. A cut can be cancelled while it runs, but not once it is done.`,
       ),
+      el("p", {}, `It fails, and drops nothing, if more than ${number(order.limit)} would go.`),
       el(
         "div.actions",
         {},
@@ -197,11 +214,7 @@ function confirmCut(order, links, share, give) {
 
 async function place(order, result) {
   try {
-    const placed = await call(
-      "PUT",
-      `${order.kind}s/${order.id}`,
-      KINDS[order.kind].body(order.where, order.tag),
-    );
+    const placed = await call("PUT", `${order.kind}s/${order.id}`, KINDS[order.kind].body(order));
     fill(
       result,
       el(

@@ -4,9 +4,10 @@ import { el, fill, patch } from "../dom.js";
 import { badge, bar, button, name, note, panel, table } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, legible, number, percent, time } from "../text.js";
-import { orderForm } from "./form.js";
+import { NAMES_HAVE_PREFIXES, orderForm } from "./form.js";
 
 const PERIOD_MILLIS = 700;
+const HOLDS_PERIOD_MILLIS = 5000;
 const MOST_SHOWN = 100;
 const LISTS = ["cuts", "mutes", "taggings"];
 const TONES = { queued: "plain", running: "busy", done: "good", cancelled: "plain", failed: "bad" };
@@ -21,6 +22,11 @@ export function ordersView(terms, signal) {
   poll(PERIOD_MILLIS, signal, async () => {
     patch(list, await allOrders().then((orders) => ordersTable(orders, withdraw), explain));
   });
+  const holds = el("div");
+  poll(HOLDS_PERIOD_MILLIS, signal, async () => {
+    // The list of orders already explains a refusal.
+    patch(holds, await call("GET", "holds").then(holdsTable, () => null));
+  });
   return el(
     "div.columns.orders",
     {},
@@ -30,6 +36,7 @@ export function ordersView(terms, signal) {
       el("span.stamp", {}, "newest first; they take effect in the order of their scopes"),
       trouble,
       list,
+      holds,
     ),
   );
 }
@@ -68,6 +75,17 @@ function ordersTable(orders, withdraw) {
   ];
 }
 
+function holdsTable({ holds }) {
+  const rows = Object.entries(holds).map(([id, hold]) => ({ id, ...hold }));
+  if (rows.length === 0) return note("There are no holds, so a cut may delete any link.");
+  const columns = [
+    ["Hold", (hold) => el("strong", {}, hold.id)],
+    ["Every cut spares", (hold) => el("pre", {}, legible(hold.keep)), "wide"],
+    ["Set", (hold) => `${disarm(hold.set_by)} · ${time(hold.set_at)} UTC`],
+  ];
+  return table(columns, rows, (hold) => ({ "data-hold": hold.id }));
+}
+
 function mutesInForce(orders) {
   const latest = new Map();
   for (const order of orders.toReversed()) {
@@ -96,9 +114,14 @@ function outcome(order) {
   if (order.state === "queued") return "Waiting its turn";
   if (order.state === "cancelled") return "Nothing was changed";
   const since = `At watermark ${number(order.watermark)}`;
+  if (order.matched === 0) {
+    return [badge("bad", "Matched no link"), el("div.hint", {}, NAMES_HAVE_PREFIXES)];
+  }
+  if (order.matched) return [`${number(order.matched)} matched`, el("div.hint", {}, since)];
   if (order.kind !== "cut") return since;
   return [
     `${number(order.dropped)} dropped, about ${number(order.kept)} kept`,
+    order.held > 0 && `, ${number(order.held)} of them by a hold`,
     el("div.hint", {}, since, order.purged ? "; gone from every disk" : "; still being purged"),
   ];
 }

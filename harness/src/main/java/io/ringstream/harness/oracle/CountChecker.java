@@ -1,0 +1,85 @@
+package io.ringstream.harness.oracle;
+
+import static io.ringstream.harness.oracle.Promise.COUNTS_ARE_EXACT;
+import static io.ringstream.harness.oracle.Promise.MAX_DROPPED;
+
+import io.ringstream.api.Order.Kind;
+import io.ringstream.harness.workload.Batch;
+import io.ringstream.harness.workload.Workload;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Checks {@code held}, {@code matched} and {@code max_dropped}, in one pass over all links. */
+record CountChecker(Workload workload, Acks acks, List<Effect> effects, Verdict verdict) {
+
+  /** {@code overLimit} are the cuts that failed because they would have dropped too much. */
+  void check(List<Effect> overLimit) {
+    List<Effect> all =
+        Stream.concat(effects.stream(), overLimit.stream())
+            .filter(order -> !order.is(Kind.UNMUTE))
+            .sorted(Comparator.comparingLong(Effect::scope))
+            .toList();
+    if (all.isEmpty()) {
+      return;
+    }
+    long[] sums =
+        Arrays.stream(acks.batchesByWatermark())
+            .parallel()
+            .mapToObj(batch -> count(batch, all))
+            .reduce(new long[2 * all.size()], CountChecker::sum);
+    for (int i = 0; i < all.size(); i++) {
+      check(all.get(i), sums[2 * i], sums[2 * i + 1]);
+    }
+  }
+
+  private void check(Effect order, long matched, long held) {
+    if (!order.is(Kind.CUT)) {
+      verdict.require(order.matched() == matched, COUNTS_ARE_EXACT, order, "should match", matched);
+      return;
+    }
+    long limit = Objects.requireNonNullElse(order.instruction().maxDropped(), Long.MAX_VALUE);
+    boolean fits = matched - held <= limit;
+    verdict.require(fits == isDone(order), MAX_DROPPED, order, "would drop", matched - held);
+    verdict.require(
+        !isDone(order) || order.held() == held, COUNTS_ARE_EXACT, order, "should hold", held);
+  }
+
+  /** For each order, the links of the batch that it matches, and then those that a hold saves. */
+  private long[] count(int index, List<Effect> orders) {
+    Batch batch = workload.batch(index);
+    long watermark = acks.watermark(index);
+    long[] counts = new long[2 * orders.size()];
+    for (int row = 0; row < batch.size(); row++) {
+      int tags = batch.tags()[row];
+      for (int i = 0; i < orders.size(); i++) {
+        Effect order = orders.get(i);
+        if (order.scope() < watermark
+            || !order.instruction().rule().test().matches(batch, row, tags)) {
+          continue;
+        }
+        counts[2 * i]++;
+        if (order.is(Kind.TAGGING)) {
+          tags |= Objects.requireNonNull(order.instruction().tag()).bit();
+        } else if (order.is(Kind.CUT) && order.spares(batch, row, tags)) {
+          counts[2 * i + 1]++;
+        } else if (order.is(Kind.CUT) && isDone(order)) {
+          break;
+        }
+      }
+    }
+    return counts;
+  }
+
+  private static boolean isDone(Effect order) {
+    return order.watermark() >= 0;
+  }
+
+  private static long[] sum(long[] some, long[] more) {
+    long[] sum = new long[some.length];
+    Arrays.setAll(sum, i -> some[i] + more[i]);
+    return sum;
+  }
+}
