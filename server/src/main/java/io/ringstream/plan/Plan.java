@@ -1,12 +1,12 @@
 package io.ringstream.plan;
 
-import io.ringstream.predicate.LinkPredicate;
 import io.ringstream.api.Code;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.config.Member;
 import io.ringstream.forest.Label;
 import io.ringstream.net.Stored;
+import io.ringstream.predicate.LinkPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -275,7 +275,9 @@ public record Plan(
         shards,
         serving,
         building,
-        orders, retiredOrders, holds,
+        orders,
+        retiredOrders,
+        holds,
         policies,
         keyring,
         slow,
@@ -296,7 +298,9 @@ public record Plan(
         shards,
         serving,
         building,
-        orders, retiredOrders, holds,
+        orders,
+        retiredOrders,
+        holds,
         policies,
         keyring,
         slow,
@@ -338,7 +342,9 @@ public record Plan(
         shards,
         answering,
         next,
-        orders, retiredOrders, holds,
+        orders,
+        retiredOrders,
+        holds,
         policies,
         keyring,
         slow,
@@ -400,7 +406,9 @@ public record Plan(
         shards,
         serving,
         building,
-        orders, retiredOrders, holds,
+        orders,
+        retiredOrders,
+        holds,
         all,
         keyring,
         slow,
@@ -409,8 +417,22 @@ public record Plan(
 
   public Plan withUpgradedMillis(long millis) {
     return new Plan(
-        version, key, members, draining, removed, control, shards, serving, building, orders, retiredOrders, holds,
-        policies, keyring, slow, millis);
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        orders,
+        retiredOrders,
+        holds,
+        policies,
+        keyring,
+        slow,
+        millis);
   }
 
   public Plan withKeyring(Keyring tokens) {
@@ -424,7 +446,9 @@ public record Plan(
         shards,
         serving,
         building,
-        orders, retiredOrders, holds,
+        orders,
+        retiredOrders,
+        holds,
         policies,
         tokens,
         slow,
@@ -442,7 +466,9 @@ public record Plan(
         shards,
         serving,
         building,
-        orders, retiredOrders, all,
+        orders,
+        retiredOrders,
+        all,
         policies,
         keyring,
         slow,

@@ -72,9 +72,12 @@ final class Rules {
    */
   Rules(Plan plan, int shard, int ordersThrough, int purgedThrough) {
     this.last = ordersThrough;
-this.countsOnly = plan.currentOrder().filter(order -> order.number() == last && plan.leavesGroupsAlone(order)).isPresent();
-this.upgradedMillis = plan.upgradedMillis();
-for (Directive order : plan.orders(0, ordersThrough)) {
+    this.countsOnly =
+        plan.currentOrder()
+            .filter(order -> order.number() == last && plan.leavesGroupsAlone(order))
+            .isPresent();
+    this.upgradedMillis = plan.upgradedMillis();
+    for (Directive order : plan.orders(0, ordersThrough)) {
       boolean applies =
           switch (order.kind()) {
             case TAGGING -> true;

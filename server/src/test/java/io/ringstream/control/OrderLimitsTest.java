@@ -1,6 +1,5 @@
 package io.ringstream.control;
 
-import io.ringstream.watch.WatchState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
+import io.ringstream.watch.WatchState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,9 @@ class OrderLimitsTest {
   private final OrderSteward steward =
       new OrderSteward(new Roster(() -> 0), new RingWatch(() -> 0), () -> nowMillis);
   private final Draft draft =
-      new Draft(new ControlState(1, Plans.founding(1), ControlState.Ledger.empty(1), List.of(), WatchState.EMPTY));
+      new Draft(
+          new ControlState(
+              1, Plans.founding(1), ControlState.Ledger.empty(1), List.of(), WatchState.EMPTY));
 
   @BeforeEach
   void createTokens() {

@@ -68,8 +68,8 @@ class OrderStewardTest {
 
   private void startAfter100Links(Order.Kind kind) {
     draft.advance(new long[] {100}, new long[1]);
-place(new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
-steward.tend(draft, _ -> true);
+    place(new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
+    steward.tend(draft, _ -> true);
   }
 
   private static Checkpoint fed(long links) {

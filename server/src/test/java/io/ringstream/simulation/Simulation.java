@@ -101,10 +101,10 @@ final class Simulation {
     }
     demandEveryKindOfAnswer(Freshness.FRESH);
 
-demand("an alert for every name that matches, posted to its webhook", watchers::review);
-oracle.judge();
-watchers.judge();
-operators.judge(holds.findings().cancelled());
+    demand("an alert for every name that matches, posted to its webhook", watchers::review);
+    oracle.judge();
+    watchers.judge();
+    operators.judge(holds.findings().cancelled());
     judgeDisks();
   }
 
@@ -153,8 +153,8 @@ operators.judge(holds.findings().cancelled());
     demand(
         "every order has ended, and every cut is purged",
         met -> operators.review(Operators::isSettled, met));
-demand("the audit log can be read", holds::readAuditLog);
-oracle.learnHolds(holds.findings().holdsByCut());
+    demand("the audit log can be read", holds::readAuditLog);
+    oracle.learnHolds(holds.findings().holdsByCut());
     for (Host host : fleet.hosts()) {
       demand(
           "node " + host.id() + " says that the cluster is whole",
