@@ -142,9 +142,16 @@ final class Simulation {
     demand(
         "every order ends without node " + lost.id(),
         met -> operators.review(Operators::hasEnded, met));
+    learnHolds();
     answersFreshly();
     lost.start();
     settle();
+  }
+
+  /** The oracle cannot work out a graph until it knows the holds of every cut that is done. */
+  private void learnHolds() {
+    demand("the audit log can be read", holds::readAuditLog);
+    oracle.learnHolds(holds.findings().holdsByCut());
   }
 
   private void settle() {
@@ -153,8 +160,7 @@ final class Simulation {
     demand(
         "every order has ended, and every cut is purged",
         met -> operators.review(Operators::isSettled, met));
-    demand("the audit log can be read", holds::readAuditLog);
-    oracle.learnHolds(holds.findings().holdsByCut());
+    learnHolds();
     for (Host host : fleet.hosts()) {
       demand(
           "node " + host.id() + " says that the cluster is whole",
