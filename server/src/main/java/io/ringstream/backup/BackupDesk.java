@@ -71,7 +71,7 @@ public record BackupDesk(
   @Override
   public CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by) {
     return scan.loop()
-        .submit(
+        .submitReadOnly(
             () -> {
               long hash = Hashing.komihash5_0().hashBytesToLong(page);
               var origin = Batch.Origin.of(RESTORER, stream, sequence, hash);

@@ -225,7 +225,7 @@ public final class OrderDesk implements Cluster.Orders {
       return policies(new RemovePolicy(id, by));
     }
     return compiler
-        .submit(() -> compile(PolicyRunner.validate(policy), now))
+        .submitReadOnly(() -> compile(PolicyRunner.validate(policy), now))
         .thenCompose(_ -> policies(new SetPolicy(id, policy, by, now)));
   }
 
@@ -281,7 +281,7 @@ public final class OrderDesk implements Cluster.Orders {
   }
 
   private CompletableFuture<Formula> compile(String predicate, long nowMillis) {
-    return compiler.submit(
+    return compiler.submitReadOnly(
         () ->
             completedFuture(PredicateCompiler.compile(predicate, Instant.ofEpochMilli(nowMillis))));
   }

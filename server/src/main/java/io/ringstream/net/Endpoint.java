@@ -36,6 +36,16 @@ public record Endpoint(Peers peers, Loop loop) {
     peers.serve(type, request -> loop.submit(() -> handler.apply(request)));
   }
 
+  /** For a handler that changes no state: see {@link Loop#submitReadOnly}. */
+  public <R, Q extends Request<R>> void serveReadOnly(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    peers.serve(type, request -> loop.submitReadOnly(() -> handler.apply(request)));
+  }
+
+  public <R, Q extends Request<R>> void answerReadOnly(Class<Q> type, Function<Q, R> handler) {
+    serveReadOnly(type, request -> completedFuture(handler.apply(request)));
+  }
+
   /** Serves requests whose reply is ready at once. */
   public <R, Q extends Request<R>> void answer(Class<Q> type, Function<Q, R> handler) {
     serve(type, request -> completedFuture(handler.apply(request)));

@@ -1,5 +1,6 @@
 package io.ringstream.net;
 
+import io.ringstream.api.Refusal;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,9 +49,49 @@ public interface Loop extends Executor {
   }
 
   /**
-   * Starts {@code work} on this loop. What it throws goes to the caller, unless the disk failed.
+   * Starts {@code work} on this loop. A {@link Refusal} or a {@link PeerFailure} goes to the
+   * caller. Any other failure, at once or in a later stage of the future, stops the node, because
+   * the work may have left this loop's state half changed.
    */
   default <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
+    var result = new CompletableFuture<T>();
+    execute(
+        () -> {
+          try {
+            work.get()
+                .whenComplete(
+                    (value, failure) -> {
+                      if (failure == null) {
+                        result.complete(value);
+                      } else {
+                        failOrStop(result, PeerFailure.cause(failure));
+                      }
+                    });
+          } catch (Refusal | PeerFailure expected) {
+            result.completeExceptionally(expected);
+          }
+        });
+    return result;
+  }
+
+  private void failOrStop(CompletableFuture<?> result, Throwable failure) {
+    if (failure instanceof Refusal || failure instanceof PeerFailure) {
+      result.completeExceptionally(failure);
+    } else {
+      // A future swallows what its callbacks throw, so this needs a task of its own.
+      execute(
+          () -> {
+            throw new IllegalStateException("a later stage of a request failed", failure);
+          });
+    }
+  }
+
+  /**
+   * Like {@link #submit}, for work that changes no state. A bug in it fails only this request: if
+   * it stopped the node, a client that retried one question would stop every node in turn. A failed
+   * disk still stops the node.
+   */
+  default <T> CompletableFuture<T> submitReadOnly(Supplier<CompletableFuture<T>> work) {
     var result = new CompletableFuture<T>();
     execute(
         () -> {

@@ -290,7 +290,7 @@ public final class Inquiry implements Cluster.Questions {
   private <T> CompletableFuture<T> insist(
       Function<Long, CompletableFuture<T>> attempt, long deadlineMillis) {
     Loop loop = endpoint.loop();
-    return loop.submit(() -> attempt.apply(deadlineMillis - loop.nowMillis()))
+    return loop.submitReadOnly(() -> attempt.apply(deadlineMillis - loop.nowMillis()))
         .exceptionallyCompose(
             failure ->
                 PeerFailure.cause(failure) instanceof PeerFailure

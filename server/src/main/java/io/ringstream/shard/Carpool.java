@@ -1,7 +1,8 @@
 package io.ringstream.shard;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
@@ -85,9 +86,17 @@ final class Carpool {
   static CompletableFuture<AllSaved> arrive(
       SaveAll all, Function<Save, CompletableFuture<Saved>> save) {
     List<CompletableFuture<Fate>> fates =
-        all.saves().stream()
-            .map(one -> completedFuture(one).thenCompose(save).handle(Fate::of))
-            .toList();
+        all.saves().stream().map(one -> attempt(one, save).handle(Fate::of)).toList();
     return Futures.all(fates).thenApply(AllSaved::new);
+  }
+
+  /** A refusal concerns one batch only. A broken invariant must reach the loop, and stop it. */
+  private static CompletableFuture<Saved> attempt(
+      Save one, Function<Save, CompletableFuture<Saved>> save) {
+    try {
+      return save.apply(one);
+    } catch (Refusal | PeerFailure refused) {
+      return failedFuture(refused);
+    }
   }
 }

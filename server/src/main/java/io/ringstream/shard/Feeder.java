@@ -72,10 +72,10 @@ final class Feeder {
     var live = new Reels(feed, briefing, copies, this::stretch, runLabels);
     var history = new Reels(scan, briefing, copies, this::stretch, runLabels);
     feed.peers().serve(Feed.class, request -> (request.live() ? live : history).feed(request));
-    feed.answer(Fetch.class, this::fetch);
+    feed.answerReadOnly(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
-    scan.answer(Export.class, new Exporter(scan.loop(), briefing, copies)::export);
-    scan.serve(Survey.class, request -> survey(scan.loop(), request));
+    scan.answerReadOnly(Export.class, new Exporter(scan.loop(), briefing, copies)::export);
+    scan.serveReadOnly(Survey.class, request -> survey(scan.loop(), request));
     scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
   }

@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
@@ -76,6 +77,21 @@ class CarpoolTest {
     assertThat(replies.get(2).exceptionNow())
         .isInstanceOfSatisfying(
             PeerFailure.class, failure -> assertThat(failure.askInstead()).isEqualTo(2));
+  }
+
+  @Test
+  void aBrokenInvariantIsNotTakenForOneBatchsFailure() {
+    var bug = new IllegalStateException();
+    var all = new SaveAll(List.of(save(0, 100)));
+
+    assertThatThrownBy(
+            () ->
+                Carpool.arrive(
+                    all,
+                    _ -> {
+                      throw bug;
+                    }))
+        .isSameAs(bug);
   }
 
   private static CompletableFuture<Saved> decide(Save save) {
