@@ -155,6 +155,13 @@ public final class Experience {
     return millis(questions.stream().mapToLong(Experience::nanosTaken), quantile);
   }
 
+  /** How long after that moment the last batch was acknowledged, or 0 if it was before. */
+  public long lastAckMillisAfter(long nanos) {
+    return acknowledged.isEmpty()
+        ? 0
+        : Math.max(0, ackNanos(acknowledged.getLast()) - nanos) / NANOS_PER_MILLI;
+  }
+
   public long longestWithoutAckMillis() {
     return longestGapMillis(acknowledged.stream().mapToLong(Experience::ackNanos));
   }

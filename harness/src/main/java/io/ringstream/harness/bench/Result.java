@@ -161,6 +161,7 @@ final class Result {
     figures.put("question_p99_ms", measured.questionMillis(0.99));
     figures.put("longest_without_ack_ms", measured.longestWithoutAckMillis());
     figures.put("longest_without_fresh_answer_ms", measured.longestWithoutFreshAnswerMillis());
+    figures.put("backlog_drained_ms", whole.lastAckMillisAfter(endNanos));
     figures.put("backlog_grew", measured.backlogGrew());
   }
 

@@ -81,7 +81,8 @@ final class Trial {
     }
     var routine = new Routine();
     try (Recorder recorder = offer.recorder(client);
-        var pulse = new Pulse(recorder)) {
+        var pulse = new Pulse(recorder);
+        var quiet = new QuietProducer(client)) {
       if (load.orderPauseSeconds != null) {
         recorder.hireOperator(routine, Duration.ofSeconds(load.orderPauseSeconds));
       }
@@ -89,6 +90,9 @@ final class Trial {
       recorder.hireAnalysts(load.analysts);
       long startNanos = offerTheRest(recorder);
       History history = finish(recorder, routine);
+      long warmNanos = startNanos + SECONDS.toNanos(load.warmUpSeconds);
+      long endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
+      findings.put("quiet_producer_wait_max_ms", quiet.longestWaitMillis(warmNanos, endNanos));
       List<Absence> absences = recorder.absences();
       findings.put("nodes_set_aside", absences.size());
       Flows flows =
