@@ -986,6 +986,33 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/token-limits/{id}:
+    put:
+      operationId: limitToken
+      tags: [access]
+      summary: Replace the limits of a sensor token
+      description: The limits outlast a rotation of the token's secret. An empty object lifts them.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TokenLimits"}
+            example: {"sensor_prefix": "branch-", "tags": ["vpn"], "links_per_second": 5000}
+      responses:
+        "200":
+          description: All the tokens that are in force.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tokens"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/tokens/{id}:
     put:
       operationId: setToken
@@ -1303,6 +1330,26 @@ components:
         previous_sha256: {type: [string, "null"]}
         created_by: {type: string}
         created_at: {type: string, format: date-time}
+        limits: {$ref: "#/components/schemas/TokenLimits"}
+    TokenLimits:
+      description: What a sensor token may send. A field that is absent sets no limit.
+      type: object
+      additionalProperties: false
+      properties:
+        sensor_prefix:
+          $ref: "#/components/schemas/Label"
+          description: The sensor of each link must begin with this, or its batch gets 403.
+        tags:
+          type: array
+          maxItems: 16
+          items: {$ref: "#/components/schemas/Label"}
+          description: The only tags that links may have, or their batch gets 403. It may be empty.
+        links_per_second:
+          type: integer
+          minimum: 1
+          description: |
+            The sustained rate over the whole cluster, beyond which batches get 429 `rate_limited`.
+            Retries count too. A batch may hold a minute's worth or 150,000 links, whichever is more.
     WatchNames: {type: array, minItems: 1, maxItems: 250000, items: {$ref: "#/components/schemas/Name"}}
     WatchLists:
       type: object
@@ -1732,6 +1779,10 @@ components:
         orders nothing more, and the status warns of it, until it is changed, or removed and set again.
         Links of one time go together. It stops short of a time that would leave less than half of
         `keep`, even if it can then drop nothing.
+
+        A link stays until both its `time` and its `received` are `min_age_seconds` old, so a flood
+        cannot push recent links out. If the older links are under a tenth of what it should drop,
+        it drops nothing, and the status warns of it.
       type: object
       required: [kind, threshold, keep]
       additionalProperties: false
@@ -1740,6 +1791,7 @@ components:
         threshold: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
         keep: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
         except_tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Label"}}
+        min_age_seconds: {type: integer, minimum: 0, default: 604800}
     Policies:
       type: object
       required: [policies]
@@ -1896,6 +1948,7 @@ components:
             - backpressure
             - disk_full
             - too_many_producers
+            - rate_limited
             - unavailable
             - ring_behind
             - ring_full

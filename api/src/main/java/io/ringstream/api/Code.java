@@ -22,6 +22,8 @@ public enum Code {
   REQUEST_TIMEOUT(429),
   DISK_FULL(429),
   TOO_MANY_PRODUCERS(429),
+  /** The token has exceeded its own rate. */
+  RATE_LIMITED(429),
   /** No sure answer now: an election, a partition or a node that is starting. */
   UNAVAILABLE(503),
   /** The ring has not reached the watermark that the question needs. */

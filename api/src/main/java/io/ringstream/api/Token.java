@@ -1,6 +1,9 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sha256 of the secret, in hexadecimal
  * @param previousSha256 of the secret before it, which works too until it is retired
+ * @param limits what a sensor token may send
  */
 public record Token(
     String name,
@@ -15,7 +19,8 @@ public record Token(
     String sha256,
     @Nullable String previousSha256,
     String createdBy,
-    Instant createdAt) {
+    Instant createdAt,
+    Limits limits) {
   public enum Role {
     /** Sends links. */
     SENSOR,
@@ -27,11 +32,45 @@ public record Token(
     ADMIN
   }
 
+  /**
+   * Bounds on what a sensor token may send, so that a stolen one can neither pose as another
+   * sensor, nor protect its links from cuts, nor flood the cluster.
+   *
+   * @param sensorPrefix the sensor of each link must begin with this; null allows any
+   * @param tags the only tags that links may have; null allows any, and an empty list none
+   * @param linksPerSecond the sustained rate, over the whole cluster; null allows any
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Limits(
+      @Nullable String sensorPrefix, @Nullable List<String> tags, @Nullable Long linksPerSecond) {
+    public static final Limits NONE = new Limits(null, null, null);
+  }
+
+  public Token {
+    // Tokens that version 0.1 stored have none.
+    limits = Objects.requireNonNullElse(limits, Limits.NONE);
+  }
+
+  /** A token without limits. */
+  public Token(
+      String name,
+      Role role,
+      String sha256,
+      @Nullable String previousSha256,
+      String createdBy,
+      Instant createdAt) {
+    this(name, role, sha256, previousSha256, createdBy, createdAt, Limits.NONE);
+  }
+
+  public Token withLimits(Limits next) {
+    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, next);
+  }
+
   public boolean accepts(String secretSha256) {
     return secretSha256.equals(sha256) || secretSha256.equals(previousSha256);
   }
 
   public Token withoutPrevious() {
-    return new Token(name, role, sha256, null, createdBy, createdAt);
+    return new Token(name, role, sha256, null, createdBy, createdAt, limits);
   }
 }

@@ -55,6 +55,11 @@ public final class Tokens {
     set(name, Map.of("role", token.role(), "sha256", token.sha256()));
   }
 
+  /** Replaces the limits of a sensor token. {@link Token.Limits#NONE} lifts them. */
+  public void limit(String name, Token.Limits limits) {
+    call(new Request("PUT", "/v1/token-limits", name).json(limits));
+  }
+
   public void revoke(String name) {
     call(new Request("DELETE", PATH, find(name).name()));
   }

@@ -6,6 +6,7 @@ import io.ringstream.api.Token;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages;
+import io.ringstream.control.ControlMessages.LimitToken;
 import io.ringstream.control.ControlMessages.ListTokens;
 import io.ringstream.control.ControlMessages.OfferToken;
 import io.ringstream.control.ControlMessages.RevokeToken;
@@ -86,6 +87,19 @@ public final class TokenDesk implements Cluster.Tokens {
   public CompletableFuture<List<Token>> set(
       String name, Token.Role role, String sha256, @Nullable String previousSha256, String by) {
     return ask(new SetToken(new Token(name, role, sha256, previousSha256, by, calendar.instant())));
+  }
+
+  @Override
+  public Optional<Token> named(String name) {
+    Keyring keyring = keyring();
+    return keyring
+        .named(name)
+        .or(() -> yetToOffer(keyring).filter(first -> first.name().equals(name)));
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by) {
+    return ask(new LimitToken(name, limits, by));
   }
 
   @Override

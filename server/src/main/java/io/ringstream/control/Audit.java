@@ -145,6 +145,8 @@ final class Audit {
       Token known = before.named(token.name()).orElse(null);
       if (known == null) {
         add("token.created", token.name(), word(token.role()));
+      } else if (!token.limits().equals(known.limits())) {
+        add("token.limited", token.name(), Json.MAPPER.valueToTree(token.limits()).toString());
       } else if (!token.equals(known)) {
         add(
             token.sha256().equals(known.sha256()) ? "token.retired" : "token.rotated",

@@ -144,6 +144,9 @@ public final class ControlMessages {
 
   public record RevokeToken(String name, String by) implements Change<Keyring> {}
 
+  public record LimitToken(String name, Token.Limits limits, String by)
+      implements Change<Keyring> {}
+
   public record ListTokens() implements Request<Keyring> {}
 
   public record ReadAudit(long after, int limit) implements Request<AuditPage> {}

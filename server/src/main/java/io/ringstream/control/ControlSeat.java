@@ -16,6 +16,7 @@ import io.ringstream.control.ControlMessages.Hearsay;
 import io.ringstream.control.ControlMessages.Heartbeat;
 import io.ringstream.control.ControlMessages.LiftHold;
 import io.ringstream.control.ControlMessages.ListHolds;
+import io.ringstream.control.ControlMessages.LimitToken;
 import io.ringstream.control.ControlMessages.ListPolicies;
 import io.ringstream.control.ControlMessages.ListTokens;
 import io.ringstream.control.ControlMessages.Lost;
@@ -141,6 +142,9 @@ public final class ControlSeat {
         SetToken.class,
         set ->
             reign().tokens(set.token().createdBy(), draft -> TokenSteward.set(draft, set.token())));
+    endpoint.serve(
+        LimitToken.class,
+        limit -> reign().tokens(limit.by(), draft -> TokenSteward.limit(draft, limit)));
     endpoint.serve(
         OfferToken.class,
         offer ->

@@ -11,6 +11,13 @@ final class TokenSteward {
     revise(draft, draft.plan().keyring().with(wanted));
   }
 
+  static void limit(Draft draft, ControlMessages.LimitToken request) {
+    Keyring next = draft.plan().keyring().withLimits(request.name(), request.limits());
+    if (!next.equals(draft.plan().keyring())) {
+      draft.reviseIfItFits(draft.plan().withKeyring(next));
+    }
+  }
+
   static void offer(Draft draft, Token first) {
     revise(draft, draft.plan().keyring().withConfigured(first));
   }

@@ -6,6 +6,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
+import io.ringstream.link.Chunk;
 import io.ringstream.link.ChunkBuilder;
 import io.ringstream.link.PackedChunk;
 import java.util.ArrayList;
@@ -191,7 +192,9 @@ final class Packer {
 
   private void pack() {
     requireFewEnough(links, "links");
-    PackedChunk packed = PackedChunk.of(builder.take());
+    Chunk chunk = builder.take();
+    TokenLimitCheck.require(reading, chunk, links);
+    PackedChunk packed = PackedChunk.of(chunk);
     onPacked.accept(packed.bytes().length);
     chunks.add(packed);
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param extras the further links to take from logs
  * @param nowMillis when every link is received, and the time of those that have none
  * @param sender the name of the token that sent the body
+ * @param limits those of that token
  */
 public record Reading(
     Format format,
@@ -29,7 +31,8 @@ public record Reading(
     List<String> tags,
     Set<String> extras,
     long nowMillis,
-    String sender) {
+    String sender,
+    Token.Limits limits) {
 
   public Reading {
     tags = List.copyOf(new LinkedHashSet<>(tags));
@@ -51,7 +54,7 @@ public record Reading(
       List<String> tags,
       Set<String> extras,
       long nowMillis) {
-    this(format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, "");
+    this(format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, "", Token.Limits.NONE);
   }
 
   private static void requireFits(String what, String text, int maxBytes) {

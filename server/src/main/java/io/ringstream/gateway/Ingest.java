@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.fair.Sender;
 import io.ringstream.format.Body;
 import io.ringstream.format.BodyReader;
@@ -98,7 +99,13 @@ final class Ingest implements AutoCloseable {
     work();
   }
 
-  private static Reading reading(Call call) {
+  private Reading reading(Call call) {
+    // A body can arrive slowly. The limits are those of its end, when its token may be gone.
+    Token token =
+        cluster
+            .tokens()
+            .named(call.caller())
+            .orElseThrow(() -> new Refusal(Code.UNAUTHENTICATED, "That token has been revoked."));
     Query query = call.query();
     String format = query.optional("format");
     return new Reading(
@@ -109,7 +116,8 @@ final class Ingest implements AutoCloseable {
         query.all("tag"),
         Set.copyOf(query.all("extra")),
         System.currentTimeMillis(),
-        call.caller());
+        token.name(),
+        token.limits());
   }
 
   /** Zero, and unused, for a batch without a producer. */

@@ -90,6 +90,7 @@ final class Routes {
     TokenEndpoints tokens = new TokenEndpoints(cluster);
     add(GET, "/v1/tokens", ADMINISTER, 200, LIGHT, NONE, _ -> tokens.list());
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
+    add(PUT, "/v1/token-limits/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::limit);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
     add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
 

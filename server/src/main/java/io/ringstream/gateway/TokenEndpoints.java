@@ -1,5 +1,6 @@
 package io.ringstream.gateway;
 
+import io.ringstream.api.Link;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
 import io.ringstream.service.Cluster;
@@ -8,10 +9,18 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Lists, sets and revokes tokens. The caller makes the secret, so a retry sets the same one. */
+/**
+ * Lists, sets, limits and revokes tokens. The caller makes the secret, so a retry sets the same
+ * one.
+ */
 final class TokenEndpoints {
   /** It is part of each of its producers' names, which shards keep in memory. */
   private static final int MAX_NAME_CHARS = 32;
+
+  /** Every node is sent all tokens with every plan. */
+  private static final int MAX_ALLOWED_TAGS = Link.MAX_TAGS;
+
+  private static final long MAX_LINKS_PER_SECOND = 1_000_000_000;
 
   record Listing(List<Token> tokens) {}
 
@@ -35,8 +44,29 @@ final class TokenEndpoints {
         .thenApply(Listing::new);
   }
 
+  CompletableFuture<Listing> limit(Call call) {
+    JsonBody body = call.json().only("sensor_prefix", "tags", "links_per_second");
+    var limits =
+        new Token.Limits(
+            body.has("sensor_prefix")
+                ? Strict.label(
+                    "sensor_prefix", body.text("sensor_prefix"), 1, Link.MAX_SENSOR_BYTES)
+                : null,
+            body.has("tags") ? allowedTags(body) : null,
+            body.has("links_per_second")
+                ? body.whole("links_per_second", 1, MAX_LINKS_PER_SECOND)
+                : null);
+    return cluster.tokens().limit(call.id(), limits, call.caller()).thenApply(Listing::new);
+  }
+
   CompletableFuture<Listing> revoke(Call call) {
     return cluster.tokens().revoke(call.id(), call.caller()).thenApply(Listing::new);
+  }
+
+  private static List<String> allowedTags(JsonBody body) {
+    return body.texts("tags", MAX_ALLOWED_TAGS).stream()
+        .map(tag -> Strict.label("tags", tag, 1, Link.MAX_TAG_BYTES))
+        .toList();
   }
 
   private static Token.Role role(String word) {

@@ -56,10 +56,22 @@ public record Keyring(List<Token> tokens, List<String> configured, List<String> 
       return wanted.previousSha256() == null ? put(known.withoutPrevious()) : this;
     }
     if (known.role() == wanted.role() && known.sha256().equals(wanted.previousSha256())) {
-      return put(wanted);
+      return put(wanted.withLimits(known.limits()));
     }
     throw conflict(
         "There is a token named " + known.name() + " already: rotate it, or revoke it first.");
+  }
+
+  /** Replaces the limits of a sensor token. They outlast its secrets. */
+  public Keyring withLimits(String name, Token.Limits limits) {
+    Token known =
+        named(name)
+            .orElseThrow(
+                () -> new Refusal(Code.NOT_FOUND, "There is no token named " + name + "."));
+    if (known.role() != Token.Role.SENSOR) {
+      throw conflict("Only a token with the role sensor can have limits.");
+    }
+    return put(known.withLimits(limits));
   }
 
   /** A name that is not there changes nothing, so that a retry succeeds. */

@@ -179,6 +179,11 @@ public interface Cluster {
     CompletableFuture<List<Token>> set(
         String name, Token.Role role, String sha256, @Nullable String previousSha256, String by);
 
+    /** The token of that name, as far as this node knows. */
+    Optional<Token> named(String name);
+
+    CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by);
+
     CompletableFuture<List<Token>> revoke(String name, String by);
   }
 

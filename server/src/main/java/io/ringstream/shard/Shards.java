@@ -46,6 +46,7 @@ public final class Shards {
 
   private static final class Copy {
     final Seat<List<Outcome>, ShardMachine> seat;
+    final TokenRateLimiter rates = new TokenRateLimiter();
     Seat.@Nullable Taken<List<Outcome>, ShardMachine> caredFor;
     @Nullable Intake intake;
 
@@ -192,15 +193,17 @@ public final class Shards {
     if (copy == null) {
       throw PeerFailure.notLeader(PeerFailure.NOBODY);
     }
-    return intake(save.shard(), copy)
-        .orElseThrow(
-            () ->
-                PeerFailure.notLeader(
-                    copy.seat
-                        .taken()
-                        .map(taken -> taken.log().leader())
-                        .orElse(PeerFailure.NOBODY)))
-        .save(save);
+    Intake leader =
+        intake(save.shard(), copy)
+            .orElseThrow(
+                () ->
+                    PeerFailure.notLeader(
+                        copy.seat
+                            .taken()
+                            .map(taken -> taken.log().leader())
+                            .orElse(PeerFailure.NOBODY)));
+    copy.rates.admit(save, briefing.plan(), main.loop().nowMillis());
+    return leader.save(save);
   }
 
   private ShardMachine machine(int shard) {

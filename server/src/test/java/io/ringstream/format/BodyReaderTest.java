@@ -15,6 +15,7 @@ import com.google.common.primitives.Bytes;
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -69,7 +70,15 @@ class BodyReaderTest {
     var base = new Reading(Format.LINKS, false, "p", null, List.of(), Set.of(), 1);
     var later =
         new Reading(
-            Format.LINKS, false, "p", null, List.of(), Set.of(), 2_000_000, "another-token");
+            Format.LINKS,
+            false,
+            "p",
+            null,
+            List.of(),
+            Set.of(),
+            2_000_000,
+            "another-token",
+            Token.Limits.NONE);
     assertThat(read(later, ONE).hash()).isEqualTo(read(base, ONE).hash());
     assertThat(
             Stream.of(

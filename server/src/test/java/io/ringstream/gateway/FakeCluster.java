@@ -306,6 +306,19 @@ final class FakeCluster
   }
 
   @Override
+  public Optional<Token> named(String name) {
+    return SECRETS.keySet().stream()
+        .map(FakeCluster::token)
+        .filter(token -> token.name().equals(name))
+        .findFirst();
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by) {
+    return answer(List.of(token(Token.Role.SENSOR).withLimits(limits)), "limit", name, limits, by);
+  }
+
+  @Override
   public CompletableFuture<List<Token>> revoke(String name, String by) {
     return answer(List.of(), "revoke", name, by);
   }

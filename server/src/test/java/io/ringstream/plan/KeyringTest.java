@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KeyringTest {
@@ -58,5 +59,23 @@ class KeyringTest {
     assertThatThrownBy(() -> FOUNDED.with(admin("twin", "first", null)))
         .isInstanceOf(Refusal.class);
     assertThatThrownBy(() -> FOUNDED.without("admin")).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void limitsOutlastRetriesRotationAndRetirementAndAreOnlyForSensors() {
+    var limits = new Token.Limits("branch-", List.of(), 5L);
+    var created = new Token("branch", Token.Role.SENSOR, "a", null, "test", Instant.EPOCH);
+    var rotated = new Token("branch", Token.Role.SENSOR, "b", "a", "test", Instant.EPOCH);
+
+    Keyring keyring =
+        FOUNDED
+            .with(created)
+            .withLimits("branch", limits)
+            .with(created)
+            .with(rotated)
+            .with(rotated.withoutPrevious());
+
+    assertThat(keyring.accepting("b").orElseThrow().limits()).isEqualTo(limits);
+    assertThatThrownBy(() -> keyring.withLimits("admin", limits)).isInstanceOf(Refusal.class);
   }
 }

@@ -3,13 +3,17 @@ package io.ringstream.cli.access;
 import io.ringstream.api.Token;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,11 +23,43 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "token",
     description = {
-      "List, create, rotate or revoke the tokens that clients need.",
-      "%n  ringstream token create branch-sensors --role sensor%n"
+      "List, create, limit, rotate or revoke the tokens that clients need.",
+      "%n  ringstream token create branch-sensors --role sensor",
+      "  ringstream token limit branch-sensors --sensor-prefix branch- --no-tags --rate 5000%n"
     })
 public final class TokenCommand implements Callable<Integer> {
   @Mixin private Remote remote;
+
+  static final class LimitOptions {
+    @Option(
+        names = "--sensor-prefix",
+        paramLabel = "TEXT",
+        description = "The sensor of each link must begin with this.")
+    @Nullable String sensorPrefix;
+
+    @Option(
+        names = "--tag",
+        paramLabel = "TAG",
+        description = "Links may have only the tags that are named. May be repeated.")
+    List<String> tags = new ArrayList<>();
+
+    @Option(names = "--no-tags", description = "Links may have no tags.")
+    boolean noTags;
+
+    @Option(
+        names = "--rate",
+        paramLabel = "LINKS",
+        description = "Links a second at most, over the whole cluster.")
+    @Nullable Long linksPerSecond;
+
+    Token.Limits limits() {
+      if (noTags && !tags.isEmpty()) {
+        throw new Failure("Give --tag or --no-tags, but not both.");
+      }
+      return new Token.Limits(
+          sensorPrefix, noTags || !tags.isEmpty() ? tags : null, linksPerSecond);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -52,6 +88,18 @@ public final class TokenCommand implements Callable<Integer> {
       throws IOException {
     try (Ringstream cluster = remote.connect()) {
       reveal(name, cluster.tokens().create(name, role));
+    }
+  }
+
+  @Command(description = "Replace the limits of a sensor token. Any that is not given is lifted.")
+  void limit(@Parameters(paramLabel = "NAME") String name, @Mixin LimitOptions options)
+      throws IOException {
+    Token.Limits limits = options.limits();
+    try (Ringstream cluster = remote.connect()) {
+      cluster.tokens().limit(name, limits);
+      remote.show(
+          Map.of("name", name, "limits", limits),
+          terminal -> terminal.print(name + ": " + describe(limits)));
     }
   }
 
@@ -85,9 +133,23 @@ public final class TokenCommand implements Callable<Integer> {
     remote.show(Map.of("name", name, "secret", secret), terminal -> terminal.print(secret));
   }
 
+  private static String describe(Token.Limits limits) {
+    var parts = new StringJoiner("; ").setEmptyValue("no limits");
+    if (limits.sensorPrefix() != null) {
+      parts.add("sensors " + limits.sensorPrefix() + "*");
+    }
+    if (limits.tags() != null) {
+      parts.add(limits.tags().isEmpty() ? "no tags" : "tags " + String.join(", ", limits.tags()));
+    }
+    if (limits.linksPerSecond() != null) {
+      parts.add(Spelling.count(limits.linksPerSecond(), "link") + " a second");
+    }
+    return parts.toString();
+  }
+
   private static List<List<String>> rows(List<Token> tokens) {
     return Stream.concat(
-            Stream.of(List.of("NAME", "ROLE", "ISSUED", "BY", "")),
+            Stream.of(List.of("NAME", "ROLE", "ISSUED", "BY", "LIMITS", "")),
             tokens.stream()
                 .map(
                     token ->
@@ -96,6 +158,7 @@ public final class TokenCommand implements Callable<Integer> {
                             Spelling.word(token.role()),
                             Spelling.time(token.createdAt()),
                             token.createdBy(),
+                            describe(token.limits()),
                             token.previousSha256() == null ? "" : "its old secret still works")))
         .toList();
   }
