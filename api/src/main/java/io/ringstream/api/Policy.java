@@ -3,6 +3,7 @@ package io.ringstream.api;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Objects;
 
 /** A standing order, which the cluster turns into cuts by itself. There are none by default. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
@@ -17,6 +18,21 @@ public sealed interface Policy {
   /**
    * When the forest or a disk is fuller than {@code threshold} (0 to 1), drops the oldest links so
    * that about the share {@code keep} is left. Links with any of {@code exceptTags} stay.
+   *
+   * @param minAgeSeconds a link stays until both its {@code time} and its {@code received} are this
+   *     old, so that a flood cannot push recent links out; 0 sets no minimum
    */
-  record Aging(double threshold, double keep, List<String> exceptTags) implements Policy {}
+  record Aging(double threshold, double keep, List<String> exceptTags, Long minAgeSeconds)
+      implements Policy {
+    public static final long DEFAULT_MIN_AGE_SECONDS = 7 * 24 * 60 * 60;
+
+    public Aging {
+      // This also covers the policies that version 0.1 stored.
+      minAgeSeconds = Objects.requireNonNullElse(minAgeSeconds, DEFAULT_MIN_AGE_SECONDS);
+    }
+
+    public Aging(double threshold, double keep, List<String> exceptTags) {
+      this(threshold, keep, exceptTags, DEFAULT_MIN_AGE_SECONDS);
+    }
+  }
 }

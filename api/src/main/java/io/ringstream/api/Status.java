@@ -1,6 +1,7 @@
 package io.ringstream.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,22 @@ public record Status(
     List<Node> nodes,
     List<Shard> shards,
     List<Generation> generations) {
+
+  public Status withMoreWarnings(List<String> more) {
+    List<String> all = Stream.concat(warnings.stream(), more.stream()).toList();
+    return new Status(
+        whole,
+        node,
+        controlLeader,
+        watermark,
+        linksSaved,
+        lagLinks,
+        throttled,
+        all,
+        nodes,
+        shards,
+        generations);
+  }
 
   /** A node sets this header on every reply while it is {@linkplain Node#slow slow}. */
   public static final String SLOW_HEADER = "Ringstream-Slow";

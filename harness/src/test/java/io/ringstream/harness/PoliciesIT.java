@@ -12,7 +12,10 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,7 +57,7 @@ class PoliciesIT {
     }
     assertThat(client.cuts()).as("cuts before any policy is set").isEmpty();
 
-    set(client, "aging", new Policy.Aging(0.8, 0.4, List.of("incident-7")));
+    set(client, "aging", new Policy.Aging(0.8, 0.4, List.of("incident-7"), 0L));
     awaitGone(client, "host:0");
 
     Order cut = client.cuts().getFirst();
@@ -63,6 +66,38 @@ class PoliciesIT {
     assertThat(client.connected("hub", "host:" + (dropped - 1))).isFalse();
     assertThat(client.connected("hub", "host:" + dropped)).isTrue();
     assertThat(client.connected("hub", "evidence")).isTrue();
+  }
+
+  /** Any disk is fuller than this policy's threshold. */
+  @Test
+  void agingSparesLinksUntilBothTheirTimeAndTheirArrivalAreOldAndTheStatusSaysSo() {
+    Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    client.save(Handmade.lines(300, i -> line("hub", "old:" + i, Instant.ofEpochSecond(i), "tap")));
+    client.save(Handmade.lines(700, i -> line("hub", "new:" + i, tomorrow.plusSeconds(i), "tap")));
+
+    Map<String, Object> byDefault = Map.of("kind", "aging", "threshold", 1e-12, "keep", 0.5);
+    client.send(Request.put("/v1/policies/aging", byDefault));
+    awaitWarning(client, "only about 0 of 1,000 links are past its minimum age");
+    assertThat(client.cuts()).isEmpty();
+
+    set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 1L));
+    awaitWarning(client, "only about 0 of 700 links are past its minimum age");
+    assertThat(client.group("old:299").size()).isZero();
+    assertThat(client.summary().links()).isEqualTo(700);
+
+    client.send(Request.delete("/v1/policies/aging"));
+    Await.until(
+        "the warning to go",
+        client::status,
+        status -> status.warnings().stream().noneMatch(text -> text.contains("minimum age")));
+  }
+
+  private static void awaitWarning(Client client, String part) {
+    Await.until(
+        part,
+        client::status,
+        status -> status.warnings().stream().anyMatch(text -> text.contains(part)));
   }
 
   private static String nth(int link) {

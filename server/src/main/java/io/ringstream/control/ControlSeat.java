@@ -73,6 +73,7 @@ public final class ControlSeat {
   private final WatchEnvironment watches;
   private final Seat<Boolean, ControlMachine> seat;
   private @Nullable Reign reign;
+  private volatile Supplier<List<String>> policyWarnings = List::of;
   private boolean mayFound;
   private boolean asking;
   private boolean warnedOfDiscord;
@@ -158,10 +159,20 @@ public final class ControlSeat {
     WatchCoordinator.serve(endpoint, () -> reign().watches());
     endpoint.serve(ReadAudit.class, request -> reign().audit(request));
     endpoint.serve(Read.class, _ -> reign().read());
-    endpoint.serve(AskStatus.class, request -> reign().status(request));
+    endpoint.serve(
+        AskStatus.class,
+        request ->
+            reign()
+                .status(request)
+                .thenApply(status -> status.withMoreWarnings(policyWarnings.get())));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
     endpoint.loop().afterEvery(config.scrubEvery().toMillis(), seat::scrub);
     endpoint.loop().afterEvery(config.scrubEvery().toMillis(), briefing::scrub);
+  }
+
+  /** Policies run beside control's leader, and its status repeats what they warn of. */
+  public void reportPolicyWarnings(Supplier<List<String>> warnings) {
+    policyWarnings = warnings;
   }
 
   public boolean reigns() {

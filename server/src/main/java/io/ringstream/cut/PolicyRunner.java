@@ -16,7 +16,9 @@ import io.ringstream.plan.StandingPolicy;
 import io.ringstream.shard.ShardMessages.Surveyed;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,6 +48,15 @@ public final class PolicyRunner {
    */
   private static final double MIN_GROWTH = 0.1;
 
+  /**
+   * Aging orders no cut that drops less than this share of what it should. Such a cut would delete
+   * evidence and rebuild the forest, and free next to nothing.
+   */
+  private static final double MIN_YIELD = 0.1;
+
+  /** A cut that dropped less than this share of what it should is continued as links grow older. */
+  private static final double FULL_YIELD = 0.8;
+
   private final Loop loop;
   private final Briefing briefing;
   private final OrderDesk desk;
@@ -54,6 +66,9 @@ public final class PolicyRunner {
 
   /** Policies that were refused for a reason that lasts. Futures end on several threads. */
   private final Set<StandingPolicy> resting = ConcurrentHashMap.newKeySet();
+
+  /** Why each policy was last refused, until it has run without a refusal. */
+  private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
   public PolicyRunner(
       Loop loop,
@@ -69,6 +84,14 @@ public final class PolicyRunner {
     this.calendar = calendar;
     this.leads = leads;
     loop.execute(this::check);
+  }
+
+  /** Sentences for the status, on each policy that should cut now and cannot. */
+  public List<String> warnings() {
+    return refusals.entrySet().stream()
+        .map(
+            refusal -> "The policy " + refusal.getKey() + " deletes nothing. " + refusal.getValue())
+        .toList();
   }
 
   /**
@@ -120,12 +143,18 @@ public final class PolicyRunner {
 
   private void check() {
     Plan plan = briefing.latest();
+    refusals
+        .keySet()
+        .retainAll(plan != null && leads.getAsBoolean() ? plan.policies().keySet() : Set.of());
     CompletableFuture<?> work = completedFuture(true);
     if (plan != null && leads.getAsBoolean() && plan.currentOrder().isEmpty()) {
       for (var policy : plan.policies().entrySet()) {
+        if (resting.contains(policy.getValue())) {
+          continue;
+        }
         work =
             work.thenCompose(_ -> run(plan, policy.getKey(), policy.getValue()))
-                .thenAccept(_ -> {})
+                .thenRun(() -> refusals.remove(policy.getKey()))
                 .exceptionallyCompose(
                     failure -> putOff(policy.getKey(), policy.getValue(), failure));
       }
@@ -138,18 +167,23 @@ public final class PolicyRunner {
     Throwable cause = PeerFailure.cause(failure);
     if (cause instanceof Refusal refusal && !refusal.code().isTemporary()) {
       LOG.warn("The policy {} deletes nothing: {}", name, refusal.getMessage());
+      refusals.put(name, refusal.detail());
       resting.add(policy);
-      loop.after(REST_MILLIS, () -> resting.remove(policy));
+      loop.after(restMillis(policy.policy()), () -> resting.remove(policy));
     } else {
       LOG.info("The policy {} will be tried again: {}", name, cause.getMessage());
     }
     return completedFuture(null);
   }
 
+  /** With a short minimum age, links become old enough sooner. */
+  private static long restMillis(Policy policy) {
+    return policy instanceof Policy.Aging aging && aging.minAgeSeconds() > 0
+        ? Math.min(REST_MILLIS, aging.minAgeSeconds() * 1_000)
+        : REST_MILLIS;
+  }
+
   private CompletableFuture<?> run(Plan plan, String name, StandingPolicy standing) {
-    if (resting.contains(standing)) {
-      return completedFuture(false);
-    }
     String by = StandingPolicy.author(name);
     List<Directive> earlier = plan.cutsOfPolicy(name);
     String id = standing.nextCutId(name, earlier);
@@ -192,15 +226,25 @@ public final class PolicyRunner {
     long kept = last.state() instanceof Directive.Done done ? done.kept() : 0;
     boolean hasGrown =
         status.linksSaved() - LongStream.of(last.positions()).sum() > MIN_GROWTH * kept;
-    return hasGrown && (forestFills || (diskFills && last.isSettled()));
+    return (hasGrown || fellShort(aging, last)) && (forestFills || (diskFills && last.isSettled()));
+  }
+
+  /** Such a cut may free too little for the growth that would otherwise have to come first. */
+  private static boolean fellShort(Policy.Aging aging, Directive cut) {
+    return aging.minAgeSeconds() > 0
+        && cut.state() instanceof Directive.Done done
+        && done.dropped() > 0
+        && done.dropped() < FULL_YIELD * (1 - aging.keep()) * (done.dropped() + done.kept());
   }
 
   /** If what was left did not fit, the next try keeps that share of it again. */
   private CompletableFuture<Boolean> age(Policy.Aging aging, int failures, String id, String by) {
     double keep = Math.pow(aging.keep(), 1 + failures);
-    return desk.survey(unspared(aging))
+    String droppable = oldEnough(aging, calendar.instant()) + unspared(aging);
+    return desk.survey(droppable)
         .thenCompose(
             findings -> {
+              requireEnoughToDrop(aging, findings.shards(), 1 - keep);
               OptionalLong last = threshold(findings.shards(), 1 - keep);
               if (last.isEmpty()
                   && findings.shards().stream().anyMatch(shard -> shard.matching() > 0)) {
@@ -216,11 +260,38 @@ public final class PolicyRunner {
                           "time <= timestamp(\""
                               + Instant.ofEpochMilli(last.getAsLong())
                               + "\") && "
-                              + unspared(aging),
+                              + droppable,
                           null,
                           by)
                       .thenApply(_ -> true);
             });
+  }
+
+  /**
+   * The beginning of a conjunction. It is part of the cut, so no sample or trigger can evade it.
+   */
+  private static String oldEnough(Policy.Aging aging, Instant now) {
+    if (aging.minAgeSeconds() == 0) {
+      return "";
+    }
+    // A link's arrival is rounded down to the second, so the limit is too.
+    Instant limit = now.minusSeconds(aging.minAgeSeconds()).truncatedTo(ChronoUnit.SECONDS);
+    return "time < timestamp(\"" + limit + "\") && received < timestamp(\"" + limit + "\") && ";
+  }
+
+  private static void requireEnoughToDrop(Policy.Aging aging, List<Surveyed> shards, double share) {
+    long droppable = shards.stream().mapToLong(Surveyed::matching).sum();
+    long links = droppable + shards.stream().mapToLong(Surveyed::others).sum();
+    if (aging.minAgeSeconds() > 0 && droppable < MIN_YIELD * share * links) {
+      throw new Refusal(
+          Code.CONFLICT,
+          String.format(
+              Locale.ROOT,
+              "The cluster is fuller than its threshold, but only about %,d of %,d links are past its minimum age (min_age_seconds is %d) and not spared: look for a flood from one sender and cut that, add space, or lower the minimum age.",
+              droppable,
+              links,
+              aging.minAgeSeconds()));
+    }
   }
 
   private static String unspared(Policy.Aging aging) {

@@ -85,7 +85,8 @@ final class OrderEndpoints {
     Policy policy =
         switch (body.text("kind")) {
           case "schedule" -> schedule(body.only("kind", "drop", "every_seconds"));
-          case "aging" -> aging(body.only("kind", "threshold", "keep", "except_tags"));
+          case "aging" ->
+              aging(body.only("kind", "threshold", "keep", "except_tags", "min_age_seconds"));
           default -> throw Strict.invalid("kind", "must be schedule or aging");
         };
     return cluster.orders().setPolicy(call.id(), policy, call.caller()).thenApply(Policies::new);
@@ -104,6 +105,10 @@ final class OrderEndpoints {
     List<String> tags =
         body.has("except_tags") ? body.texts("except_tags", MAX_EXCEPT_TAGS) : List.of();
     tags.forEach(tag -> Strict.label("except_tags", tag, 0, Link.MAX_TAG_BYTES));
-    return new Policy.Aging(body.share("threshold"), body.share("keep"), tags);
+    long minAgeSeconds =
+        body.has("min_age_seconds")
+            ? body.whole("min_age_seconds", 0, MAX_PERIOD_SECONDS)
+            : Policy.Aging.DEFAULT_MIN_AGE_SECONDS;
+    return new Policy.Aging(body.share("threshold"), body.share("keep"), tags, minAgeSeconds);
   }
 }

@@ -89,7 +89,10 @@ public final class Node implements Cluster {
     this.dispatch = new Dispatch(main, briefing, new SplittableRandom(random.nextLong()));
     this.inquiry = new Inquiry(main, briefing);
     this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());
-    new PolicyRunner(loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
+    var policies =
+        new PolicyRunner(
+            loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
+    seat.reportPolicyWarnings(policies::warnings);
     briefing.watch(loops.main(), this::advise);
     this.tokens = new TokenDesk(config, loops.main(), briefing, control, world.calendar());
     this.probes = new Probes(world.machine(), world.peers(), briefing);

@@ -106,7 +106,7 @@ class PolicyRunnerTest {
   }
 
   private static Plan withPolicy(int ordersBefore) {
-    var aging = new Policy.Aging(0.8, 0.5, List.of());
+    var aging = new Policy.Aging(0.8, 0.5, List.of(), 0L);
     var policy = new StandingPolicy(aging, "desk", SET_AT_MILLIS, ordersBefore);
     return Plans.founding(1).withPolicies(Map.of("aging", policy));
   }

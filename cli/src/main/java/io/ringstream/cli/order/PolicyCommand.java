@@ -56,12 +56,19 @@ public final class PolicyCommand implements Callable<Integer> {
         description = "Spare links with this tag. May be repeated.")
     List<String> exceptTags = new ArrayList<>();
 
+    @Option(
+        names = "--min-age",
+        paramLabel = "TIME",
+        description = "Spare links whose time or arrival is more recent than this. Default: 7d.")
+    Duration minAge = Duration.ofSeconds(Policy.Aging.DEFAULT_MIN_AGE_SECONDS);
+
     /** The HTTP interface takes shares. Read as percentages, they would drop nearly everything. */
     Policy.Aging policy() {
       if (threshold <= 1 || keep <= 1) {
         throw new Failure("--threshold and --keep are percentages above 1: write 85, not 0.85.");
       }
-      return new Policy.Aging(threshold / 100, keep / 100, Selection.named(exceptTags));
+      return new Policy.Aging(
+          threshold / 100, keep / 100, Selection.named(exceptTags), minAge.toSeconds());
     }
   }
 
@@ -120,11 +127,14 @@ public final class PolicyCommand implements Callable<Integer> {
     return switch (policy) {
       case Policy.Schedule(String drop, long seconds) ->
           "every " + Spelling.period(Duration.ofSeconds(seconds)) + ", drop " + drop;
-      case Policy.Aging(double threshold, double keep, List<String> tags) ->
-          "when over %s full, keep the newest %s of the links%s"
+      case Policy.Aging(double threshold, double keep, List<String> tags, Long minAge) ->
+          "when over %s full, keep the newest %s of the links%s%s"
               .formatted(
                   Spelling.percent(threshold),
                   Spelling.percent(keep),
+                  minAge == 0
+                      ? ""
+                      : ", and all of the last " + Spelling.period(Duration.ofSeconds(minAge)),
                   tags.isEmpty() ? "" : ", and all tagged " + String.join(" or ", tags));
     };
   }
