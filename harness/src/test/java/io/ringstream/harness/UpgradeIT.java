@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Answer;
 import io.ringstream.api.Json;
+import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
@@ -17,6 +19,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +61,7 @@ class UpgradeIT {
       Script.run("check", "--data", files.resolve("cluster/node-" + node + "/data"))
           .requireSuccess();
     }
+    Instant upgrade = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     LocalCluster cluster =
         clusters.reopen(ClusterSpec.ofNodes(NODES), awaitPorts(), UpgradeIT::install);
 
@@ -73,8 +78,11 @@ class UpgradeIT {
     Order cut = cluster.client().awaitCut("new", Order::purged);
     assertThat(cut.dropped()).isEqualTo(20);
 
+    Link old = oldLink(cluster, upgrade);
+
     cluster.killAll();
     cluster.startAll();
+    assertThat(oldLink(cluster, upgrade)).isEqualTo(old);
     assertThat(cluster.client().connected("host:c2", "host:c10")).isTrue();
     assertThat(cluster.client().summary().links())
         .isEqualTo(recorded.at("/graph/0/reply/links").asLong() + 1 - 20);
@@ -83,12 +91,28 @@ class UpgradeIT {
   @Test
   void theBackupRestoresWithTheSameAnswers() {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    Instant restore = Instant.now().truncatedTo(ChronoUnit.SECONDS);
 
     Script.run("restore", "--dir", cluster.dir(), "--from", files.resolve("backup"))
         .requireSuccess();
 
     // Every cluster has its own key, from which the ids of groups are derived.
     replay(cluster, "graph", Set.of("watermark", "group"));
+    oldLink(cluster, restore);
+  }
+
+  /** A link from before the upgrade has no kind or sender, and counts as received since then. */
+  private static Link oldLink(LocalCluster cluster, Instant upgrade) {
+    Link link =
+        cluster
+            .client()
+            .send(Request.get("/v1/path?a=host:c2&b=host:c3"))
+            .as(Answer.Chain.class)
+            .links()
+            .getFirst();
+    assertThat(link.kind() + link.sender()).isEmpty();
+    assertThat(link.received()).isBetween(upgrade, Instant.now());
+    return link;
   }
 
   private static PortBlock awaitPorts() throws InterruptedException {

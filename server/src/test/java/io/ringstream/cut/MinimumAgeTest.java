@@ -16,6 +16,7 @@ import io.ringstream.link.Chunks;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
+import io.ringstream.net.Wire;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
@@ -69,6 +70,16 @@ class MinimumAgeTest {
     assertThat(runner.warnings()).singleElement().asString().contains("100 of 3,100 links");
   }
 
+  @Test
+  void aPolicyThatVersion01StoredGetsTheDefault() {
+    byte[] old =
+        Wire.encode(
+            List.of("Aging", Map.of("threshold", 0.8, "keep", 0.5, "exceptTags", List.of())));
+
+    assertThat(Wire.decode(old, Policy.class))
+        .isEqualTo(new Policy.Aging(0.8, 0.5, List.of(), 604_800L));
+  }
+
   private void store(int links, String sensor, int daysOld, int daysSinceArrival) {
     for (int i = 0; i < links; i++) {
       Instant time = NOW.minus(Duration.ofDays(daysOld)).minusSeconds(i);
@@ -113,7 +124,7 @@ class MinimumAgeTest {
   }
 
   private Status fullDisk() {
-    var node = new Status.Node(0, "url", true, true, true, 0.95);
+    var node = new Status.Node(0, "url", true, true, true, 0.95, false, null, Status.Delays.NONE);
     return new Status(
         true, 0, 0, 9, stored.size(), 0, false, List.of(), List.of(node), List.of(), List.of());
   }
