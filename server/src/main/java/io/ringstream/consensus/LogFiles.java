@@ -42,7 +42,7 @@ public final class LogFiles {
   private static final Pattern OPEN = Pattern.compile("log_inprogress_(\\d{1,18})");
 
   private static final Pattern VOTE_FORM =
-      Pattern.compile("(#.*\n){0,2}term=\\d{1,18}\nvotedFor=\\d{0,10}\n");
+      Pattern.compile("(#.*\n){0,2}term=(\\d{1,18})\nvotedFor=\\d{0,10}\n");
 
   private record Stretch(long first, long last) {}
 
@@ -103,9 +103,7 @@ public final class LogFiles {
 
   /** Ratis gives this file no checksum, so only its form can be verified. */
   public static void checkVote(Path file) throws IOException {
-    if (!VOTE_FORM.matcher(Files.readString(file, ISO_8859_1)).matches()) {
-      throw new DamagedFile(file, "it holds no term and vote");
-    }
+    termIn(file);
   }
 
   /** Nor has this one a checksum. It is the log's last entry that changed the members. */
@@ -172,6 +170,24 @@ public final class LogFiles {
         earlier.forEach(Durably::deleteTree);
       }
     }
+  }
+
+  /** Of a log that is about to be opened. An empty one learns the term from the other members. */
+  static void raiseTerm(Path log, long term) throws IOException {
+    for (Path folder : foldersIn(log)) {
+      Path vote = folder.resolve(VOTE);
+      if (term > 0 && Files.exists(vote) && termIn(vote) < term) {
+        Durably.write(vote, "term=%s\nvotedFor=\n".formatted(term).getBytes(ISO_8859_1));
+      }
+    }
+  }
+
+  private static long termIn(Path vote) throws IOException {
+    Matcher form = VOTE_FORM.matcher(Files.readString(vote, ISO_8859_1));
+    if (!form.matches()) {
+      throw new DamagedFile(vote, "it holds no term and vote");
+    }
+    return number(form, 2);
   }
 
   /** A file that cannot be read to its end may hold the entry, so it stays. */

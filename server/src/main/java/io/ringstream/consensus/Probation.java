@@ -15,12 +15,14 @@ import java.util.TreeSet;
  * <ol>
  *   <li>It follows no leader until it has learned the newest term from enough of the others that
  *       the rest, with itself, are no majority. Else it could help a deposed leader to commit.
- *   <li>Its vote, for another or for itself, counts only in a unanimous election. Else it could
- *       vote twice in a term, or elect a peer that lacks what it once acknowledged.
+ *   <li>Its vote, for another or for itself, counts only in a {@link Quorum} that has one vote to
+ *       spare. Else it could vote twice in a term, or elect a peer that lacks what it once
+ *       acknowledged.
  *   <li>Probation ends when it has applied an entry that was written after it started.
  * </ol>
  *
- * Unanimity is what lets a group start again after all its members were down at once.
+ * So after all were down at once, five members start again without one of them. Three need all
+ * three, or else a new {@link Epoch}.
  */
 final class Probation {
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -30,6 +32,7 @@ final class Probation {
   private final Map<Integer, Standing> heard = new HashMap<>();
   private volatile long floorTerm = UNKNOWN;
   private volatile boolean over;
+  private volatile boolean vouched;
 
   /**
    * What a member knows of its group.
@@ -47,6 +50,12 @@ final class Probation {
   void waive() {
     floorTerm = 0;
     over = true;
+  }
+
+  /** For a member that cannot have forgotten anything of its epoch. It has yet to catch up. */
+  void vouch() {
+    floorTerm = 0;
+    vouched = true;
   }
 
   long nonce() {
@@ -67,7 +76,7 @@ final class Probation {
 
   /** Whether its vote in that term counts like anyone's. */
   boolean votesFreely(long term) {
-    return over && term > floorTerm;
+    return (over || vouched) && term > floorTerm;
   }
 
   synchronized void heard(int member, Standing standing) {

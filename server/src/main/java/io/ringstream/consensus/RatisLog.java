@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.consensus.RaftMessages.AppendNonce;
 import io.ringstream.consensus.RaftMessages.AskStanding;
+import io.ringstream.consensus.RaftMessages.ConfirmTerm;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
@@ -16,6 +17,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +56,9 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final Endpoint endpoint;
   private final Path folder;
   private final List<Integer> hint;
+  private final Epoch epoch;
   private final Probation probation;
+  private final SnapshotCheck snapshotCheck;
   private final RatisMachine<R> machine;
   private final RaftGroupId groupId;
   private final RaftServer server;
@@ -66,6 +71,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       int group,
       Path folder,
       List<Integer> hint,
+      Epoch epoch,
       long snapshotBytes,
       Machine<R> machine,
       Endpoint endpoint,
@@ -75,6 +81,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.endpoint = endpoint;
     this.folder = folder;
     this.hint = hint;
+    this.epoch = epoch;
+    this.snapshotCheck = new SnapshotCheck(epoch);
     this.probation = new Probation(endpoint.self(), new SecureRandom().nextLong());
     this.machine = new RatisMachine<>(machine, probation, snapshotBytes);
     this.groupId = RaftGroupId.valueOf(new UUID(1, Integer.toUnsignedLong(group)));
@@ -96,11 +104,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.proposer = new Proposer(server, groupId, blocking);
     this.responder =
         new Responder(
-            server,
-            this.machine,
-            probation,
-            () -> division().getInfo().getLastAppliedIndex(),
-            endpoint.loop());
+            group, server, this.machine, probation, epoch, snapshotCheck, this::division, endpoint);
   }
 
   void start(boolean trustDisk) throws IOException {
@@ -114,7 +118,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     }
     if (trustDisk && division().getRaftLog().getNextIndex() > 0) {
       probation.waive();
+    } else if (epoch.vouched()) {
+      probation.vouch();
     }
+    snapshotCheck.opened(machine.lastOfSnapshot());
     endpoint.loop().execute(this::serveProbation);
   }
 
@@ -128,6 +135,48 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   @Override
   public boolean isLeader() {
     return division().getInfo().isLeaderReady();
+  }
+
+  @Override
+  public CompletableFuture<Request.Done> confirmLeadership() {
+    Probation.Standing standing = standing();
+    if (!isLeader() || term() != standing.term()) {
+      return failedFuture(PeerFailure.notLeader(leader()));
+    }
+    var ask = new ConfirmTerm(group, standing.term());
+    return Polls.until(
+            standing.electorates().stream().flatMap(Set::stream).collect(Collectors.toSet()),
+            member -> endpoint.peers().call(member, ask, CALL_MILLIS),
+            Map.of(endpoint.self(), Request.Done.DONE),
+            agreed ->
+                standing.electorates().stream()
+                    .allMatch(
+                        all -> 2 * all.stream().filter(agreed::containsKey).count() > all.size()))
+        .thenApply(_ -> Request.Done.DONE);
+  }
+
+  @Override
+  public Optional<EntryId> lastCommitted() {
+    return Optional.of(machine.lastApplied()).filter(entry -> entry.term() == term());
+  }
+
+  @Override
+  public Optional<Candidacy> candidacy() {
+    if (leader() != PeerFailure.NOBODY) {
+      return Optional.empty();
+    }
+    try {
+      EntryId logged = RatisMachine.idOf(division().getRaftLog().getLastEntryTermIndex());
+      EntryId last = logged.equals(EntryId.NONE) ? machine.lastOfSnapshot() : logged;
+      return Optional.of(new Candidacy(epoch.number(), last, probation.votesFreely(term() + 1)));
+    } catch (IllegalStateException | IllegalArgumentException closed) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean isReadableIn(int wanted) {
+    return epoch.number() >= wanted && snapshotCheck.isSettled(machine.lastApplied());
   }
 
   @Override
@@ -189,7 +238,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   @Override
   public boolean isAlive() {
-    return division().getInfo().isAlive();
+    return division().getInfo().isAlive() && !snapshotCheck.hasDiverged();
   }
 
   @Override
@@ -204,6 +253,12 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
     }
     machine.releaseFolder();
+    if (snapshotCheck.hasDiverged()) {
+      LOG.warn(
+          "The copy of group {} may hold entries that were never acknowledged and that the others went on without, so it will be copied from them",
+          group);
+      Seat.setAside(folder);
+    }
   }
 
   Responder responder() {
@@ -223,7 +278,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
                         .map(peer -> RatisTransport.node(peer.getId()))
                         .collect(Collectors.toSet()))
             .toList();
-    long term = division().getInfo().getCurrentTerm();
+    long term = term();
     return electorates.isEmpty()
         ? new Probation.Standing(term, -1, List.of(Set.copyOf(hint)))
         : new Probation.Standing(term, conf.getLogEntryIndex(), electorates);
@@ -293,6 +348,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
           .whenComplete(
               (_, _) -> endpoint.loop().after(ERASE_MILLIS, () -> askUntilErased(through, erased)));
     }
+  }
+
+  private long term() {
+    return division().getInfo().getCurrentTerm();
   }
 
   private RaftServer.Division division() {

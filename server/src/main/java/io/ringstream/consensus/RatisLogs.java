@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.Throwables;
 import io.ringstream.consensus.RaftMessages.AppendErasure;
 import io.ringstream.consensus.RaftMessages.AppendNonce;
+import io.ringstream.consensus.RaftMessages.AskHolds;
 import io.ringstream.consensus.RaftMessages.AskStanding;
 import io.ringstream.consensus.RaftMessages.AskVote;
+import io.ringstream.consensus.RaftMessages.ConfirmTerm;
 import io.ringstream.consensus.RaftMessages.RaftCall;
 import io.ringstream.disk.Durably;
 import io.ringstream.disk.NewerFormat;
@@ -52,6 +54,11 @@ public final class RatisLogs implements ReplicatedLog.Factory {
     peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
     peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
     peers.serve(AskStanding.class, ask -> run(ask.group(), RatisLog::standing));
+    peers.serve(AskHolds.class, ask -> run(ask.group(), log -> log.responder().holds(ask)));
+    // Every fresh question waits for this one, and it never blocks.
+    peers.serve(
+        ConfirmTerm.class,
+        ask -> run(ask.group(), log -> log.responder().confirm(ask.term()), Runnable::run));
     peers.serve(
         AppendNonce.class,
         ask -> done(run(ask.group(), log -> log.submit(Entries.nonce(ask.nonce())))));
@@ -69,10 +76,15 @@ public final class RatisLogs implements ReplicatedLog.Factory {
   /** A log that cannot be read is set aside and comes back from the others, as after a wipe. */
   @Override
   public <R> ReplicatedLog<R> open(
-      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine) {
+      int group,
+      Path folder,
+      List<Integer> members,
+      Epoch epoch,
+      long snapshotBytes,
+      Machine<R> machine) {
     try {
       try {
-        return start(group, folder, members, snapshotBytes, machine);
+        return start(group, folder, members, epoch, snapshotBytes, machine);
       } catch (IOException | RuntimeException damage) {
         if (members.size() == 1
             || Throwables.getCausalChain(damage).stream().anyMatch(NewerFormat.class::isInstance)) {
@@ -83,7 +95,7 @@ public final class RatisLogs implements ReplicatedLog.Factory {
             folder,
             damage.toString());
         Seat.setAside(folder);
-        return start(group, folder, members, snapshotBytes, machine);
+        return start(group, folder, members, epoch, snapshotBytes, machine);
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -91,11 +103,18 @@ public final class RatisLogs implements ReplicatedLog.Factory {
   }
 
   private <R> RatisLog<R> start(
-      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine)
+      int group,
+      Path folder,
+      List<Integer> members,
+      Epoch epoch,
+      long snapshotBytes,
+      Machine<R> machine)
       throws IOException {
     Durably.createDirectories(folder);
     LogFiles.dropOvertakenFiles(folder);
-    var log = new RatisLog<>(group, folder, members, snapshotBytes, machine, endpoint, blocking);
+    LogFiles.raiseTerm(folder, epoch.firstTerm());
+    var log =
+        new RatisLog<>(group, folder, members, epoch, snapshotBytes, machine, endpoint, blocking);
     try {
       log.start(trustDisk);
     } catch (IOException | RuntimeException failure) {
@@ -107,6 +126,10 @@ public final class RatisLogs implements ReplicatedLog.Factory {
   }
 
   private <R> CompletableFuture<R> run(int group, Step<R> step) {
+    return run(group, step, blocking);
+  }
+
+  private <R> CompletableFuture<R> run(int group, Step<R> step, Executor executor) {
     RatisLog<?> log = logs.get(group);
     if (log == null || !log.isAlive()) {
       return failedFuture(PeerFailure.declined("not a member of group " + group));
@@ -119,7 +142,7 @@ public final class RatisLogs implements ReplicatedLog.Factory {
             throw PeerFailure.unknown(failure.toString());
           }
         },
-        blocking);
+        executor);
   }
 
   private static <T> CompletableFuture<Request.Done> done(

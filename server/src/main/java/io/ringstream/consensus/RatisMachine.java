@@ -44,6 +44,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   private long syncedFolderMillis;
   private boolean folderIsReleased;
   private volatile long lastDataIndex = -1;
+  private volatile EntryId lastBegun = EntryId.NONE;
 
   /** The result of an entry. It goes only to the member that appended it, so it needs no bytes. */
   record Outcome<R>(R result) implements Message {
@@ -62,6 +63,22 @@ final class RatisMachine<R> extends BaseStateMachine {
   /** No entry after this one has reached the machine. */
   long lastDataIndex() {
     return lastDataIndex;
+  }
+
+  /** No entry after this one has begun to be applied. */
+  EntryId lastApplied() {
+    EntryId finished = idOf(getLastAppliedTermIndex());
+    EntryId begun = lastBegun;
+    return begun.isAtLeast(finished) ? begun : finished;
+  }
+
+  EntryId lastOfSnapshot() {
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    return snapshot == null ? EntryId.NONE : idOf(snapshot.getTermIndex());
+  }
+
+  static EntryId idOf(@Nullable TermIndex entry) {
+    return entry == null ? EntryId.NONE : new EntryId(entry.getTerm(), entry.getIndex());
   }
 
   @Override
@@ -87,6 +104,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
     ByteString entry = logged.getStateMachineLogEntry().getLogData();
+    lastBegun = new EntryId(logged.getTerm(), logged.getIndex());
     try {
       syncLogFolder();
       if (Entries.kindOf(entry) == Entries.DATA) {

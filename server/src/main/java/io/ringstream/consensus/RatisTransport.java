@@ -4,17 +4,21 @@ import io.ringstream.consensus.RaftMessages.AskVote;
 import io.ringstream.consensus.RaftMessages.RaftCall;
 import io.ringstream.consensus.RaftMessages.Verb;
 import io.ringstream.consensus.RaftMessages.Vote;
+import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Peers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -25,6 +29,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
@@ -32,6 +37,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Carries one group's outgoing Ratis messages over {@link Peers}. Ratis calls it and waits. */
@@ -91,29 +97,28 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     return parameters;
   }
 
-  /**
-   * If either side is on probation, Ratis learns of a vote only once all others have given theirs.
-   */
+  /** If either side is on probation, Ratis learns of a vote only once there is a {@link Quorum}. */
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     int voter = addressee(request.getServerRequest());
-    Vote vote = askVote(voter, request);
-    var reply = RequestVoteReplyProto.parseFrom(vote.proto());
-    if (!reply.getServerReply().getSuccess()
-        || (vote.free() && probation.votesFreely(electionTerm(request)))) {
+    Vote vote = await(askVote(voter, request));
+    RequestVoteReplyProto reply = replyIn(vote);
+    if (!reply.getServerReply().getSuccess()) {
       return reply;
     }
-    for (Set<Integer> electorate : standing.get().electorates()) {
-      for (int other : electorate) {
-        if (other != voter
-            && other != peers.self()
-            && !RequestVoteReplyProto.parseFrom(askVote(other, request).proto())
-                .getServerReply()
-                .getSuccess()) {
-          throw new IOException(
-              "the election must be unanimous, and node " + other + " is against");
-        }
-      }
+    boolean free = probation.votesFreely(electionTerm(request));
+    if (!free || !vote.free()) {
+      List<Set<Integer>> electorates = standing.get().electorates();
+      await(
+          Polls.until(
+              electorates.stream().flatMap(Set::stream).collect(Collectors.toSet()),
+              other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
+              Map.of(
+                  peers.self(),
+                  memory(free, request.getCandidateLastEntry()),
+                  voter,
+                  memoryIfGranted(vote)),
+              votes -> electorates.stream().allMatch(members -> Quorum.elects(members, votes))));
     }
     // Ratis does not count a voter with an empty log, so two wiped copies would stop a shard for
     // good. Control knows where a shard must end; nothing could vouch for control in the same way.
@@ -150,11 +155,33 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
         call(Verb.STAND_FOR_ELECTION, request.getServerRequest(), request));
   }
 
-  private Vote askVote(int voter, RequestVoteRequestProto request) throws IOException {
+  private CompletableFuture<Vote> askVote(int voter, RequestVoteRequestProto request) {
     var addressed = request.toBuilder();
     addressed.getServerRequestBuilder().setReplyId(peerId(voter).toByteString());
-    return await(
-        peers.call(voter, new AskVote(group, addressed.build().toByteArray()), TIMEOUT_MILLIS));
+    return peers.call(voter, new AskVote(group, addressed.build().toByteArray()), TIMEOUT_MILLIS);
+  }
+
+  private static Quorum.Memory memoryIfGranted(Vote vote) {
+    RequestVoteReplyProto reply = replyIn(vote);
+    if (!reply.getServerReply().getSuccess()) {
+      throw PeerFailure.declined("the member votes against");
+    }
+    return memory(vote.free(), reply.getLastEntry());
+  }
+
+  private static Quorum.Memory memory(boolean free, TermIndexProto lastEntry) {
+    if (free) {
+      return Quorum.Memory.SOUND;
+    }
+    return lastEntry.getTerm() > 0 ? Quorum.Memory.UNPROVEN : Quorum.Memory.EMPTY;
+  }
+
+  private static RequestVoteReplyProto replyIn(Vote vote) {
+    try {
+      return RequestVoteReplyProto.parseFrom(vote.proto());
+    } catch (InvalidProtocolBufferException malformed) {
+      throw PeerFailure.unknown("the vote cannot be read");
+    }
   }
 
   private byte[] call(Verb verb, RaftRpcRequestProto header, MessageLite request)
@@ -171,7 +198,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     return node(RaftPeerId.valueOf(header.getReplyId()));
   }
 
-  private static <R> R await(CompletableFuture<R> reply) throws IOException {
+  static <R> R await(CompletableFuture<R> reply) throws IOException {
     try {
       return reply.get();
     } catch (InterruptedException stopped) {

@@ -3,6 +3,7 @@ package io.ringstream.consensus;
 import io.ringstream.net.Request;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,6 +15,24 @@ public interface ReplicatedLog<R> {
   CompletableFuture<R> append(byte[] entry);
 
   boolean isLeader();
+
+  /**
+   * Completes once a majority has confirmed that no later leader had been elected when it was
+   * called. It writes nothing. Only for the leader.
+   */
+  CompletableFuture<Request.Done> confirmLeadership();
+
+  /**
+   * A committed entry, at or after every one that has reached the machine so far. Empty unless it
+   * is of the present term, since only then is every log that ends after it sure to contain it.
+   */
+  Optional<EntryId> lastCommitted();
+
+  /** Empty while it knows a leader. */
+  Optional<Candidacy> candidacy();
+
+  /** Whether all that the machine holds is known to belong to the log of that epoch. */
+  boolean isReadableIn(int epoch);
 
   /** The member taken for the leader, or {@link PeerFailure#NOBODY}. */
   int leader();
@@ -54,6 +73,11 @@ public interface ReplicatedLog<R> {
      * @param snapshotBytes how much may be logged between snapshots
      */
     <R> ReplicatedLog<R> open(
-        int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine);
+        int group,
+        Path folder,
+        List<Integer> members,
+        Epoch epoch,
+        long snapshotBytes,
+        Machine<R> machine);
   }
 }

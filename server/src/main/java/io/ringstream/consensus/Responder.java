@@ -1,35 +1,46 @@
 package io.ringstream.consensus;
 
+import io.ringstream.consensus.RaftMessages.AskHolds;
 import io.ringstream.consensus.RaftMessages.AskVote;
+import io.ringstream.consensus.RaftMessages.Holds;
 import io.ringstream.consensus.RaftMessages.RaftCall;
 import io.ringstream.consensus.RaftMessages.RaftReply;
 import io.ringstream.consensus.RaftMessages.Vote;
-import io.ringstream.net.Loop;
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Request;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 
 /**
- * Answers a group's candidates and its leader, as far as {@link Probation} allows. Each call blocks
- * until what its reply promises is on disk.
+ * Answers a group's candidates and its leader, as far as {@link Probation} and the {@link Epoch}
+ * allow. Each call blocks until what its reply promises is on disk.
  */
 final class Responder {
   private static final long MAX_LAG_MILLIS = 5_000;
 
+  private static final long ASK_MILLIS = 2_000;
+
+  private final int group;
   private final RaftServer server;
   private final RatisMachine<?> machine;
   private final Probation probation;
-  private final LongSupplier lastApplied;
-  private final Loop clock;
+  private final Epoch epoch;
+  private final SnapshotCheck snapshotCheck;
+  private final Supplier<RaftServer.Division> division;
+  private final Endpoint endpoint;
   private final Semaphore following = new Semaphore(1);
   private boolean installed;
   // A commit index that the leader has named, and since when this member has been short of it.
@@ -37,29 +48,60 @@ final class Responder {
   private volatile long owedSinceMillis;
 
   Responder(
+      int group,
       RaftServer server,
       RatisMachine<?> machine,
       Probation probation,
-      LongSupplier lastApplied,
-      Loop clock) {
+      Epoch epoch,
+      SnapshotCheck snapshotCheck,
+      Supplier<RaftServer.Division> division,
+      Endpoint endpoint) {
+    this.group = group;
     this.server = server;
     this.machine = machine;
     this.probation = probation;
-    this.lastApplied = lastApplied;
-    this.clock = clock;
+    this.epoch = epoch;
+    this.snapshotCheck = snapshotCheck;
+    this.division = division;
+    this.endpoint = endpoint;
   }
 
   /** Whether the leader committed something a while ago that this member has yet to apply. */
   boolean lags() {
-    return isShortOf(owedIndex) && clock.nowMillis() - owedSinceMillis > MAX_LAG_MILLIS;
+    return isShortOf(owedIndex) && endpoint.loop().nowMillis() - owedSinceMillis > MAX_LAG_MILLIS;
   }
 
   Vote vote(AskVote ask) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(ask.proto());
+    requireInEpoch(request.getCandidateTerm());
+    if (!epoch.admits(RatisMachine.idOf(TermIndex.valueOf(request.getCandidateLastEntry())))) {
+      throw new IOException("the candidate lacks entries that were acknowledged");
+    }
     boolean free = probation.votesFreely(RatisTransport.electionTerm(request));
     byte[] reply = server.requestVote(request).toByteArray();
     machine.syncLogFolder();
     return new Vote(reply, free);
+  }
+
+  /** Does not block. */
+  Request.Done confirm(long leaderTerm) throws IOException {
+    requireInEpoch(leaderTerm);
+    if (!probation.mayFollow(leaderTerm) || term() > leaderTerm) {
+      throw new IOException("there may be a later leader");
+    }
+    return Request.Done.DONE;
+  }
+
+  /** An entry that has been trimmed cannot be compared, and so counts as missing. */
+  Holds holds(AskHolds ask) throws IOException {
+    EntryId entry = ask.entry();
+    boolean held =
+        entry.equals(RatisMachine.idOf(division.get().getRaftLog().getTermIndex(entry.index())))
+            || entry.equals(machine.lastOfSnapshot());
+    if (!division.get().getInfo().isLeader() || term() != ask.term()) {
+      throw new IOException("not the leader of that term");
+    }
+    return new Holds(held);
   }
 
   /** Ratis breaks if two calls overlap, as a retry and its late original can after a partition. */
@@ -79,16 +121,16 @@ final class Responder {
         switch (call.verb()) {
           case APPEND -> {
             var request = AppendEntriesRequestProto.parseFrom(call.proto());
-            requireMayFollow(request.getLeaderTerm());
+            requireMayFollow(request.getServerRequest(), request.getLeaderTerm());
             if (!isShortOf(owedIndex)) {
-              owedSinceMillis = clock.nowMillis();
+              owedSinceMillis = endpoint.loop().nowMillis();
               owedIndex = request.getLeaderCommit();
             }
             yield server.appendEntries(request);
           }
           case INSTALL_SNAPSHOT -> {
             var request = InstallSnapshotRequestProto.parseFrom(call.proto());
-            requireMayFollow(request.getLeaderTerm());
+            requireMayFollow(request.getServerRequest(), request.getLeaderTerm());
             yield install(request);
           }
           case STAND_FOR_ELECTION ->
@@ -130,13 +172,37 @@ final class Responder {
     }
   }
 
-  private void requireMayFollow(long leaderTerm) throws IOException {
+  private void requireMayFollow(RaftRpcRequestProto header, long leaderTerm) throws IOException {
+    requireInEpoch(leaderTerm);
     if (!probation.mayFollow(leaderTerm)) {
       throw new IOException("on probation, and not sure that this leader is the newest");
     }
+    // Ratis refuses a deposed leader, whose word on the snapshot would mean nothing.
+    if (leaderTerm >= term()) {
+      int leader = RatisTransport.node(RaftPeerId.valueOf(header.getRequestorId()));
+      snapshotCheck.requireHeldBy(
+          entry ->
+              RatisTransport.await(
+                      endpoint
+                          .peers()
+                          .call(leader, new AskHolds(group, leaderTerm, entry), ASK_MILLIS))
+                  .surely(),
+          leaderTerm,
+          machine.lastApplied());
+    }
+  }
+
+  private void requireInEpoch(long term) throws IOException {
+    if (!epoch.includes(term)) {
+      throw new IOException("term " + term + " is not in this member's epoch");
+    }
+  }
+
+  private long term() {
+    return division.get().getInfo().getCurrentTerm();
   }
 
   private boolean isShortOf(long index) {
-    return lastApplied.getAsLong() < index;
+    return division.get().getInfo().getLastAppliedIndex() < index;
   }
 }

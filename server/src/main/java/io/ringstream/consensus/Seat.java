@@ -31,6 +31,7 @@ public final class Seat<R, M extends Machine<R>> {
   private volatile @Nullable Taken<R, M> taken;
   private volatile boolean changing;
   private boolean vacated;
+  private int openedEpoch = -1;
 
   public record Taken<R, M>(ReplicatedLog<R> log, M machine) {}
 
@@ -71,17 +72,21 @@ public final class Seat<R, M extends Machine<R>> {
     return vacated && !changing;
   }
 
-  /** Opens the log, or opens it again if it has stopped. */
-  public void take(List<Integer> members) {
+  /** Opens the log, or opens it again if it has stopped or a new epoch has begun. */
+  public void take(List<Integer> members, Epoch epoch) {
     Taken<R, M> now = taken;
-    if (!changing && (now == null || !now.log().isAlive())) {
+    if (!changing && (now == null || !now.log().isAlive() || epoch.number() != openedEpoch)) {
+      // A log that is opened a second time may have been set aside, with its votes.
+      Epoch opening = epoch.number() == openedEpoch ? epoch.unvouched() : epoch;
+      openedEpoch = epoch.number();
       vacated = false;
       change(
           () -> {
             M machine = newMachine.get();
             taken =
                 new Taken<>(
-                    logs.open(group, folder.resolve("log"), members, snapshotBytes, machine),
+                    logs.open(
+                        group, folder.resolve("log"), members, opening, snapshotBytes, machine),
                     machine);
           });
     }

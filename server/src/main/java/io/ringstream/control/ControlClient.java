@@ -65,7 +65,7 @@ public final class ControlClient {
   public String whyOutOfTouch() {
     return briefing.latest() == null
         ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
-        : "This node is out of touch with control, which needs most of its three members up; after a restart of two, it needs all three, or the trust-disk setting.";
+        : "This node is out of touch with control, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, see the trust-disk setting.";
   }
 
   /** When, by the main loop's clock, the briefing was last known to be the leader's own plan. */

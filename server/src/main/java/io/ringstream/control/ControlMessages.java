@@ -7,6 +7,7 @@ import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.config.Member;
+import io.ringstream.consensus.EntryId;
 import io.ringstream.net.Request;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Checkpoint;
@@ -54,8 +55,13 @@ public final class ControlMessages {
 
   public record AskRoll() implements Request<Roll> {}
 
-  /** From a shard's leader. The reply comes once a watermark covers {@code end}. */
-  public record Reached(int node, int shard, long end, long stampedThrough, long waitingLinks)
+  /**
+   * From a shard's leader. The reply comes once a watermark covers {@code end}.
+   *
+   * @param entry a committed entry of its log, at or after those that the other figures come from
+   */
+  public record Reached(
+      int node, int shard, long end, long stampedThrough, EntryId entry, long waitingLinks)
       implements Request<Covered> {}
 
   /**
@@ -81,9 +87,17 @@ public final class ControlMessages {
    * The newest watermark, and what the generation that asked is at that watermark.
    *
    * @param leaders for each shard, a node that surely has its links
+   * @param epochs for each shard, the epoch that a copy must have reached to be read at these
+   *     positions
    */
   public record Horizon(
-      long watermark, long[] positions, int[] leaders, Role role, long floor, long planVersion) {}
+      long watermark,
+      long[] positions,
+      int[] leaders,
+      int[] epochs,
+      Role role,
+      long floor,
+      long planVersion) {}
 
   public enum Role {
     SERVING,

@@ -2,6 +2,7 @@ package io.ringstream.control;
 
 import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
+import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.consensus.Seat;
 import io.ringstream.control.ControlMessages.Admit;
@@ -180,14 +181,7 @@ public final class ControlSeat {
   }
 
   public Optional<Vitals.Copy> vitals() {
-    return seat.taken()
-        .map(
-            taken ->
-                new Vitals.Copy(
-                    Plan.CONTROL_GROUP,
-                    taken.log().isCaughtUp(),
-                    taken.log().isLeader(),
-                    taken.log().members()));
+    return seat.taken().map(taken -> Vitals.Copy.of(Plan.CONTROL_GROUP, taken.log(), true));
   }
 
   private void check() {
@@ -195,7 +189,7 @@ public final class ControlSeat {
     if (plan == null) {
       lookForCluster();
     } else if (plan.control().holders().contains(config.id())) {
-      seat.take(plan.control().members());
+      seat.take(plan.control().members(), Epoch.FIRST);
       seat.taken().ifPresent(taken -> taken.log().steer(plan.control().target(), false));
       if (plan.isSlow(config.id())) {
         seat.taken()
@@ -238,7 +232,7 @@ public final class ControlSeat {
   private void lookForCluster() {
     Placement founders = Plan.foundingPlacement(config.members(), 0);
     if (mayFound && founders.members().contains(config.id())) {
-      seat.take(founders.members());
+      seat.take(founders.members(), Epoch.FIRST);
     }
     if (asking || !founders.members().contains(config.id())) {
       return;

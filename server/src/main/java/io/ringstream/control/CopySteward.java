@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps three copies of control and of every shard, spread evenly. It only names the target; each
- * group's leader moves towards it, and a copy is given up once its replacement is complete.
+ * Keeps three copies of every shard, spread evenly, and up to five of control. It only names the
+ * target; each group's leader moves towards it, and a copy is given up once its replacement is
+ * complete.
  */
 final class CopySteward {
   private static final Logger LOG = LoggerFactory.getLogger(CopySteward.class);
@@ -33,9 +34,9 @@ final class CopySteward {
       Plan plan = draft.plan();
       Placement placement = plan.placement(group);
       if (!placement.isAtRest() && hasArrived(plan, group)) {
-        draft.revise(plan.withPlacement(group, Placement.at(placement.target())));
+        draft.revise(plan.withPlacement(group, placement.arrived()));
       } else if (roster.leaderOf(plan, group).isPresent()) {
-        mended(plan, placement).ifPresent(target -> move(draft, group, target));
+        mended(plan, group).ifPresent(target -> move(draft, group, target));
       }
     }
     Plan plan = draft.plan();
@@ -70,14 +71,16 @@ final class CopySteward {
   }
 
   /** A better target, if a member must go or there are too few. It differs by one node. */
-  private Optional<List<Integer>> mended(Plan plan, Placement placement) {
+  private Optional<List<Integer>> mended(Plan plan, int group) {
+    Placement placement = plan.placement(group);
+    int wanted = plan.wantedCopies(group);
     var target = new ArrayList<>(placement.target());
     int leaver =
         IntStream.range(0, target.size())
             .filter(i -> mustGo(plan, placement, target.get(i)))
             .findFirst()
             .orElse(-1);
-    if (leaver < 0 && (target.size() >= Plan.COPIES || !placement.isAtRest())) {
+    if (leaver < 0 && (target.size() >= wanted || !placement.isAtRest())) {
       return Optional.empty();
     }
     return plan.workers().stream()
@@ -91,7 +94,14 @@ final class CopySteward {
                 target.set(leaver, joiner);
               }
               return List.copyOf(target);
-            });
+            })
+        .or(
+            () ->
+                // With nobody to take its place, a member that is gone only raises the quorum.
+                leaver >= 0 && target.size() > Plan.COPIES
+                    ? Optional.of(
+                        target.stream().filter(node -> !node.equals(target.get(leaver))).toList())
+                    : Optional.empty());
   }
 
   /** Moves one copy from the fullest node to the emptiest, best one that the fullest also leads. */

@@ -2,6 +2,7 @@ package io.ringstream.control;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.consensus.EntryId;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
@@ -13,6 +14,7 @@ import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The next state, while one round works it out. */
@@ -21,6 +23,7 @@ final class Draft {
   private final long[] positions;
   private final List<List<Stamp>> stamps;
   private final Map<Long, Checkpoint> checkpoints;
+  private final List<EntryId> acknowledged;
   private final Audit audit;
   private final List<WatchChange> watchChanges = new ArrayList<>();
   private WatchState watches;
@@ -36,6 +39,7 @@ final class Draft {
     this.watermark = before.ledger().watermark();
     this.positions = before.ledger().positions().clone();
     this.stamps = new ArrayList<>(before.ledger().stamps());
+    this.acknowledged = new ArrayList<>(before.ledger().acknowledged());
     this.checkpoints = new TreeMap<>(before.ledger().checkpoints());
   }
 
@@ -100,20 +104,37 @@ final class Draft {
   }
 
   /** Gives one new watermark to all that the shards have saved since the last. */
-  void advance(long[] reached, long[] stampedThrough) {
+  void advance(List<ShardProgress> reported) {
     long next = watermark + 1;
     for (int shard = 0; shard < positions.length; shard++) {
+      ShardProgress progress = reported.get(shard);
+      // The first test fences a leader of an older epoch: the shard may go on without its links.
+      if (progress.entry().epoch() != plan.placement(shard).epoch().number()
+          || progress.end() < positions[shard]) {
+        continue;
+      }
+      // A shard's first report is worth a round by itself, for without one it cannot be vouched
+      // for.
+      changed |= acknowledged.get(shard).term() == 0 && progress.entry().term() > 0;
+      if (progress.end() > positions[shard]
+          || progress.entry().isAtLeast(acknowledged.get(shard))) {
+        acknowledged.set(shard, progress.entry());
+      }
       var unstamped = new ArrayList<>(stamps.get(shard));
-      long stamped = stampedThrough[shard];
-      unstamped.removeIf(stamp -> stamp.to() <= stamped);
-      if (reached[shard] > positions[shard]) {
-        unstamped.add(new Stamp(positions[shard], reached[shard], next));
-        positions[shard] = reached[shard];
+      unstamped.removeIf(stamp -> stamp.to() <= progress.stampedThrough());
+      if (progress.end() > positions[shard]) {
+        unstamped.add(new Stamp(positions[shard], progress.end(), next));
+        positions[shard] = progress.end();
         watermark = next;
         changed = true;
       }
       stamps.set(shard, unstamped);
     }
+  }
+
+  /** The entry that a new epoch of that shard must keep, if it is known. */
+  Optional<EntryId> acknowledged(int shard) {
+    return ledger().acknowledgedOf(shard);
   }
 
   Checkpoint checkpoint(Generation generation) {
@@ -126,7 +147,7 @@ final class Draft {
   }
 
   boolean isChanged() {
-    return changed;
+    return changed || !audit.entries().isEmpty();
   }
 
   ControlMachine.Round toRound() {
@@ -134,9 +155,13 @@ final class Draft {
     return new ControlMachine.Round(
         before.round() + 1,
         plan == before.plan() ? null : revision(plan),
-        new ControlState.Ledger(watermark, positions, stamps, checkpoints),
+        ledger(),
         audit.entries(),
         watchChanges);
+  }
+
+  private ControlState.Ledger ledger() {
+    return new ControlState.Ledger(watermark, positions, stamps, checkpoints, acknowledged);
   }
 
   private Revision revision(Plan next) {

@@ -38,6 +38,7 @@ record Overview(
                     group ->
                         plan.placement(group).isAtRest()
                             && roster.leaderOf(plan, group).isPresent())
+            && plan.control().target().size() >= plan.wantedCopies(Plan.CONTROL_GROUP)
             && generations.getFirst().state() != Status.RingState.RECOVERING
             && roster.shortShards().findAny().isEmpty()
             && hasAllCopies(plan.serving());
@@ -244,15 +245,22 @@ record Overview(
                         + shard
                         + " has lost acknowledged links on all its copies, and takes no more: bring back one of its disks, or restore a backup."));
     for (Status.Shard shard : shards) {
-      if (shard.leader() == null
-          && 2 * shard.copies() <= shard.members().size()
-          && shard.members().stream().anyMatch(roster::isDown)) {
+      if (ShardRecovery.lacksAcknowledged(roster, state, shard.id())) {
+        warnings.add(
+            "Shard "
+                + shard.id()
+                + " takes no links, because the disks of its running nodes lack some that were acknowledged: bring back nodes "
+                + shard.members()
+                + ", each with its latest disk.");
+      } else if (shard.leader() == null
+          && 2 * shard.members().stream().filter(roster::isDown).count()
+              >= shard.members().size()) {
         warnings.add(
             "Shard "
                 + shard.id()
                 + " has lost its majority and takes no links: bring back nodes "
                 + shard.members()
-                + ". If one is gone for good and the others have restarted, see the trust-disk setting.");
+                + ".");
       }
     }
     return warnings;

@@ -3,6 +3,7 @@ package io.ringstream.control;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.config.NodeConfig;
@@ -32,7 +33,6 @@ import io.ringstream.control.ControlMessages.Role;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
-import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
@@ -41,7 +41,8 @@ import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,9 +74,8 @@ final class Reign implements Rounds.Listener {
   private final MemberSteward members;
   private final WatchCoordinator watches;
   private final SlowNodes slowNodes;
-  private final long[] reached;
-  private final long[] stampedThrough;
-  private final int[] leaders;
+  private final ShardRecovery recovery;
+  private final List<ShardProgress> reported;
   private final Set<Held<?>> held = new LinkedHashSet<>();
   private Set<Integer> ready = Set.of();
   private long nextTendMillis = Long.MIN_VALUE;
@@ -108,10 +108,8 @@ final class Reign implements Rounds.Listener {
     this.orders = new OrderSteward(roster, watch, loop::nowMillis);
     this.members = new MemberSteward(roster);
     this.slowNodes = new SlowNodes(roster, loop::nowMillis);
-    this.reached = new long[shards];
-    this.stampedThrough = new long[shards];
-    this.leaders = new int[shards];
-    Arrays.fill(leaders, PeerFailure.NOBODY);
+    this.recovery = new ShardRecovery(roster);
+    this.reported = new ArrayList<>(Collections.nCopies(shards, ShardProgress.NONE));
     this.rounds = new Rounds(log, machine, loop, Pace.controlMillis(shards), this);
     this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
   }
@@ -147,14 +145,14 @@ final class Reign implements Rounds.Listener {
   CompletableFuture<Covered> reached(Reached report) {
     int shard = report.shard();
     roster.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);
-    if (report.end() >= reached[shard]) {
-      reached[shard] = report.end();
-      leaders[shard] = report.node();
-    }
-    stampedThrough[shard] = Math.max(stampedThrough[shard], report.stampedThrough());
+    reported.set(shard, reported.get(shard).with(report));
     throttle.waiting(shard, report.waitingLinks());
-    return rounds.read(
+    return rounds.afterNextRound(
         state -> {
+          if (report.entry().epoch() != state.plan().placement(shard).epoch().number()) {
+            // The stamps may be those of other links, at the positions of this leader's.
+            throw Refusal.unavailable("the shard has gone on in a new epoch");
+          }
           boolean diskFull =
               state.plan().placement(shard).target().stream()
                   .anyMatch(
@@ -183,7 +181,8 @@ final class Reign implements Rounds.Listener {
           return new Horizon(
               state.ledger().watermark(),
               state.ledger().positions(),
-              leaders.clone(),
+              reported.stream().mapToInt(ShardProgress::leader).toArray(),
+              state.plan().shards().stream().mapToInt(shard -> shard.epoch().number()).toArray(),
               role,
               generation == null ? 0 : generation.floor(),
               state.plan().version());
@@ -294,7 +293,7 @@ final class Reign implements Rounds.Listener {
       draft.revise(draft.plan().withUpgradedMillis(Math.max(1, calendar.millis())));
     }
     if (!watches.holdsWatermark()) {
-      draft.advance(reached, stampedThrough);
+      draft.advance(reported);
     }
   }
 
@@ -306,6 +305,7 @@ final class Reign implements Rounds.Listener {
       slowNodes.tend(draft);
       ring.tend(draft);
       copies.tend(draft);
+      recovery.reconcile(draft);
       ready =
           draft.plan().memberIds().stream()
               .filter(roster::isReady)

@@ -15,9 +15,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits one draft at a time, and answers every petition that went into it. A petition that
- * changes nothing still waits for a commit, which is what proves that this leader was the leader
- * when it was asked; so one entry serves all readers.
+ * Commits one draft at a time, and answers every petition that went into it.
+ *
+ * <p>A read, or a round that changes nothing, writes nothing. It waits until a majority has
+ * confirmed that this leader still led after the request arrived (Raft's ReadIndex). One
+ * confirmation serves all who wait, and does not queue behind a round's sync.
  */
 final class Rounds {
   private static final long IDLE_MILLIS = 100;
@@ -28,9 +30,12 @@ final class Rounds {
   private final long paceMillis;
   private final Listener listener;
   private List<Petition<?>> petitions = new ArrayList<>();
+  private List<Petition<?>> reads = new ArrayList<>();
   private boolean busy;
+  private boolean confirming;
   private boolean ended;
   private long lastStartMillis = Long.MIN_VALUE / 2;
+  private long lastConfirmMillis = Long.MIN_VALUE / 2;
 
   /** The leader's part in each round. */
   interface Listener {
@@ -101,8 +106,17 @@ final class Rounds {
     return petition.reply;
   }
 
-  <R> CompletableFuture<R> read(Function<ControlState, R> answer) {
+  /** {@code answer} sees all that the listener knows now, committed. */
+  <R> CompletableFuture<R> afterNextRound(Function<ControlState, R> answer) {
     return petition(_ -> {}, answer);
+  }
+
+  /** {@code answer} sees all that any leader had answered when this was called. */
+  <R> CompletableFuture<R> read(Function<ControlState, R> answer) {
+    var read = new Petition<>(_ -> {}, answer);
+    reads.add(read);
+    scheduleConfirmation();
+    return read.reply;
   }
 
   boolean hasEnded() {
@@ -112,6 +126,7 @@ final class Rounds {
   void end() {
     ended = true;
     fail(petitions);
+    fail(reads);
   }
 
   private void tick() {
@@ -138,8 +153,13 @@ final class Rounds {
     listener.beforePetitions(draft);
     heard.forEach(petition -> petition.decide(draft));
     listener.afterPetitions(draft);
-    if (heard.isEmpty() && !draft.isChanged()) {
+    if (!draft.isChanged()) {
       busy = false;
+      if (!heard.isEmpty()) {
+        listener.committed(state());
+        reads.addAll(heard);
+        scheduleConfirmation();
+      }
       return;
     }
     lastStartMillis = loop.nowMillis();
@@ -162,6 +182,33 @@ final class Rounds {
     if (!petitions.isEmpty()) {
       schedule();
     }
+  }
+
+  private void scheduleConfirmation() {
+    if (!confirming && !reads.isEmpty()) {
+      confirming = true;
+      loop.after(Math.max(0, lastConfirmMillis + paceMillis - loop.nowMillis()), this::confirm);
+    }
+  }
+
+  private void confirm() {
+    if (ended) {
+      return;
+    }
+    List<Petition<?>> heard = reads;
+    reads = new ArrayList<>();
+    lastConfirmMillis = loop.nowMillis();
+    loop.when(log.confirmLeadership(), _ -> confirmed(heard, true), _ -> confirmed(heard, false));
+  }
+
+  private void confirmed(List<Petition<?>> heard, boolean leads) {
+    if (leads && !ended) {
+      heard.forEach(read -> read.answer(state()));
+    } else {
+      fail(heard);
+    }
+    confirming = false;
+    scheduleConfirmation();
   }
 
   private static void fail(List<Petition<?>> unanswered) {

@@ -1,11 +1,14 @@
 package io.ringstream.control;
 
 import io.ringstream.api.Status;
+import io.ringstream.consensus.Candidacy;
+import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.forest.Extent;
 import io.ringstream.plan.LayoutId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node says of itself in each heartbeat.
@@ -32,8 +35,27 @@ public record Vitals(
    *
    * @param complete it has caught up, and has no gap
    * @param members the group's members, as its log has them; empty while they change
+   * @param candidacy null while it knows a leader
    */
-  public record Copy(int group, boolean complete, boolean leads, Set<Integer> members) {}
+  public record Copy(
+      int group,
+      boolean complete,
+      boolean leads,
+      Set<Integer> members,
+      @Nullable Candidacy candidacy) {
+    public static Copy of(int group, ReplicatedLog<?> log, boolean hasNoGap) {
+      return new Copy(
+          group,
+          log.isCaughtUp() && hasNoGap,
+          log.isLeader(),
+          log.members(),
+          log.candidacy().orElse(null));
+    }
+
+    public static Copy closed(int group) {
+      return new Copy(group, false, false, Set.of(), null);
+    }
+  }
 
   /** A journal, of which that many bytes are synced and known to be those of that layout. */
   public record Kept(LayoutId layout, int stage, long bytes, boolean standsBy) {}

@@ -75,7 +75,8 @@ public final class Node implements Cluster {
             world.calendar(),
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(new RingGroupLookup(main, briefing), world.webhooks(), random));
-    this.shards = new Shards(config, world.peers(), loops, world.logs(), briefing, control);
+    this.shards =
+        new Shards(config, incarnation, world.peers(), loops, world.logs(), briefing, control);
     this.ring =
         new Ring(
             config,

@@ -59,6 +59,15 @@ public final class Briefing {
     return known;
   }
 
+  /** The plan, or a refusal if this node has yet to hear of that epoch of the shard. */
+  public Plan inEpoch(int shard, int epoch) {
+    Plan known = plan();
+    if (known.placement(shard).epoch().number() < epoch) {
+      throw PeerFailure.declined("this node has yet to hear of the shard's new epoch");
+    }
+    return known;
+  }
+
   public Plan plan() {
     return atLeast(0);
   }

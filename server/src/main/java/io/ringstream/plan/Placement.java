@@ -1,6 +1,7 @@
 package io.ringstream.plan;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -8,11 +9,16 @@ import java.util.stream.Stream;
  *
  * @param members those that must keep their copy for now
  * @param target those that are to have one in the end; the first should lead
+ * @param epoch always the first for control, which has no witness
  */
-public record Placement(List<Integer> members, List<Integer> target) {
+public record Placement(List<Integer> members, List<Integer> target, ShardEpoch epoch) {
+  public Placement {
+    // A plan may be older than epochs.
+    epoch = Objects.requireNonNullElse(epoch, ShardEpoch.FIRST);
+  }
 
   public static Placement at(List<Integer> members) {
-    return new Placement(members, members);
+    return new Placement(members, members, ShardEpoch.FIRST);
   }
 
   public boolean isAtRest() {
@@ -25,7 +31,16 @@ public record Placement(List<Integer> members, List<Integer> target) {
         : Stream.concat(target.stream(), members.stream()).distinct().toList();
   }
 
+  /** A node that is moved off and back has deleted its votes, so it is vouched for no longer. */
   public Placement towards(List<Integer> nextTarget) {
-    return new Placement(holders(), nextTarget);
+    return new Placement(holders(), nextTarget, epoch.withoutVouching());
+  }
+
+  public Placement arrived() {
+    return new Placement(target, target, epoch.withoutVouching());
+  }
+
+  public Placement in(ShardEpoch next) {
+    return new Placement(members, target, next);
   }
 }

@@ -57,6 +57,12 @@ public record Plan(
 
   public static final int COPIES = 3;
 
+  /**
+   * Control is founded with three members, and grows to so many if there are nodes enough. Any four
+   * of five can start again after a power cut, even if one of their disks is an old copy.
+   */
+  private static final int CONTROL_COPIES = 5;
+
   public Plan {
     // Plans saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
@@ -119,6 +125,14 @@ public record Plan(
 
   public List<Integer> memberIds() {
     return members.stream().map(Member::id).toList();
+  }
+
+  /** How many members a group grows to. Four would stop in an even split, so control skips it. */
+  public int wantedCopies(int group) {
+    int workers = workers().size();
+    return group == CONTROL_GROUP && workers >= CONTROL_COPIES
+        ? CONTROL_COPIES
+        : Math.min(COPIES, workers);
   }
 
   /** The members that may be given copies and stages. */

@@ -35,6 +35,7 @@ final class HubSearch {
                         shard,
                         new CountNames(
                             shard,
+                            witnesses.plan().placement(shard).epoch().number(),
                             positions[shard],
                             at.layout().generation(),
                             Math.max(MIN_NAMES, MARGIN * limit),

@@ -116,7 +116,7 @@ final class Pump {
       nextShard = (nextShard + 1) % positions.length;
       long end = (scope == null ? horizon.positions() : scope)[shard];
       if (!busy[shard] && positions[shard] < end) {
-        feedTowards(shard, end, horizon.leaders()[shard], serving);
+        feedTowards(shard, end, horizon, serving);
       }
     }
   }
@@ -140,12 +140,15 @@ final class Pump {
     return new Checkpoint(watermark, positions.clone(), links, counts, List.of());
   }
 
-  private void feedTowards(int shard, long end, int leader, boolean serving) {
+  private void feedTowards(int shard, long end, Horizon horizon, boolean serving) {
     long from = positions[shard];
     boolean live = serving && end - from <= MAX_LIVE_LINKS;
     boolean viaAtlas = !live || redundancy.isWorthThinning();
-    Sources.Source source = sources.choose(shard, leader, from, end);
-    feed(source.node(), new Feed(shard, from, source.to(), layout, live, viaAtlas));
+    Sources.Source source = sources.choose(shard, horizon.leaders()[shard], from, end);
+    // A scope comes from the plan, which may be newer than the horizon.
+    int epoch =
+        Math.max(horizon.epochs()[shard], site.briefing().plan().placement(shard).epoch().number());
+    feed(source.node(), new Feed(shard, epoch, from, source.to(), layout, live, viaAtlas));
   }
 
   private void feed(int source, Feed request) {

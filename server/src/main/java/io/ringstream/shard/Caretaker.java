@@ -103,6 +103,10 @@ final class Caretaker {
     }
   }
 
+  private int epoch() {
+    return briefing.plan().placement(shard).epoch().number();
+  }
+
   private void rest() {
     upkeep.loop().after(IDLE_MILLIS, this::step);
   }
@@ -111,7 +115,7 @@ final class Caretaker {
     upkeep
         .loop()
         .when(
-            upkeep.call(from, new Borrow(shard, gap.from(), gap.to()), BORROW_MILLIS),
+            upkeep.call(from, new Borrow(shard, epoch(), gap.from(), gap.to()), BORROW_MILLIS),
             lent -> fill(gap, lent),
             _ -> {
               lender++;
@@ -121,7 +125,9 @@ final class Caretaker {
 
   private void fill(Span gap, Lent lent) {
     Plan plan = briefing.plan();
-    if (!isCurrent.getAsBoolean() || plan.version() < lent.planVersion()) {
+    if (!isCurrent.getAsBoolean()
+        || plan.version() < lent.planVersion()
+        || !log.isReadableIn(epoch())) {
       rest();
       return;
     }

@@ -90,7 +90,7 @@ final class Feeder {
 
   private Stretch stretch(Feed request) {
     long generation = request.layout().generation();
-    Plan plan = briefing.plan();
+    Plan plan = briefing.inEpoch(request.shard(), request.epoch());
     ShardMachine copy = copies.apply(request.shard());
     Rules rules = rules(plan, request.shard(), generation(plan, generation).ordersThrough(), copy);
     // Addresses in a bundle are counted from its first, in 31 bits.
@@ -163,7 +163,7 @@ final class Feeder {
   }
 
   private CompletableFuture<NamesCounted> countNames(Loop loop, CountNames request) {
-    Plan plan = briefing.plan();
+    Plan plan = briefing.inEpoch(request.shard(), request.epoch());
     ShardMachine copy = copies.apply(request.shard());
     int ordersThrough = generation(plan, request.generation()).ordersThrough();
     Rules rules = rules(plan, request.shard(), ordersThrough, copy);
@@ -179,6 +179,7 @@ final class Feeder {
   }
 
   private Lent lend(Borrow request) {
+    briefing.inEpoch(request.shard(), request.epoch());
     List<StoredChunk> chunks =
         read(
             copies.apply(request.shard()).store(),

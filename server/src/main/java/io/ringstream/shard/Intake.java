@@ -2,6 +2,7 @@ package io.ringstream.shard;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.consensus.EntryId;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.consensus.Seat;
 import io.ringstream.control.ControlClient;
@@ -282,9 +283,15 @@ final class Intake {
     }
     long linksBefore = linksSinceReport;
     lastReportMillis = loop.nowMillis();
-    var report =
-        new Reached(
-            endpoint.self(), shard, machine.store().end(), machine.stampedThrough(), lobby.links());
+    long end = machine.store().end();
+    long stampedThrough = machine.stampedThrough();
+    // The log is asked last, so that the entry covers both figures.
+    EntryId entry = log.lastCommitted().orElse(null);
+    if (entry == null) {
+      end();
+      return;
+    }
+    var report = new Reached(endpoint.self(), shard, end, stampedThrough, entry, lobby.links());
     loop.when(
         control.call(report, REPORT_PATIENCE_MILLIS),
         covered -> covered(covered, linksBefore),

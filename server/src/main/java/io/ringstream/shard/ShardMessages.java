@@ -60,15 +60,17 @@ public final class ShardMessages {
    * To any copy: the next links from {@code from}, as that layout's generation is to see them. All
    * before that position is in its ring.
    *
+   * @param epoch of the shard, when control gave out {@code to}
    * @param live answers wait for these links; otherwise they are history, and give way
    * @param viaAtlas it is worth while to consult the atlas about a long run
    */
-  public record Feed(int shard, long from, long to, LayoutId layout, boolean live, boolean viaAtlas)
+  public record Feed(
+      int shard, int epoch, long from, long to, LayoutId layout, boolean live, boolean viaAtlas)
       implements Request<Fed> {
     public static final int MAX_LINKS = 16_384;
 
     Feed startingAt(long position) {
-      return new Feed(shard, position, to, layout, live, viaAtlas);
+      return new Feed(shard, epoch, position, to, layout, live, viaAtlas);
     }
 
     @Override
@@ -146,7 +148,8 @@ public final class ShardMessages {
   }
 
   /** To any copy: the busiest entities in that generation's links before {@code to}. */
-  public record CountNames(int shard, long to, long generation, int limit, long budgetMillis)
+  public record CountNames(
+      int shard, int epoch, long to, long generation, int limit, long budgetMillis)
       implements Request<NamesCounted> {}
 
   /**
@@ -169,7 +172,7 @@ public final class ShardMessages {
   public record Exported(long reached, List<PackedChunk> chunks) {}
 
   /** From a copy that has a gap, to one that may not. */
-  record Borrow(int shard, long from, long to) implements Request<Lent> {
+  record Borrow(int shard, int epoch, long from, long to) implements Request<Lent> {
     @Override
     public boolean bulk() {
       return true;

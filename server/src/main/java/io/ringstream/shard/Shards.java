@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +34,7 @@ public final class Shards {
   private static final long TICK_MILLIS = 200;
 
   private final NodeConfig config;
+  private final long incarnation;
   private final Endpoint main;
   private final Endpoint upkeep;
   private final ReplicatedLog.Factory logs;
@@ -57,12 +57,14 @@ public final class Shards {
 
   public Shards(
       NodeConfig config,
+      long incarnation,
       Peers peers,
       Loops loops,
       ReplicatedLog.Factory logs,
       Briefing briefing,
       ControlClient control) {
     this.config = config;
+    this.incarnation = incarnation;
     this.main = new Endpoint(peers, loops.main());
     this.upkeep = new Endpoint(peers, loops.upkeep());
     this.logs = logs;
@@ -95,13 +97,9 @@ public final class Shards {
                         .taken()
                         .map(
                             taken ->
-                                new Vitals.Copy(
-                                    shard,
-                                    taken.log().isCaughtUp()
-                                        && taken.machine().store().gaps().isEmpty(),
-                                    taken.log().isLeader(),
-                                    taken.log().members()))
-                        .orElse(new Vitals.Copy(shard, false, false, Set.of()))));
+                                Vitals.Copy.of(
+                                    shard, taken.log(), taken.machine().store().gaps().isEmpty()))
+                        .orElse(Vitals.Copy.closed(shard))));
     return all;
   }
 
@@ -135,7 +133,7 @@ public final class Shards {
   private void tick(int shard, Copy copy) {
     Placement placement = briefing.plan().placement(shard);
     if (placement.holders().contains(config.id())) {
-      copy.seat.take(placement.members());
+      copy.seat.take(placement.members(), placement.epoch().seenBy(incarnation));
     } else if (copy.seat.isVacated()) {
       copies.remove(shard);
     } else {
@@ -206,9 +204,15 @@ public final class Shards {
     return leader.save(save);
   }
 
+  /**
+   * A new epoch may put other links at positions beyond the last watermark. So a reader must first
+   * make sure that this node's plan is as new as its positions.
+   */
   private ShardMachine machine(int shard) {
     return Optional.ofNullable(copies.get(shard))
         .flatMap(copy -> copy.seat.taken())
+        .filter(
+            taken -> taken.log().isReadableIn(briefing.plan().placement(shard).epoch().number()))
         .map(Seat.Taken::machine)
         .orElseThrow(() -> PeerFailure.declined("this node has no copy of shard " + shard));
   }

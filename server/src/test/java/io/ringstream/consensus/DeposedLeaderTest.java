@@ -137,7 +137,7 @@ class DeposedLeaderTest {
     logs.put(
         node,
         new RatisLogs(endpoint, false)
-            .open(0, logOf(node), MEMBERS, Long.MAX_VALUE, machines.get(node)));
+            .open(0, logOf(node), MEMBERS, Epoch.FIRST, Long.MAX_VALUE, machines.get(node)));
   }
 
   private Path logOf(int node) {

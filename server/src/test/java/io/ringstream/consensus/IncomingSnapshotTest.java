@@ -121,7 +121,9 @@ class IncomingSnapshotTest {
     var peers = new ManualPeers();
     var loop = new ManualLoop();
     var logs = new RatisLogs(new Endpoint(peers, loop), false);
-    log = (RatisLog<String>) logs.open(0, folder.resolve("log"), FOUNDERS, Long.MAX_VALUE, machine);
+    log =
+        (RatisLog<String>)
+            logs.open(0, folder.resolve("log"), FOUNDERS, Epoch.FIRST, Long.MAX_VALUE, machine);
     // It follows nobody until the others have told it the term.
     loop.runFor(0);
     while (!peers.waiting(AskStanding.class).isEmpty()) {

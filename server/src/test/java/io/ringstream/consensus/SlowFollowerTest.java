@@ -63,6 +63,7 @@ class SlowFollowerTest {
                   0,
                   folder.resolve(node + "/log"),
                   MEMBERS,
+                  Epoch.FIRST,
                   (long) ENTRIES_A_SNAPSHOT * ENTRY_BYTES,
                   machines.getLast()));
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
+import io.ringstream.consensus.EntryId;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
@@ -67,7 +68,7 @@ class OrderStewardTest {
   }
 
   private void startAfter100Links(Order.Kind kind) {
-    draft.advance(new long[] {100}, new long[1]);
+    draft.advance(List.of(new ShardProgress(new EntryId(1, 1), 100, 0, 0)));
     place(new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
     steward.tend(draft, _ -> true);
   }

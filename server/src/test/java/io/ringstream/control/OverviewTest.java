@@ -141,7 +141,7 @@ class OverviewTest {
         CAPACITY,
         purgedThrough,
         founded().groups().stream()
-            .map(group -> new Vitals.Copy(group, true, true, Set.of(0)))
+            .map(group -> new Vitals.Copy(group, true, true, Set.of(0), null))
             .toList(),
         List.of(new Vitals.Kept(founded().serving().layoutId(), 0, Long.MAX_VALUE, false)),
         Status.Delays.NONE);

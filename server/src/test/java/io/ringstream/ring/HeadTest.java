@@ -69,6 +69,7 @@ class HeadTest {
   }
 
   private static Horizon horizon(long watermark, long planVersion) {
-    return new Horizon(watermark, new long[1], new int[1], Role.SERVING, 0, planVersion);
+    return new Horizon(
+        watermark, new long[1], new int[1], new int[1], Role.SERVING, 0, planVersion);
   }
 }

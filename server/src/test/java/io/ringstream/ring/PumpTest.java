@@ -40,7 +40,7 @@ class PumpTest {
     var control = new ControlClient(config, endpoint, briefing);
     var site = new Site(endpoint, loop, briefing, control, new Counters(), 4);
     pump = new Pump(site, plan.serving(), new Redundancy(plan.serving().base()), () -> {});
-    pump.aimAt(new Horizon(1, new long[] {100}, new int[1], Role.SERVING, 0, 1));
+    pump.aimAt(new Horizon(1, new long[] {100}, new int[1], new int[1], Role.SERVING, 0, 1));
   }
 
   @Test

@@ -4,6 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Order;
+import io.ringstream.consensus.Candidacy;
+import io.ringstream.consensus.EntryId;
+import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.consensus.Seat;
@@ -24,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +51,7 @@ class CaretakerTest {
     Files.createFile(Files.createDirectory(folder.resolve("links")).resolve("the-last-copy"));
     machine = new ShardMachine(folder, 1, false);
     seat = new Seat<>(0, folder, Long.MAX_VALUE, CaretakerTest::open, loop, () -> machine);
-    seat.take(List.of(0));
+    seat.take(List.of(0), Epoch.FIRST);
     loop.runFor(0);
   }
 
@@ -95,7 +99,12 @@ class CaretakerTest {
   }
 
   private static <R> ReplicatedLog<R> open(
-      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine) {
+      int group,
+      Path folder,
+      List<Integer> members,
+      Epoch epoch,
+      long snapshotBytes,
+      Machine<R> machine) {
     machine.open(null);
     return new LoneLog<>(machine);
   }
@@ -115,6 +124,26 @@ class CaretakerTest {
 
     @Override
     public boolean isLeader() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Done> confirmLeadership() {
+      return completedFuture(Done.DONE);
+    }
+
+    @Override
+    public Optional<EntryId> lastCommitted() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<Candidacy> candidacy() {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean isReadableIn(int epoch) {
       return true;
     }
 

@@ -83,7 +83,7 @@ class FeederTest {
     hear(
         cutOfAll(new Directive.Running())
             .withGenerations(founding.serving(), Generation.empty(2, 1, 1)));
-    assertThat(answer(new CountNames(0, LINKS, 2, 10, 1_000)).links()).isEmpty();
+    assertThat(answer(new CountNames(0, 0, LINKS, 2, 10, 1_000)).links()).isEmpty();
 
     hear(cutOfAll(new Directive.Cancelled()));
 

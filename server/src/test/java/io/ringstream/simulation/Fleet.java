@@ -5,6 +5,7 @@ import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.config.Member;
+import io.ringstream.consensus.Epoch;
 import io.ringstream.net.Futures;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.service.Cluster;
@@ -27,7 +28,7 @@ final class Fleet {
   private final Network network;
   private final WebhookReceiver webhooks;
   private final List<Host> hosts = new ArrayList<>();
-  private final Map<Integer, LogGroup> groups = new HashMap<>();
+  private final Map<List<Integer>, LogGroup> groups = new HashMap<>();
   private boolean stormy = true;
 
   Fleet(World world, Shape shape, Path root) {
@@ -66,8 +67,15 @@ final class Fleet {
     return hosts;
   }
 
-  LogGroup group(int id, List<Integer> founders) {
-    return groups.computeIfAbsent(id, _ -> new LogGroup(world, network, id, founders));
+  LogGroup group(int id, Epoch epoch, List<Integer> founders) {
+    return groups.computeIfAbsent(
+        List.of(id, epoch.number()),
+        _ -> {
+          if (epoch.number() > 0) {
+            world.happened(Census.Event.NEW_EPOCH, epoch.number() + " of shard " + id);
+          }
+          return new LogGroup(world, network, id, epoch, founders);
+        });
   }
 
   /** Whether faults and new work are still to come. */

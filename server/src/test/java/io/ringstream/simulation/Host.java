@@ -5,6 +5,7 @@ import static io.ringstream.simulation.World.MILLI;
 import io.ringstream.config.Configs;
 import io.ringstream.config.Member;
 import io.ringstream.config.NodeConfig;
+import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.Vitals;
@@ -186,9 +187,21 @@ final class Host implements ReplicatedLog.Factory {
 
   @Override
   public <R> ReplicatedLog<R> open(
-      int group, Path folder, List<Integer> members, long snapshotBytes, Machine<R> machine) {
+      int group,
+      Path folder,
+      List<Integer> members,
+      Epoch epoch,
+      long snapshotBytes,
+      Machine<R> machine) {
     var log =
-        new LogMember<>(world, fleet.group(group, members), this, disk.log(group, folder), machine);
+        new LogMember<>(
+            world,
+            fleet.group(group, epoch, members),
+            this,
+            folder,
+            disk.log(group, folder),
+            epoch,
+            machine);
     logs.add(log);
     return log;
   }

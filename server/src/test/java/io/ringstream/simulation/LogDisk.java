@@ -1,20 +1,59 @@
 package io.ringstream.simulation;
 
+import io.ringstream.consensus.EntryId;
+import java.util.ArrayList;
+import java.util.List;
+
 /** What one member's disk holds of a group's log. Entries are counted from 1. */
 final class LogDisk {
-  /** It has the entries after {@code trimmed}, up to {@code held}. */
-  int trimmed;
+  /** Those up to {@code trimmed} are kept only for their terms, and are never sent or applied. */
+  final List<LogGroup.Entry> entries = new ArrayList<>();
 
-  int held;
+  int trimmed;
+  int epoch;
   int knownCommitted;
   int snapshotAt;
   byte[] snapshot;
 
-  /** Leaves out what is not known to be committed, which a later leader may overwrite. */
+  int held() {
+    return entries.size();
+  }
+
+  LogGroup.Entry entry(int index) {
+    return entries.get(index - 1);
+  }
+
+  EntryId idOf(int index) {
+    return index == 0 ? EntryId.NONE : new EntryId(entry(index).term(), index);
+  }
+
+  EntryId last() {
+    return idOf(held());
+  }
+
+  /** How many of its first entries are also that log's. */
+  int sharedWith(List<LogGroup.Entry> log) {
+    int shared = Math.min(held(), log.size());
+    while (shared > 0 && entry(shared).term() != log.get(shared - 1).term()) {
+      shared--;
+    }
+    return shared;
+  }
+
+  /** Takes the first {@code end} entries of the leader's log, in place of any that differ. */
+  void copyFrom(List<LogGroup.Entry> log, int end) {
+    int shared = sharedWith(log);
+    if (shared < end) {
+      entries.subList(shared, held()).clear();
+      entries.addAll(log.subList(shared, end));
+    }
+  }
+
   LogDisk backUp() {
     var copy = new LogDisk();
+    copy.entries.addAll(entries);
     copy.trimmed = trimmed;
-    copy.held = knownCommitted;
+    copy.epoch = epoch;
     copy.knownCommitted = knownCommitted;
     copy.snapshotAt = snapshotAt;
     copy.snapshot = snapshot;

@@ -3,6 +3,9 @@ package io.ringstream.simulation;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
+import io.ringstream.consensus.EntryId;
+import io.ringstream.consensus.Epoch;
+import io.ringstream.consensus.Quorum;
 import io.ringstream.simulation.Census.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,9 +19,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * Stands in for Ratis and probation, for one group. It sees every member, so it needs no protocol
- * to be safe; but it gives the members no more than Raft does. They learn things late, a leader may
- * be deposed without knowing it, and nothing commits without a majority.
+ * Stands in for Ratis and probation, for one epoch of one group. It sees every member, so it needs
+ * no protocol to agree on terms and members; but it gives the members no more than Raft does. They
+ * learn things late, a leader may be deposed without knowing it, and nothing commits without a
+ * majority. Elections go by the members' own disks and the product's {@link Quorum} and {@link
+ * Epoch}.
  */
 final class LogGroup {
   private static final long STAGING_MICROS = 5 * SECOND;
@@ -27,41 +32,41 @@ final class LogGroup {
   private final Network network;
   private final int id;
   private final List<Entry> log = new ArrayList<>();
-  private final TreeMap<Integer, List<Integer>> membersFrom = new TreeMap<>();
+  private final Epoch epoch;
+  private final List<Integer> founders;
   private final Map<Integer, LogMember<?>> open = new TreeMap<>();
-  private final List<LogDisk> disks = new ArrayList<>();
+
   private final Map<Integer, Integer> acknowledged = new HashMap<>();
   private final Set<Integer> sending = new HashSet<>();
   private LogMember<?> leader;
-  private int term;
+  private long term;
   private int inherited;
   private int committed;
   private List<Integer> staged = List.of();
   private long stagedUntilMicros;
 
-  /** Without data it is a mere mark, or an order to erase. */
-  record Entry(byte[] data, boolean erase) {
-    static final Entry MARK = new Entry(null, false);
-    static final Entry ERASE = new Entry(null, true);
-  }
+  /**
+   * Without data it is a mere mark, or an order to erase.
+   *
+   * @param members those in force from the entry {@code membersSince} on
+   */
+  record Entry(long term, byte[] data, boolean erase, List<Integer> members, int membersSince) {}
 
-  LogGroup(World world, Network network, int id, List<Integer> founders) {
+  LogGroup(World world, Network network, int id, Epoch epoch, List<Integer> founders) {
     this.world = world;
     this.network = network;
     this.id = id;
-    membersFrom.put(0, founders);
+    this.epoch = epoch;
+    this.founders = founders;
+    this.term = epoch.firstTerm();
   }
 
   void join(LogMember<?> member) {
-    open.put(member.node(), member);
-    acknowledged.remove(member.node());
-    if (!disks.contains(member.disk())) {
-      disks.add(member.disk());
+    // A node whose plan is older than its log can talk to nobody.
+    if (member.disk().epoch == epoch.number()) {
+      open.put(member.node(), member);
+      acknowledged.remove(member.node());
     }
-  }
-
-  Entry entry(int index) {
-    return log.get(index - 1);
   }
 
   boolean isLedBy(LogMember<?> member) {
@@ -74,15 +79,48 @@ final class LogGroup {
 
   /** Empty if a change lies between what a member knows to be committed and what it holds. */
   Set<Integer> membersKnownTo(LogDisk disk) {
-    Map.Entry<Integer, List<Integer>> newest = membersFrom.floorEntry(disk.held);
-    return newest.getKey() > disk.knownCommitted ? Set.of() : new TreeSet<>(newest.getValue());
+    if (disk.held() == 0) {
+      return new TreeSet<>(founders);
+    }
+    Entry last = disk.entry(disk.held());
+    return last.membersSince() > disk.knownCommitted ? Set.of() : new TreeSet<>(last.members());
+  }
+
+  /** Whether a member on probation has heard from enough of the others to know the term. */
+  boolean tellsTermTo(LogMember<?> member, Set<Integer> heard) {
+    open.keySet().stream()
+        .filter(node -> node != member.node() && canTalk(member, node))
+        .forEach(heard::add);
+    return electorates(member).stream()
+        .allMatch(
+            members -> {
+              List<Integer> unheard =
+                  members.stream().filter(node -> !heard.contains(node)).toList();
+              return 2 * unheard.size() <= members.size() || unheard.equals(List.of(member.node()));
+            });
+  }
+
+  /** Whether a majority would tell that member just now that it still leads. */
+  boolean confirms(LogMember<?> member) {
+    return leader == member
+        && isMajority(
+            node -> node == member.node() || (canTalk(member, node) && open.get(node).knowsTerm()));
+  }
+
+  long roundTripMicros() {
+    return network.delayMicros() + network.delayMicros();
   }
 
   /** Only for the true leader. Returns the entry's index. */
-  int append(Entry entry) {
+  int append(byte[] data, boolean erase) {
+    int since = log.isEmpty() ? 0 : log.getLast().membersSince();
+    return append(new Entry(term, data, erase, membersAt(log.size()), since));
+  }
+
+  private int append(Entry entry) {
     log.add(entry);
     int index = log.size();
-    int appendedIn = term;
+    long appendedIn = term;
     world.after(
         world.around(MILLI),
         () -> {
@@ -100,7 +138,7 @@ final class LogGroup {
         && leader.isLeader()
         && leader.isAwake()
         && network.joins(asker.node(), leader.node())) {
-      append(Entry.ERASE);
+      append(null, true);
     }
   }
 
@@ -115,7 +153,7 @@ final class LogGroup {
       return false;
     }
     replicate();
-    return isMajority(node -> canTalk(leader, node));
+    return confirms(leader);
   }
 
   void resign(LogMember<?> member) {
@@ -125,13 +163,21 @@ final class LogGroup {
     }
   }
 
-  /** While on probation, a member's vote counts only in a unanimous election. */
   void stand(LogMember<?> candidate) {
-    IntPredicate votes = node -> canTalk(candidate, node) && !open.get(node).hasLeader();
-    boolean wins =
-        isMajority(node -> votes.test(node) && !open.get(node).isOnProbation())
-            || electorate().stream().allMatch(votes::test);
-    if (wins && electorate().contains(candidate.node()) && candidate.disk().held >= committed) {
+    EntryId last = candidate.disk().last();
+    var votes = new HashMap<Integer, Quorum.Memory>();
+    for (LogMember<?> voter : open.values()) {
+      if (canTalk(candidate, voter.node())
+          && !voter.hasLeader()
+          && last.isAtLeast(voter.disk().last())) {
+        votes.put(voter.node(), voter.memory());
+      }
+    }
+    List<List<Integer>> electorates = electorates(candidate);
+    if (open.get(candidate.node()) == candidate
+        && epoch.admits(last)
+        && electorates.stream().anyMatch(members -> members.contains(candidate.node()))
+        && electorates.stream().allMatch(members -> Quorum.elects(members, votes))) {
       elect(candidate);
     }
   }
@@ -141,7 +187,7 @@ final class LogGroup {
     boolean able =
         canTalk(leader, node)
             && !open.get(node).isOnProbation()
-            && open.get(node).disk().held == log.size();
+            && open.get(node).disk().sharedWith(log) == log.size();
     if (able) {
       elect(open.get(node));
     }
@@ -158,21 +204,25 @@ final class LogGroup {
 
   private void elect(LogMember<?> winner) {
     world.happened(Event.ELECTION, "of node " + winner.node() + " in group " + id);
-    int kept = winner.disk().held;
+    int kept = winner.disk().sharedWith(log);
+    if (kept < committed) {
+      world.violated(
+          "node " + winner.node() + " leads group " + id + " without committed entries", null);
+      return;
+    }
     if (log.subList(kept, log.size()).stream().anyMatch(entry -> entry.data() != null)) {
       world.happened(Event.FAILED_APPEND_DROPPED, id);
     }
     log.subList(kept, log.size()).clear();
-    membersFrom.tailMap(kept, false).clear();
-    disks.forEach(disk -> disk.held = Math.min(disk.held, kept));
+    log.addAll(winner.disk().entries.subList(kept, winner.disk().held()));
     open.values().forEach(member -> member.forgetAfter(kept));
     acknowledged.clear();
     sending.clear();
     staged = List.of();
-    inherited = kept;
+    inherited = log.size();
     leader = winner;
     term++;
-    winner.lead(append(Entry.MARK));
+    winner.lead(term, append(null, false));
   }
 
   private void replicate() {
@@ -188,7 +238,7 @@ final class LogGroup {
     if (!sending.add(follower.node())) {
       return;
     }
-    int sentIn = term;
+    long sentIn = term;
     int end = log.size();
     int committedThen = committed;
     world.after(
@@ -197,7 +247,8 @@ final class LogGroup {
           boolean arrives =
               term == sentIn
                   && follower.isAwake()
-                  && network.carries(leader.node(), follower.node());
+                  && network.carries(leader.node(), follower.node())
+                  && follower.mayFollow(term, leader.disk());
           if (arrives) {
             receive(follower, end, committedThen);
           }
@@ -212,7 +263,7 @@ final class LogGroup {
   }
 
   private void receive(LogMember<?> follower, int end, int committedThen) {
-    if (follower.disk().held < leader.disk().trimmed) {
+    if (follower.disk().sharedWith(log) < leader.disk().trimmed) {
       world.happened(Event.SNAPSHOT_JUMP, "of node " + follower.node() + " in group " + id);
       follower.install(leader.disk());
     }
@@ -229,7 +280,7 @@ final class LogGroup {
       return;
     }
     if (follower.needsMark()) {
-      follower.endProbationAt(append(Entry.MARK));
+      follower.endProbationAt(append(null, false));
     }
     acknowledge(follower, end);
     if (leader != null && (end < log.size() || committedThen < committed)) {
@@ -237,8 +288,8 @@ final class LogGroup {
     }
   }
 
-  private static void hold(LogMember<?> member, int end) {
-    member.disk().held = Math.max(member.disk().held, end);
+  private void hold(LogMember<?> member, int end) {
+    member.disk().copyFrom(log, end);
   }
 
   private void acknowledge(LogMember<?> member, int end) {
@@ -246,7 +297,7 @@ final class LogGroup {
     int before = committed;
     for (int index = log.size(); index > Math.max(committed, inherited); index--) {
       int needed = index;
-      if (leader.disk().held >= index
+      if (leader.disk().held() >= index
           && isMajority(node -> acknowledged.getOrDefault(node, 0) >= needed)) {
         committed = index;
       }
@@ -259,17 +310,17 @@ final class LogGroup {
         && staged.stream()
             .allMatch(
                 node ->
-                    membersAt(committed).contains(node)
+                    settledMembers().contains(node)
                         || acknowledged.getOrDefault(node, 0) >= committed)) {
       world.happened(Event.MEMBERS_CHANGED, "in group " + id + " to " + staged);
-      membersFrom.put(log.size() + 1, staged);
+      List<Integer> members = staged;
       staged = List.of();
-      append(Entry.MARK);
+      append(new Entry(term, null, false, members, log.size() + 1));
     }
   }
 
   private void announce(int committedBefore) {
-    if (committedBefore < inherited && entry(inherited).data() != null) {
+    if (committedBefore < inherited && log.get(inherited - 1).data() != null) {
       world.happened(Event.FAILED_APPEND_COMMITTED, id);
     }
     leader.learnCommitted(committed);
@@ -284,18 +335,28 @@ final class LogGroup {
   }
 
   private List<Integer> membersAt(int index) {
-    return membersFrom.floorEntry(index).getValue();
+    return index == 0 ? founders : log.get(index - 1).members();
+  }
+
+  /** A new epoch goes by its first leader's members, until it has committed something. */
+  private List<Integer> settledMembers() {
+    return membersAt(committed == 0 ? log.size() : committed);
+  }
+
+  private List<List<Integer>> electorates(LogMember<?> member) {
+    LogDisk disk = member.disk();
+    return committed == 0 && disk.held() > 0
+        ? List.of(disk.entry(disk.held()).members())
+        : List.of(settledMembers(), membersAt(log.size()));
   }
 
   /** Both the old members and the new, while they change. */
   private List<Integer> electorate() {
-    return membersFrom.lastKey() <= committed
-        ? membersAt(committed)
-        : Stream.concat(membersAt(committed).stream(), membersAt(log.size()).stream()).toList();
+    return Stream.concat(settledMembers().stream(), membersAt(log.size()).stream()).toList();
   }
 
   private boolean isMajority(IntPredicate agrees) {
-    return isMajority(membersAt(committed), agrees) && isMajority(membersAt(log.size()), agrees);
+    return isMajority(settledMembers(), agrees) && isMajority(membersAt(log.size()), agrees);
   }
 
   private static boolean isMajority(List<Integer> members, IntPredicate agrees) {

@@ -4,15 +4,25 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.consensus.Candidacy;
+import io.ringstream.consensus.EntryId;
+import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.Machine;
+import io.ringstream.consensus.Quorum;
 import io.ringstream.consensus.ReplicatedLog;
+import io.ringstream.consensus.SnapshotCheck;
+import io.ringstream.disk.Durably;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import io.ringstream.simulation.Census.Event;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +38,11 @@ final class LogMember<R> implements ReplicatedLog<R> {
   private final LogGroup group;
   private final Host host;
   private final Life life;
+  private final Path folder;
   private final LogDisk disk;
+  private final Epoch epoch;
+  private final SnapshotCheck snapshotCheck;
+  private final Set<Integer> heard = new HashSet<>();
   private final Machine<R> machine;
   private final Loop loop;
   private final Map<Integer, CompletableFuture<R>> appended = new TreeMap<>();
@@ -40,20 +54,38 @@ final class LogMember<R> implements ReplicatedLog<R> {
   private int probationEndsAt = NEVER;
   private long patientUntilMicros;
   private long nextHandOverMillis = Long.MIN_VALUE;
+  private long leadsIn;
+  private boolean knowsTerm;
   private boolean applying;
   private boolean closed;
 
-  LogMember(World world, LogGroup group, Host host, LogDisk disk, Machine<R> machine) {
+  LogMember(
+      World world,
+      LogGroup group,
+      Host host,
+      Path folder,
+      LogDisk disk,
+      Epoch epoch,
+      Machine<R> machine) {
     this.world = world;
     this.group = group;
     this.host = host;
     this.life = host.life();
+    this.folder = folder;
     this.disk = disk;
+    this.epoch = epoch;
+    this.snapshotCheck = new SnapshotCheck(epoch);
+    this.knowsTerm = epoch.vouched();
     this.machine = machine;
     this.loop = life.newLoop("log", host::latenessMicros);
     machine.open(disk.snapshot);
     applied = disk.snapshotAt;
     lastData = applied;
+    snapshotCheck.opened(disk.idOf(disk.snapshotAt));
+    if (disk.epoch < epoch.number()) {
+      disk.epoch = epoch.number();
+      disk.knownCommitted = 0;
+    }
     group.join(this);
     // How far the log is committed is itself written late.
     disk.knownCommitted = Math.max(applied, disk.knownCommitted - world.between(0, 2));
@@ -71,7 +103,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     }
     var result = new CompletableFuture<R>();
     if (group.isLedBy(this)) {
-      appended.put(group.append(new LogGroup.Entry(entry, false)), result);
+      appended.put(group.append(entry, false), result);
     } else {
       world.happened(Event.APPEND_TO_DEPOSED_LEADER, node());
       doomed.add(result);
@@ -82,6 +114,42 @@ final class LogMember<R> implements ReplicatedLog<R> {
   @Override
   public boolean isLeader() {
     return applied >= leadsFrom;
+  }
+
+  @Override
+  public CompletableFuture<Request.Done> confirmLeadership() {
+    if (!isLeader()) {
+      return failedFuture(PeerFailure.notLeader(leader));
+    }
+    var confirmed = new CompletableFuture<Request.Done>();
+    boolean leads = group.confirms(this);
+    world.after(
+        leads ? group.roundTripMicros() : world.between(MILLI, 2 * SECOND),
+        () -> {
+          if (leads) {
+            confirmed.complete(Request.Done.DONE);
+          } else {
+            confirmed.completeExceptionally(PeerFailure.unknown("too few members agree"));
+          }
+        });
+    return confirmed;
+  }
+
+  @Override
+  public Optional<EntryId> lastCommitted() {
+    return Optional.of(disk.idOf(applied)).filter(entry -> isLeader() && entry.term() == leadsIn);
+  }
+
+  @Override
+  public Optional<Candidacy> candidacy() {
+    return hasLeader()
+        ? Optional.empty()
+        : Optional.of(new Candidacy(epoch.number(), disk.last(), memory() == Quorum.Memory.SOUND));
+  }
+
+  @Override
+  public boolean isReadableIn(int wanted) {
+    return epoch.number() >= wanted && snapshotCheck.isSettled(disk.idOf(applied));
   }
 
   @Override
@@ -165,6 +233,39 @@ final class LogMember<R> implements ReplicatedLog<R> {
     return applied < probationEndsAt;
   }
 
+  Quorum.Memory memory() {
+    if (!isOnProbation() || epoch.vouched()) {
+      return Quorum.Memory.SOUND;
+    }
+    return disk.held() > 0 ? Quorum.Memory.UNPROVEN : Quorum.Memory.EMPTY;
+  }
+
+  boolean knowsTerm() {
+    return knowsTerm;
+  }
+
+  /** If its snapshot is not in the leader's log, it stops, and will start again from nothing. */
+  boolean mayFollow(long term, LogDisk leaders) {
+    if (!knowsTerm) {
+      return false;
+    }
+    try {
+      snapshotCheck.requireHeldBy(
+          entry ->
+              (entry.index() > leaders.trimmed || entry.index() == leaders.snapshotAt)
+                  && entry.index() <= leaders.held()
+                  && leaders.idOf((int) entry.index()).equals(entry),
+          term,
+          disk.idOf(applied));
+      return true;
+    } catch (IOException diverged) {
+      world.happened(Event.COPY_DISCARDED, "at node " + node());
+      close();
+      Durably.deleteTree(folder);
+      return false;
+    }
+  }
+
   /** Whether it would turn a candidate down. */
   boolean hasLeader() {
     return leader != PeerFailure.NOBODY;
@@ -188,7 +289,9 @@ final class LogMember<R> implements ReplicatedLog<R> {
     }
   }
 
-  void lead(int firstEntry) {
+  void lead(long term, int firstEntry) {
+    leadsIn = term;
+    knowsTerm = true;
     leader = node();
     leadsFrom = firstEntry;
     probationEndsAt = Math.min(probationEndsAt, firstEntry);
@@ -221,7 +324,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     disk.snapshot = leaders.snapshot;
     disk.snapshotAt = leaders.snapshotAt;
     disk.trimmed = leaders.snapshotAt;
-    disk.held = leaders.snapshotAt;
+    disk.copyFrom(leaders.entries, leaders.snapshotAt);
     learnCommitted(leaders.snapshotAt);
   }
 
@@ -243,7 +346,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
       applied = disk.snapshotAt;
       lastData = applied;
     } else {
-      apply(group.entry(applied + 1));
+      apply(disk.entry(applied + 1));
     }
     learnCommitted(applied);
   }
@@ -270,6 +373,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     if (closed) {
       return;
     }
+    knowsTerm = knowsTerm || group.tellsTermTo(this, heard);
     if (group.isLedBy(this) && group.beat()) {
       bePatient();
     } else if (world.nowMicros() >= patientUntilMicros) {

@@ -135,6 +135,9 @@ final class Simulation {
     world.happened(Event.LOST_FOR_GOOD, "node " + lost.id());
     lost.kill(world.chance(0.5));
     lost.disk().wipe();
+    if (fleet.shape().nodes() >= 5 && world.chance(0.7)) {
+      restartOthers(lost);
+    }
     IntStream.range(0, 5).forEach(_ -> sensors.sendNext());
     demand(
         "every batch is acknowledged without node " + lost.id(),
@@ -152,6 +155,18 @@ final class Simulation {
   private void learnHolds() {
     demand("the audit log can be read", holds::readAuditLog);
     oracle.learnHolds(holds.findings().holdsByCut());
+  }
+
+  /** At once, or while the lost node's copies are being made elsewhere. */
+  private void restartOthers(Host lost) {
+    world.runFor(world.between(0, world.oneOf(List.of(MILLI, 4 * SECOND, 10 * SECOND))));
+    List<Host> others = fleet.hosts().stream().filter(host -> host != lost).toList();
+    boolean powerCut = world.chance(0.5);
+    world.happened(powerCut ? Event.POWER_CUT_AFTER_LOSS : Event.RESTART_AFTER_LOSS, "");
+    for (Host host : powerCut ? others : List.of(world.oneOf(others))) {
+      host.kill(powerCut);
+      world.after(world.around(SECOND), host::start);
+    }
   }
 
   private void settle() {

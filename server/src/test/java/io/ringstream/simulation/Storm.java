@@ -27,6 +27,7 @@ final class Storm {
           Event.CUT_DONE,
           Event.SNAPSHOT_JUMP,
           Event.MEMBERS_CHANGED,
+          Event.NEW_EPOCH,
           Event.ELECTION,
           Event.JOURNAL_RECOVERED);
 
@@ -52,6 +53,7 @@ final class Storm {
             this::stayAway,
             this::wipe,
             this::rollBack,
+            this::rollBackDuringAbsence,
             this::damageFile,
             this::damageJournal,
             this::fillDisk,
@@ -130,6 +132,45 @@ final class Storm {
       bringDown(host, false, aWhile());
       host.disk().rollBack();
     }
+  }
+
+  /**
+   * The worst case for a new epoch. A shard's first leader commits with one follower alone, heard
+   * by control or not. Then that follower forgets it, and the leader stays away for a while.
+   */
+  private void rollBackDuringAbsence(Host leader) {
+    int nodes = fleet.hosts().size();
+    int ahead = world.between(1, 2);
+    Host forgetful = fleet.hosts().get((leader.id() + ahead) % nodes);
+    int laggard = (leader.id() + 3 - ahead) % nodes;
+    if (nodes <= 3 || !takeDisk(Event.ROLL_BACK_DURING_ABSENCE, forgetful, 2 * SECOND)) {
+      return;
+    }
+    forgetful.disk().backUp();
+    List<Integer> others = ids().filter(id -> id != leader.id()).toList();
+    long aloneMicros = world.between(100 * MILLI, 1_500 * MILLI);
+    long awayMicros = world.between(5 * SECOND, 15 * SECOND);
+    cutOff(
+        leader,
+        world.chance(0.3)
+            ? List.of(laggard)
+            : others.stream().filter(id -> id != forgetful.id()).toList(),
+        aloneMicros);
+    world.after(
+        aloneMicros,
+        () -> {
+          cutOff(leader, others, awayMicros);
+          bringDown(forgetful, false, world.around(300 * MILLI));
+          forgetful.disk().rollBack();
+          if (world.chance(0.3)) {
+            bringDown(leader, true, awayMicros);
+          }
+        });
+  }
+
+  private void cutOff(Host host, List<Integer> from, long micros) {
+    fleet.network().block(new Network.Barrier(List.of(host.id()), from), micros);
+    fleet.network().block(new Network.Barrier(from, List.of(host.id())), micros);
   }
 
   /** Until the scrub finds it, the cluster takes itself for whole; so no disk is lost after it. */

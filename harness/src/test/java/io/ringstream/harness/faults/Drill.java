@@ -33,8 +33,11 @@ import java.util.function.Supplier;
  * five kinds of question, fresh and stale, of every node.
  */
 final class Drill implements AutoCloseable {
-  /** Three stages of a possible four are in use, and two nodes are not members of control. */
+  /** Three stages of a possible four are in use, and every node is a member of control. */
   static final ClusterSpec FIVE_NODES = ClusterSpec.ofNodes(5).withForestMemory("8m");
+
+  /** Two nodes are not members of control, and some members of control share no shard. */
+  static final ClusterSpec SEVEN_NODES = ClusterSpec.ofNodes(7).withForestMemory("8m");
 
   /** How long a test watches for something that must not happen: several rounds of elections. */
   static final Duration VIGIL = Duration.ofSeconds(10);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.http.Reply;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,13 +34,9 @@ class ForgetfulVoterIT {
   void itElectsNoLeaderOfAShard(Disk disk) {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
       Status whole = drill.awaitStatus("a whole cluster", Status::whole);
-      // With only one of its members in control, control can tell what becomes of it.
-      Status.Shard shard =
-          whole.shards().stream()
-              .filter(it -> it.members().stream().filter(control(whole)::contains).count() == 1)
-              .findFirst()
-              .orElseThrow();
-      int witness = setUpRace(drill, shard.members(), disk);
+      Status.Shard shard = whole.shards().get(2);
+      int witness = shard.members().getFirst();
+      setUpRace(drill, shard.members(), disk);
       Predicate<Status> leaderless = status -> status.shards().get(shard.id()).leader() == null;
       drill.awaitStatus(
           "both voters to be up",
@@ -49,6 +47,10 @@ class ForgetfulVoterIT {
           () ->
               assertThat(drill.awaitStatus("a status", List.of(witness), _ -> true))
                   .matches(leaderless, "has no leader of shard " + shard.id()));
+      drill.awaitStatus(
+          "a warning",
+          List.of(witness),
+          status -> status.warnings().toString().contains("lack some that were acknowledged"));
       drill.network.heal();
       drill.finish();
     }
@@ -56,11 +58,22 @@ class ForgetfulVoterIT {
 
   @ParameterizedTest
   @EnumSource
-  void itElectsNoLeaderOfControl(Disk disk) {
-    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      List<Integer> members = control(drill.awaitStatus("a whole cluster", Status::whole));
+  void itElectsNoLeaderOfControlWithThreeMembers(Disk disk) {
+    electsNoLeaderOfControl(ClusterSpec.ofNodes(4).withForestMemory("12m"), List.of(0, 1, 2), disk);
+  }
+
+  /** The two that lag share no shard, so the cluster works on without them. */
+  @Test
+  void itElectsNoLeaderOfControlWithFiveMembers() {
+    electsNoLeaderOfControl(Drill.SEVEN_NODES, List.of(1, 4, 2, 0, 3), Disk.OLDER);
+  }
+
+  private static void electsNoLeaderOfControl(ClusterSpec spec, List<Integer> members, Disk disk) {
+    try (var drill = Drill.underLoad(clusters, spec)) {
+      assertThat(control(drill.awaitStatus("a whole cluster", Status::whole)))
+          .containsExactlyInAnyOrderElementsOf(members);
       setUpRace(drill, members, disk);
-      int forgetful = members.get(1);
+      int forgetful = members.get(members.size() / 2);
       drill.await(
           "the voter to be up",
           () -> drill.recorder.askAt(forgetful, Drill.FRESH_SUMMARY),
@@ -68,7 +81,7 @@ class ForgetfulVoterIT {
       drill.watch(
           Drill.VIGIL,
           () ->
-              assertThat(drill.statusAt(members.get(2)))
+              assertThat(drill.statusAt(members.getLast()))
                   .as("word from a leader of control")
                   .isEmpty());
       drill.network.heal();
@@ -76,26 +89,26 @@ class ForgetfulVoterIT {
     }
   }
 
-  /** Returns the one member that still has every entry, which is now cut off. */
-  private static int setUpRace(Drill drill, List<Integer> members, Disk disk) {
-    int witness = members.get(0);
-    int forgetful = members.get(1);
-    int laggard = members.get(2);
+  /** The middle member forgets. Those before it still have every entry, and are now cut off. */
+  private static void setUpRace(Drill drill, List<Integer> members, Disk disk) {
+    int middle = members.size() / 2;
+    List<Integer> witnesses = members.subList(0, middle);
+    int forgetful = members.get(middle);
+    List<Integer> laggards = members.subList(middle + 1, members.size());
     Path older = drill.nodes.copyDisk(forgetful);
     drill.awaitWhole();
 
-    drill.network.split(List.of(laggard));
-    drill.awaitServiceWithout(laggard);
-    drill.watch(Duration.ofSeconds(2), () -> drill.awaitProgress(List.of(laggard)));
+    drill.network.split(laggards);
+    drill.awaitServiceWithout(laggards);
+    drill.watch(Duration.ofSeconds(2), () -> drill.awaitProgress(laggards));
 
     switch (disk) {
       case EMPTY -> drill.nodes.wipe(forgetful);
       case OLDER -> drill.nodes.swapDisk(forgetful, older);
     }
     // What the witness had sent the laggard is still on its way, and must stay so.
-    drill.network.split(List.of(witness));
+    drill.network.split(witnesses);
     drill.nodes.restart(forgetful);
-    return witness;
   }
 
   private static List<Integer> control(Status status) {

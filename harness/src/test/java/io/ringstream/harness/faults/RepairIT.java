@@ -27,6 +27,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Losses for good: what the cluster mends by itself, and where it refuses instead. */
 @Tag("long")
 class RepairIT {
+  /** A majority of two shards, and a minority of control. */
+  private static final List<Integer> NEIGHBOURS = List.of(3, 4);
+
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   @Test
@@ -75,7 +78,7 @@ class RepairIT {
   @Test
   void aShardWithoutItsMajoritySaysSoAndTakesNothing() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      List<Integer> gone = outsideControl(drill);
+      List<Integer> gone = NEIGHBOURS;
       gone.forEach(drill.nodes::kill);
       drill.awaitStatus(
           "a warning",
@@ -84,7 +87,7 @@ class RepairIT {
       Instruction cut = drill.routine.nextCut();
       drill.recorder.order(cut);
       drill.watch(Drill.VIGIL, () -> drill.nodes.all().forEach(drill.recorder::interrogate));
-      // One would not do: its vote counts only in a unanimous election.
+
       gone.forEach(drill.nodes::restart);
       drill.awaitDone(cut);
       assertThat(drill.finish().sendings())
@@ -99,7 +102,7 @@ class RepairIT {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
       drill.recorder.stopSending();
       drill.closeSegments();
-      List<Integer> wiped = outsideControl(drill);
+      List<Integer> wiped = NEIGHBOURS;
       wiped.forEach(drill.nodes::wipe);
       wiped.forEach(drill.nodes::restart);
       drill.recorder.sendUpTo(1, Pace.of(15_000).withoutProbes());
@@ -111,9 +114,17 @@ class RepairIT {
   /** More is lost than any promise covers, and an answer from what is left would be wrong. */
   @Test
   void linksThatAreGoneForGoodAreNeverAnsweredWithout() {
-    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+    try (var drill = Drill.underLoad(clusters, Drill.SEVEN_NODES)) {
       drill.recorder.stopSending();
-      List<Integer> wiped = drill.awaitStatus("a status", Status::whole).shards().get(2).members();
+      Status whole = drill.awaitStatus("a status", Status::whole);
+      // Control loses one disk, and so can tell what the shard has lost.
+      List<Integer> wiped =
+          whole.shards().stream()
+              .map(Status.Shard::members)
+              .filter(
+                  it -> it.stream().filter(node -> whole.nodes().get(node).control()).count() == 1)
+              .findFirst()
+              .orElseThrow();
       drill.nodes.killAll();
       wiped.forEach(drill.nodes::wipe);
       drill.nodes.all().forEach(node -> Folders.delete(drill.nodes.data(node).resolve("stages")));
@@ -133,7 +144,10 @@ class RepairIT {
     }
   }
 
-  /** Nobody can tell the restarted node from one whose disk was swapped for an older copy. */
+  /**
+   * With three nodes, nobody can tell the restarted member of control from one whose disk was
+   * swapped for an older copy.
+   */
   @Test
   void afterALossAndARestartOnlyTheOperatorCanVouchForTheDisk() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
@@ -160,15 +174,7 @@ class RepairIT {
     }
   }
 
-  /** These two are neighbours, and so a majority of two shards. */
-  private static List<Integer> outsideControl(Drill drill) {
-    return drill.awaitStatus("a whole cluster", Status::whole).nodes().stream()
-        .filter(node -> !node.control())
-        .map(Status.Node::id)
-        .toList();
-  }
-
-  private static boolean hasAllCopiesWithout(List<Integer> gone, Status status) {
+  static boolean hasAllCopiesWithout(List<Integer> gone, Status status) {
     return status.nodes().stream()
             .allMatch(node -> gone.contains(node.id()) ? !node.control() : node.caughtUp())
         && status.shards().stream().allMatch(shard -> shard.copies() == 3)
