@@ -41,6 +41,41 @@ tags:
 
 paths:
   /v1/links:
+    get:
+      operationId: links
+      tags: [questions]
+      summary: One page of the stored links of an entity, of a pair, or of a predicate
+      description: |
+        Repeats are included. All pages are of one watermark. A page may be short or empty, and only
+        a null `next` ends the listing. Each page is sorted by time, but the pages follow the order of
+        arrival, and only roughly. Without `entity`, every stored link is read.
+      parameters:
+        - name: entity
+          in: query
+          description: A link must have this at one end.
+          schema: {$ref: "#/components/schemas/Name"}
+        - name: other
+          in: query
+          description: With `entity`, a link must have this at the other end.
+          schema: {$ref: "#/components/schemas/Name"}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Links"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
     post:
       operationId: saveLinks
       tags: [links]
@@ -197,19 +232,121 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/neighbors:
+    get:
+      operationId: neighbors
+      tags: [questions]
+      summary: One page of an entity's neighbours
+      description: |
+        Each neighbour comes once, in the order of their names. A link from an entity to itself makes
+        it its own neighbour. All pages are of one watermark. A page may be short or empty while a busy
+        entity's links are counted, and only a null `next` ends the listing.
+      parameters:
+        - $ref: "#/components/parameters/Entity"
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Neighbors"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/reach:
+    get:
+      operationId: reach
+      tags: [questions]
+      summary: The entities within some hops of an entity
+      description: |
+        Hops and degrees count only the links that pass `where`.
+      parameters:
+        - $ref: "#/components/parameters/Entity"
+        - name: hops
+          in: query
+          schema: {type: integer, minimum: 0, maximum: 1000, default: 2}
+        - name: max_degree
+          in: query
+          description: |
+            An entity with more neighbours than this is listed, but the search does not go on from
+            it, unless it is the start.
+          schema: {type: integer, minimum: 0}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The nearest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Reach"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/search:
+    get:
+      operationId: search
+      tags: [questions]
+      summary: Find entities by name, parent domain or network
+      description: |
+        `q` is the beginning of a name, with or without its `host:`, `domain:` or `account:`. Or it is
+        `*.example.com`, for every name but an account's that ends in `.example.com`. Or it is an IPv4
+        or IPv6 network such as `10.1.2.0/24`, which also finds `host:site-3/10.1.2.7`.
+      parameters:
+        - name: q
+          in: query
+          description: What to look for.
+          schema: {$ref: "#/components/schemas/Name"}
+          required: true
+          example: 10.1.2.0/24
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+      responses:
+        "200":
+          description: The first names, in order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Search"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/path:
     get:
       operationId: path
       tags: [questions]
-      summary: A chain of stored links from one entity to another
+      summary: A chain of stored links from one entity to another, the shortest if one is found
       description: |
-        It is one chain of evidence, visits no entity twice, and may not be the shortest.
+        A bounded search looks for a shortest chain. If it finds none, the answer is the forest's
+        chain, with `shortest` false. With `where` or `muted` the forest cannot help: `connected` then
+        speaks of the matching links alone, and is null if the search ran out of time or memory.
       parameters:
         - $ref: "#/components/parameters/A"
         - $ref: "#/components/parameters/B"
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
       responses:
@@ -309,19 +446,20 @@ paths:
     get:
       operationId: hubs
       tags: [questions]
-      summary: The entities that most links name
+      summary: The entities with most distinct neighbours
       description: |
         Estimated from a sample of the links at the watermark, unless `approximate` is false.
-        Links that a cut has dropped, or a mute keeps out, are not counted.
       parameters:
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 100, default: 20}
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
       responses:
         "200":
-          description: The busiest first.
+          description: Most neighbours first.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Hubs"}
@@ -1248,6 +1386,21 @@ components:
       required: true
       schema: {$ref: "#/components/schemas/Name"}
       example: host:10.1.2.3
+    Where:
+      name: where
+      in: query
+      description: A predicate as for a cut. This question considers only the links that pass it.
+      schema: {type: string}
+    Muted:
+      name: muted
+      in: query
+      description: Whether muted links count too.
+      schema: {type: boolean, default: false}
+    Cursor:
+      name: cursor
+      in: query
+      description: The `next` of the page before. After a cut it gets 409.
+      schema: {type: string}
     AllowStale:
       name: allow_stale
       in: query
@@ -1570,15 +1723,61 @@ components:
         next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
     Chain:
       allOf: [{$ref: "#/components/schemas/Answer"}]
-      required: [connected, links, truncated, unknown]
+      required: [connected, links, truncated, shortest, unknown]
       properties:
         unknown: {$ref: "#/components/schemas/Unknown"}
-        connected: {type: boolean}
+        connected: {type: [boolean, "null"], description: "Null if a filtered search gave up."}
+        shortest: {type: boolean, description: "There is a chain, and no shorter one exists."}
         links:
           description: In order from `a` to `b`. Empty if they are not connected, or are the same.
           type: array
           items: {$ref: "#/components/schemas/Link"}
         truncated: {type: boolean, description: "Only the first `limit` links are given."}
+    Neighbors:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [neighbors, next, unknown]
+      properties:
+        neighbors: {type: array, items: {$ref: "#/components/schemas/Neighbor"}}
+        next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
+        unknown: {$ref: "#/components/schemas/Unknown"}
+    Neighbor:
+      type: object
+      required: [entity, links, first, last]
+      properties:
+        entity: {$ref: "#/components/schemas/Name"}
+        links: {type: integer, description: "In both directions."}
+        first: {type: string, format: date-time}
+        last: {type: string, format: date-time}
+    Links:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [links, next]
+      properties:
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
+    Reach:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [entities, complete, unknown]
+      properties:
+        entities: {type: array, items: {$ref: "#/components/schemas/Reached"}}
+        complete:
+          type: boolean
+          description: False if the limit or the time ran out. The rows are right all the same.
+        unknown: {$ref: "#/components/schemas/Unknown"}
+    Reached:
+      type: object
+      required: [entity, hops, via]
+      properties:
+        entity: {$ref: "#/components/schemas/Name"}
+        hops: {type: integer, description: "The fewest."}
+        via: {type: [string, "null"], description: "A neighbour one hop nearer; null for the start."}
+    Search:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [entities, complete]
+      properties:
+        entities: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        complete:
+          type: boolean
+          description: False if the limit or the time ran out. The rows are right all the same.
     Tree:
       allOf: [{$ref: "#/components/schemas/Answer"}]
       required: [group, size, members, links, next]
@@ -1627,10 +1826,11 @@ components:
         hubs: {type: array, items: {$ref: "#/components/schemas/Hub"}}
     Hub:
       type: object
-      required: [entity, links]
+      required: [entity, neighbors, links]
       properties:
         entity: {$ref: "#/components/schemas/Name"}
-        links: {type: integer}
+        neighbors: {type: integer, description: "The distinct neighbours in the sample."}
+        links: {type: integer, description: "Scaled up from the sample."}
     Names:
       type: object
       required: [entities]

@@ -37,7 +37,15 @@ class ImportsTest {
   @Test
   void theProtocolsTakeTheirTimeThreadsAndChanceFromOutside() {
     noWorldIn(
-            "..control", "..shard", "..ring", "..question", "..cut", "..plan", "..store", "..watch")
+            "..control",
+            "..shard..",
+            "..query",
+            "..ring",
+            "..question",
+            "..cut",
+            "..plan",
+            "..store",
+            "..watch")
         .check(PRODUCT);
   }
 

@@ -53,7 +53,7 @@ public sealed interface Answer {
       List<String> unknown)
       implements Answer {}
 
-  /** One chain of evidence, which may not be the shortest. */
+  /** The forest's chain of evidence, which may not be the shortest. Clients get a {@link Path}. */
   record Chain(
       long watermark,
       boolean stale,
@@ -112,7 +112,7 @@ public sealed interface Answer {
   record Bucket(long minSize, long maxSize, long groups) {}
 
   /**
-   * The entities that most links name, busiest first. Muted links are left out.
+   * The entities with most distinct neighbours, most first. Muted links are left out.
    *
    * @param approximate the counts are estimates, and an entity may be missing
    * @param sampledLinks how many links were counted
@@ -126,7 +126,8 @@ public sealed interface Answer {
       List<Hub> hubs)
       implements Answer {}
 
-  record Hub(String entity, long links) {}
+  /** An entity, its distinct neighbours in the sample, and an estimate of all its links. */
+  record Hub(String entity, long neighbors, long links) {}
 
   /**
    * A chain of stored links between two entities.

@@ -10,6 +10,7 @@ import io.ringstream.node.Identity;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMachine;
+import io.ringstream.shard.index.RunFile;
 import io.ringstream.store.SegmentFile;
 import io.ringstream.store.Span;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * identity, plan, lock, probe
  * control/log/…                      a Raft log, its vote and its snapshot; the audit log is in these
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
+ * shard-N/index/…                    the index of those segments
  * stages/G-S.journal                 stage S of generation G
  * </pre>
  */
@@ -98,6 +100,14 @@ public final class Inspection {
         folder.resolve("purged"),
         file -> CheckedFile.read(file, ShardMachine.PURGED_MAGIC),
         "Start the node: it goes through its cuts again.");
+    for (Path file : list(folder.resolve("index"))) {
+      if (RunFile.isRun(file)) {
+        check(
+            file,
+            RunFile::check,
+            "Delete that file and start the node: it indexes those links again.");
+      }
+    }
     int foundBefore = damage.size();
     var spans = new ArrayList<Span>();
     for (Path file : list(folder.resolve("links"))) {

@@ -9,9 +9,9 @@ import java.util.List;
  *             1g     2g
  * JVM        240    240   code, classes, stacks, native libraries, and slack
  * direct      64     64   socket and log buffers
- * heap       373    459   requests, queues, producers, parcels
+ * heap       421    507   requests, queues, producers, parcels, questions, the index
  * sieves      32     64   one for each generation
- * forest     315   1221   two stages, so that there is always room for a second generation
+ * forest     267   1173   two stages, so that there is always room for a second generation
  * </pre>
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
@@ -23,6 +23,9 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   private static final long JVM_BYTES = 240 * MIB;
   private static final long DIRECT_BYTES = 64 * MIB;
 
+  /** Added to the heap for the index and its questions, which seldom all reach their limits. */
+  private static final long QUERY_HEAP_BYTES = 48 * MIB;
+
   /** {@code forestLimitBytes} can only lower the forest's share. */
   public static MemoryBudget of(long totalBytes, long forestLimitBytes) {
     if (totalBytes < MIN_TOTAL_BYTES) {
@@ -31,7 +34,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     if (forestLimitBytes < MIN_FOREST_BYTES) {
       throw new StartFailure("The forest needs at least 4m: raise the forest-memory setting.");
     }
-    long heapBytes = Math.min(288 * MIB + totalBytes / 12, 1024 * MIB);
+    long heapBytes = Math.min(288 * MIB + totalBytes / 12, 1024 * MIB) + QUERY_HEAP_BYTES;
     long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes - 2 * (totalBytes / SIEVE_SHARE);
     return new MemoryBudget(totalBytes, heapBytes, Math.min(rest, forestLimitBytes));
   }
@@ -52,17 +55,32 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
 
   /** For request bodies and the batches made of them, from their first byte to their reply. */
   public long gatewayBytes() {
-    return heapBytes * 2 / 9;
+    return ingestHeapBytes() * 2 / 9;
   }
 
   /** For what this node's copies of shards remember of producers. */
   public long producerBytes() {
-    return heapBytes / 4;
+    return ingestHeapBytes() / 4;
   }
 
   /** For batches that wait at the shards that this node leads. */
   public long intakeBytes() {
-    return heapBytes / 6;
+    return ingestHeapBytes() / 6;
+  }
+
+  /** For the questions about links that this node coordinates. */
+  public long queryBytes() {
+    return heapBytes / 12;
+  }
+
+  /** For reading this node's replicas on behalf of such questions. */
+  public long scanBytes() {
+    return heapBytes / 12;
+  }
+
+  /** For building one run of the index. A small forest has few links, and so small runs. */
+  public long indexBytes() {
+    return Math.min(heapBytes / 24, forestBytes / 2);
   }
 
   /** What a node's JVM must be started with, to stay inside this budget. */
@@ -90,5 +108,9 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "-Djdk.nio.maxCachedBufferSize=262144",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
+  }
+
+  private long ingestHeapBytes() {
+    return heapBytes - QUERY_HEAP_BYTES;
   }
 }

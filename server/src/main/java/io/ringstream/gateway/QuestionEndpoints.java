@@ -1,8 +1,6 @@
 package io.ringstream.gateway;
 
-import static io.ringstream.service.Cluster.Questions.MAX_CHAIN;
 import static io.ringstream.service.Cluster.Questions.MAX_GROUPS;
-import static io.ringstream.service.Cluster.Questions.MAX_HUBS;
 import static io.ringstream.service.Cluster.Questions.MAX_LOOKUP;
 import static io.ringstream.service.Cluster.Questions.MAX_PAGE;
 import static io.ringstream.service.Cluster.Questions.MAX_TREE_PAGE;
@@ -16,9 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /** Turns requests into questions about the graph. */
 final class QuestionEndpoints {
   private static final int DEFAULT_PAGE = 1000;
-  private static final int DEFAULT_CHAIN = 100;
   private static final int DEFAULT_GROUPS = 100;
-  private static final int DEFAULT_HUBS = 20;
 
   private final Cluster cluster;
 
@@ -69,17 +65,6 @@ final class QuestionEndpoints {
 
   CompletableFuture<Answer.Histogram> histogram(Call call) {
     return cluster.questions().histogram(call.query().freshness());
-  }
-
-  CompletableFuture<Answer.Hubs> hubs(Call call) {
-    Query query = call.query();
-    return cluster.questions().hubs(query.limit(DEFAULT_HUBS, MAX_HUBS), query.freshness());
-  }
-
-  CompletableFuture<Answer.Chain> path(Call call) {
-    Query query = call.query();
-    int limit = query.limit(DEFAULT_CHAIN, MAX_CHAIN);
-    return cluster.questions().path(query.entity("a"), query.entity("b"), limit, query.freshness());
   }
 
   CompletableFuture<Answer.Lookup> lookup(Call call) {

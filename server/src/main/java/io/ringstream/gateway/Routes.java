@@ -40,12 +40,18 @@ final class Routes {
     add(GET, "/v1/group", ASK, 200, LIGHT, asking("entity"), ask::group);
     add(GET, "/v1/summary", ASK, 200, LIGHT, asking(), ask::summary);
     add(GET, "/v1/members", ASK, 200, COSTLY, asking("entity", "limit", "cursor"), ask::members);
-    add(GET, "/v1/path", ASK, 200, COSTLY, asking("a", "b", "limit"), ask::path);
     add(POST, "/v1/lookup", ASK, 200, COSTLY, asking(), ask::lookup);
     add(GET, "/v1/tree", ASK, 200, COSTLY, asking("entity", "limit", "cursor"), ask::tree);
     add(GET, "/v1/groups", ASK, 200, COSTLY, asking("max_size", "limit", "cursor"), ask::groups);
     add(GET, "/v1/histogram", ASK, 200, LIGHT, asking(), ask::histogram);
-    add(GET, "/v1/hubs", ASK, 200, COSTLY, asking("limit"), ask::hubs);
+
+    LinkQueryEndpoints read = new LinkQueryEndpoints(cluster);
+    add(GET, "/v1/neighbors", ASK, 200, COSTLY, filtering("entity", "cursor"), read::neighbors);
+    add(GET, "/v1/links", ASK, 200, COSTLY, filtering("entity", "other", "cursor"), read::links);
+    add(GET, "/v1/reach", ASK, 200, COSTLY, filtering("entity", "hops", "max_degree"), read::reach);
+    add(GET, "/v1/search", ASK, 200, COSTLY, filtering("q"), read::search);
+    add(GET, "/v1/path", ASK, 200, COSTLY, filtering("a", "b"), read::path);
+    add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), read::hubs);
 
     OrderEndpoints orders = new OrderEndpoints(cluster);
     add(GET, "/v1/cuts", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.CUT, "cuts"));
@@ -156,5 +162,9 @@ final class Routes {
 
   private static List<String> asking(String... own) {
     return Stream.concat(Stream.of(own), Stream.of("allow_stale", "min_watermark")).toList();
+  }
+
+  private static List<String> filtering(String... own) {
+    return Stream.concat(asking(own).stream(), Stream.of("where", "muted", "limit")).toList();
   }
 }

@@ -10,9 +10,14 @@ import java.util.function.Function;
  * @param feed reading fresh links for the ring, and links for answers
  * @param scan reading history, for rebuilds and dry runs
  * @param upkeep whatever waits for the disk
+ * @param query questions about the stored links
+ * @param index building the index of the links
  */
-public record Loops(Loop main, Loop ring, Loop feed, Loop scan, Loop upkeep) {
+public record Loops(
+    Loop main, Loop ring, Loop feed, Loop scan, Loop upkeep, Loop query, Loop index) {
   static final String SCAN = "scan";
+  static final String QUERY = "query";
+  static final String INDEX = "index";
 
   public static Loops named(Function<String, Loop> newLoop) {
     return new Loops(
@@ -20,6 +25,8 @@ public record Loops(Loop main, Loop ring, Loop feed, Loop scan, Loop upkeep) {
         newLoop.apply("ring"),
         newLoop.apply("feed"),
         newLoop.apply(SCAN),
-        newLoop.apply("upkeep"));
+        newLoop.apply("upkeep"),
+        newLoop.apply(QUERY),
+        newLoop.apply(INDEX));
   }
 }

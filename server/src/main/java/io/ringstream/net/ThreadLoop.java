@@ -19,13 +19,19 @@ public final class ThreadLoop implements Loop {
     this.thread = new ScheduledThreadPoolExecutor(1, threads);
   }
 
-  /** A node's loops. The one that reads history gives way, so that live work comes first. */
+  /** A node's loops. Those that read history give way, so that live work comes first. */
   public static Loops forNode() {
     return Loops.named(
         name ->
-            name.equals(Loops.SCAN)
-                ? new ThreadLoop(name, Deference.threads(Thread.ofPlatform().name(name)))
-                : new ThreadLoop(name));
+            switch (name) {
+              case Loops.SCAN, Loops.QUERY -> deferring(name);
+              case Loops.INDEX -> new BackgroundLoop(deferring(name));
+              default -> new ThreadLoop(name);
+            });
+  }
+
+  private static ThreadLoop deferring(String name) {
+    return new ThreadLoop(name, Deference.threads(Thread.ofPlatform().name(name)));
   }
 
   @Override

@@ -21,6 +21,8 @@ import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loops;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
+import io.ringstream.query.LinkQueryService;
+import io.ringstream.query.QueryContexts;
 import io.ringstream.question.Inquiry;
 import io.ringstream.ring.Ring;
 import io.ringstream.service.Cluster;
@@ -50,6 +52,7 @@ public final class Node implements Cluster {
   private final Ring ring;
   private final Dispatch dispatch;
   private final Inquiry inquiry;
+  private final LinkQueryService linkQueries;
   private final OrderDesk desk;
   private final TokenDesk tokens;
   private final Probes probes;
@@ -89,6 +92,16 @@ public final class Node implements Cluster {
             world.counters());
     this.dispatch = new Dispatch(main, briefing, new SplittableRandom(random.nextLong()));
     this.inquiry = new Inquiry(main, briefing);
+    this.linkQueries =
+        new LinkQueryService(
+            new QueryContexts(
+                new Endpoint(world.peers(), loops.query()),
+                loops.scan(),
+                briefing,
+                inquiry,
+                world.calendar(),
+                config.budget().queryBytes()),
+            loops.main());
     this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());
     var policies =
         new PolicyRunner(
@@ -108,6 +121,11 @@ public final class Node implements Cluster {
   @Override
   public Questions questions() {
     return asMember(inquiry);
+  }
+
+  @Override
+  public LinkQueries linkQueries() {
+    return asMember(linkQueries);
   }
 
   @Override

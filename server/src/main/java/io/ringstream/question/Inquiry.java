@@ -159,15 +159,6 @@ public final class Inquiry implements Cluster.Questions {
         });
   }
 
-  @Override
-  public CompletableFuture<Answer.Hubs> hubs(int limit, Freshness freshness) {
-    return insist(
-        left ->
-            askShape(freshness, left)
-                .thenCompose(
-                    seen -> HubSearch.find(witnesses(seen), shape(seen).positions(), limit)));
-  }
-
   private CompletableFuture<Answer.Tree> page(
       String entity, int limit, boolean withLinks, @Nullable String cursor, Freshness freshness) {
     return insist(

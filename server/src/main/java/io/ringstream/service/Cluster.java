@@ -7,6 +7,7 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Holds;
+import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
@@ -14,6 +15,7 @@ import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
+import io.ringstream.fair.Sender;
 import io.ringstream.link.Batch;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,8 @@ public interface Cluster {
   Links links();
 
   Questions questions();
+
+  LinkQueries linkQueries();
 
   Orders orders();
 
@@ -90,8 +94,31 @@ public interface Cluster {
 
     CompletableFuture<Answer.Groups> smallGroups(
         long maxSize, int limit, @Nullable String cursor, Freshness freshness);
+  }
 
-    CompletableFuture<Answer.Hubs> hubs(int limit, Freshness freshness);
+  /** Asks about the stored links, and not only the forest. */
+  interface LinkQueries {
+    int MAX_ROWS = 10_000;
+    int MAX_HOPS = 1_000;
+    int ANY_DEGREE = Integer.MAX_VALUE;
+
+    /** What every such question has. {@code sender} is held to a fair share. */
+    record Options(LinkFilter filter, int limit, Freshness freshness, Sender sender) {}
+
+    CompletableFuture<Answer.Neighbors> neighbors(
+        String entity, @Nullable String cursor, Options options);
+
+    /** {@code other} may be given only with {@code entity}. */
+    CompletableFuture<Answer.Links> links(
+        @Nullable String entity, @Nullable String other, @Nullable String cursor, Options options);
+
+    CompletableFuture<Answer.Reach> reach(String entity, int hops, int maxDegree, Options options);
+
+    CompletableFuture<Answer.Search> search(String pattern, Options options);
+
+    CompletableFuture<Answer.Path> path(String a, String b, Options options);
+
+    CompletableFuture<Answer.Hubs> hubs(Options options);
   }
 
   /** Changes the graph in bulk. Predicates are checked here, before anything starts. */

@@ -30,6 +30,10 @@ final class Caretaker {
   private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
   private static final long IDLE_MILLIS = 300;
   private static final long BORROW_MILLIS = 20_000;
+  private static final long REINDEX_MILLIS = 3_000;
+
+  /** About half of what a quiet node manages for each of three replicas. */
+  private static final long REINDEX_LINKS_PER_MILLI = 100;
 
   private final int shard;
   private final Path folder;
@@ -51,6 +55,7 @@ final class Caretaker {
     final Rules rules;
     boolean logErased;
     long purgedTo;
+    @Nullable Long reindexedByMillis;
 
     Purge(int through, Rules rules) {
       this.through = through;
@@ -170,6 +175,8 @@ final class Caretaker {
               _ -> rest());
     } else if (purgeNextSegment(now, end)) {
       upkeep.loop().execute(this::step);
+    } else if (!purgeIndex(now)) {
+      rest();
     } else {
       // Only a cut is a reason to delete what may be the last of the shard's links.
       if (end > 0) {
@@ -204,6 +211,27 @@ final class Caretaker {
           }
         });
     return next.isPresent();
+  }
+
+  /**
+   * True once the index holds no dropped name. Its obsolete runs serve questions while they are
+   * built again, but a node that is too busy for that must not keep the names for long.
+   */
+  private boolean purgeIndex(Purge now) {
+    long obsolete =
+        machine
+            .index()
+            .purge(
+                now.through,
+                run ->
+                    now.rules.mayDrop(run.span().from(), run.earliestMillis(), run.latestMillis()));
+    long nowMillis = upkeep.loop().nowMillis();
+    if (now.reindexedByMillis == null) {
+      now.reindexedByMillis = nowMillis + REINDEX_MILLIS + obsolete / REINDEX_LINKS_PER_MILLI;
+    } else if (nowMillis >= now.reindexedByMillis) {
+      machine.index().deleteObsolete();
+    }
+    return obsolete == 0;
   }
 
   private void scrub() {

@@ -14,13 +14,11 @@ import io.ringstream.plan.Generation;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Borrow;
-import io.ringstream.shard.ShardMessages.CountNames;
 import io.ringstream.shard.ShardMessages.Export;
 import io.ringstream.shard.ShardMessages.Feed;
 import io.ringstream.shard.ShardMessages.Fetch;
 import io.ringstream.shard.ShardMessages.Fetched;
 import io.ringstream.shard.ShardMessages.Lent;
-import io.ringstream.shard.ShardMessages.NamesCounted;
 import io.ringstream.shard.ShardMessages.Survey;
 import io.ringstream.shard.ShardMessages.Surveyed;
 import io.ringstream.store.LinkStore;
@@ -76,7 +74,6 @@ final class Feeder {
     scan.answer(Borrow.class, this::lend);
     scan.answerReadOnly(Export.class, new Exporter(scan.loop(), briefing, copies)::export);
     scan.serveReadOnly(Survey.class, request -> survey(scan.loop(), request));
-    scan.serve(CountNames.class, request -> countNames(scan.loop(), request));
     briefing.watch(feed.loop(), _ -> rulesCache.clear());
   }
 
@@ -159,22 +156,6 @@ final class Feeder {
                 throw PeerFailure.declined("a cut has taken effect meanwhile");
               }
               return surveyor.result(seen);
-            });
-  }
-
-  private CompletableFuture<NamesCounted> countNames(Loop loop, CountNames request) {
-    Plan plan = briefing.inEpoch(request.shard(), request.epoch());
-    ShardMachine copy = copies.apply(request.shard());
-    int ordersThrough = generation(plan, request.generation()).ordersThrough();
-    Rules rules = rules(plan, request.shard(), ordersThrough, copy);
-    var counter = new NameCounter();
-    return new Sampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
-        .feed(sifted -> counter.count(sifted.chunk(), rules.unmuted(sifted)))
-        .thenApply(
-            seen -> {
-              // As for a feed, no later cut may have been purged meanwhile.
-              generation(briefing.plan(), request.generation());
-              return counter.busiest(request.limit(), seen);
             });
   }
 

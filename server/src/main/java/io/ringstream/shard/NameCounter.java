@@ -3,7 +3,6 @@ package io.ringstream.shard;
 import static java.util.stream.Collectors.toMap;
 
 import io.ringstream.link.Chunk;
-import io.ringstream.shard.ShardMessages.NamesCounted;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,21 +12,19 @@ import java.util.Map;
  * the table is full, every count goes down by the median and half the names leave. So a count is
  * never too high, and is too low by at most the number of links' ends over half the table's size.
  */
-final class NameCounter {
+public final class NameCounter {
   private static final int MAX_NAMES = 8192;
 
   private final Map<String, Long> counts = new HashMap<>();
-  private long links;
   private boolean thinned;
 
-  void count(Chunk chunk, BitSet rows) {
+  public void count(Chunk chunk, BitSet rows) {
     int[] here = new int[chunk.names().size()];
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       here[chunk.src()[row]]++;
       if (chunk.dst()[row] != chunk.src()[row]) {
         here[chunk.dst()[row]]++;
       }
-      links++;
     }
     for (int name = 0; name < here.length; name++) {
       if (here[name] > 0) {
@@ -39,14 +36,16 @@ final class NameCounter {
     }
   }
 
-  NamesCounted busiest(int limit, Sampler.Share seen) {
-    return new NamesCounted(
-        counts.entrySet().stream()
-            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-            .limit(limit)
-            .collect(toMap(Map.Entry::getKey, name -> seen.scaleUp(name.getValue()))),
-        links,
-        seen.isAll() && !thinned && counts.size() <= limit);
+  public Map<String, Long> busiest(int limit) {
+    return counts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(limit)
+        .collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Whether {@link #busiest} leaves no name out, so that its counts are exact. */
+  public boolean hasAll(int limit) {
+    return !thinned && counts.size() <= limit;
   }
 
   private void thin() {

@@ -176,7 +176,7 @@ final class Rules {
     return rows;
   }
 
-  private boolean mayDrop(long from, long earliestMillis, long latestMillis) {
+  boolean mayDrop(long from, long earliestMillis, long latestMillis) {
     return rules.stream()
         .anyMatch(rule -> rule.isCut() && rule.mayTouch(from, earliestMillis, latestMillis));
   }

@@ -13,6 +13,7 @@ import io.ringstream.disk.DamagedFile;
 import io.ringstream.link.Batch;
 import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
+import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.store.LinkStore;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -45,6 +46,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
   private final boolean onlyCopy;
   private final Producers producers;
   private @Nullable LinkStore store;
+  private @Nullable LinkIndex index;
   private @Nullable Piece partial;
   private boolean partialHasLinks;
   private volatile long stampedThrough;
@@ -76,6 +78,10 @@ public final class ShardMachine implements Machine<List<Outcome>> {
 
   LinkStore store() {
     return requireNonNull(store);
+  }
+
+  LinkIndex index() {
+    return requireNonNull(index);
   }
 
   long stampedThrough() {
@@ -157,6 +163,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
     }
     purgedThrough = readPurged();
     store = LinkStore.open(links, end, onlyCopy);
+    index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
   }
 
   @Override
@@ -167,6 +174,9 @@ public final class ShardMachine implements Machine<List<Outcome>> {
 
   @Override
   public synchronized void close() {
+    if (index != null) {
+      index.close();
+    }
     if (store != null) {
       store.close();
     }

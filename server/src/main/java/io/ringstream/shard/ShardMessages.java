@@ -10,7 +10,6 @@ import io.ringstream.plan.OrderCounts;
 import io.ringstream.predicate.Formula;
 import io.ringstream.store.StoredChunk;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -146,19 +145,6 @@ public final class ShardMessages {
       this(matching, others, 0, exact, matchingTimes);
     }
   }
-
-  /** To any copy: the busiest entities in that generation's links before {@code to}. */
-  public record CountNames(
-      int shard, int epoch, long to, long generation, int limit, long budgetMillis)
-      implements Request<NamesCounted> {}
-
-  /**
-   * How many links name each entity.
-   *
-   * @param sampled how many links were counted
-   * @param exact those were all, and no entity is left out
-   */
-  public record NamesCounted(Map<String, Long> links, long sampled, boolean exact) {}
 
   /** To any copy: the next links from {@code from}, for a backup at that watermark. */
   public record Export(int shard, long from, long to, long watermark, long planVersion)

@@ -7,6 +7,7 @@ import io.ringstream.control.ControlClient;
 import io.ringstream.control.Pace;
 import io.ringstream.control.Vitals;
 import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
 import io.ringstream.net.Loops;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Peers;
@@ -16,6 +17,8 @@ import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMessages.Save;
 import io.ringstream.shard.ShardMessages.SaveAll;
 import io.ringstream.shard.ShardMessages.Saved;
+import io.ringstream.shard.index.Indexer;
+import io.ringstream.shard.query.ScanService;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +40,7 @@ public final class Shards {
   private final long incarnation;
   private final Endpoint main;
   private final Endpoint upkeep;
+  private final Loop indexLoop;
   private final ReplicatedLog.Factory logs;
   private final Briefing briefing;
   private final ControlClient control;
@@ -67,6 +71,7 @@ public final class Shards {
     this.incarnation = incarnation;
     this.main = new Endpoint(peers, loops.main());
     this.upkeep = new Endpoint(peers, loops.upkeep());
+    this.indexLoop = loops.index();
     this.logs = logs;
     this.briefing = briefing;
     this.control = control;
@@ -77,6 +82,7 @@ public final class Shards {
         briefing,
         this::machine,
         config.budget());
+    new ScanService(new Endpoint(peers, loops.query()), this::reader, config.budget().scanBytes());
     main.serve(Save.class, this::save);
     main.serve(SaveAll.class, all -> Carpool.arrive(all, this::save));
     briefing.watch(main.loop(), this::arrange);
@@ -148,6 +154,12 @@ public final class Shards {
                 copy.caredFor = taken;
                 new Caretaker(
                     shard, folder(shard), upkeep, briefing, copy.seat, taken, config.scrubEvery());
+                new Indexer(
+                    indexLoop,
+                    taken.machine().store(),
+                    taken.machine().index(),
+                    Indexer.Settings.of(
+                        SnapshotReader.seedOf(briefing.plan()), config.budget().indexBytes()));
               }
             });
     intake(shard, copy).ifPresent(Intake::tick);
@@ -202,6 +214,11 @@ public final class Shards {
                             .orElse(PeerFailure.NOBODY)));
     copy.rates.admit(save, briefing.plan(), main.loop().nowMillis());
     return leader.save(save);
+  }
+
+  private SnapshotReader reader(int shard, long watermark, long planVersion) {
+    Plan plan = briefing.atLeast(planVersion);
+    return new SnapshotReader(briefing, plan, shard, machine(shard), watermark);
   }
 
   /**

@@ -22,7 +22,7 @@ public final class Configs {
         "127.0.0.1",
         data,
         // A forest this small has sieves that forget all the time.
-        new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 373 * MemoryBudget.MIB, 64 * 1024),
+        new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 421 * MemoryBudget.MIB, 64 * 1024),
         replaceAfter,
         scrubEvery,
         Long.MAX_VALUE,

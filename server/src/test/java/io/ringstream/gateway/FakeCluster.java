@@ -35,6 +35,7 @@ final class FakeCluster
     implements Cluster,
         Cluster.Links,
         Cluster.Questions,
+        Cluster.LinkQueries,
         Cluster.Orders,
         Cluster.Backups,
         Cluster.Nodes,
@@ -182,10 +183,78 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Answer.Hubs> hubs(int limit, Freshness freshness) {
-    var hubs = List.of(new Answer.Hub("a", 7));
+  public LinkQueries linkQueries() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Answer.Hubs> hubs(Options options) {
+    var hubs = List.of(new Answer.Hub("a", 3, 7));
     return answer(
-        new Answer.Hubs(WATERMARK, false, MUTES, true, 9, hubs), "hubs", limit, freshness);
+        new Answer.Hubs(WATERMARK, false, MUTES, true, 9, hubs),
+        "hubs",
+        options.limit(),
+        options.freshness());
+  }
+
+  @Override
+  public CompletableFuture<Answer.Path> path(String a, String b, Options options) {
+    return path(a, b, options.limit(), options.freshness())
+        .thenApply(
+            chain ->
+                new Answer.Path(
+                    WATERMARK, false, MUTES, true, chain.links(), false, true, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Neighbors> neighbors(
+      String entity, String cursor, Options options) {
+    var rows = List.of(new Answer.Neighbor("b", 2, TIME, TIME));
+    return answer(
+        new Answer.Neighbors(WATERMARK, false, MUTES, rows, cursor, List.of()),
+        "neighbors",
+        entity,
+        cursor,
+        options.filter(),
+        options.limit());
+  }
+
+  @Override
+  public CompletableFuture<Answer.Links> links(
+      String entity, String other, String cursor, Options options) {
+    var rows = List.of(new Link("a", "b", TIME, "s-1", List.of(), "dns", "sensors", TIME));
+    return answer(
+        new Answer.Links(WATERMARK, false, MUTES, rows, cursor),
+        "links",
+        entity,
+        other,
+        cursor,
+        options.filter(),
+        options.limit());
+  }
+
+  @Override
+  public CompletableFuture<Answer.Reach> reach(
+      String entity, int hops, int maxDegree, Options options) {
+    var rows = List.of(new Answer.Reached(entity, 0, null), new Answer.Reached("b", 1, entity));
+    return answer(
+        new Answer.Reach(WATERMARK, false, MUTES, rows, true, List.of()),
+        "reach",
+        entity,
+        hops,
+        maxDegree,
+        options.filter(),
+        options.limit());
+  }
+
+  @Override
+  public CompletableFuture<Answer.Search> search(String pattern, Options options) {
+    return answer(
+        new Answer.Search(WATERMARK, false, MUTES, List.of("a"), true),
+        "search",
+        pattern,
+        options.filter(),
+        options.limit());
   }
 
   @Override

@@ -14,14 +14,15 @@ import io.ringstream.net.Request;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Revision;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
-import io.ringstream.shard.ShardMessages.CountNames;
 import io.ringstream.shard.ShardMessages.Export;
 import io.ringstream.shard.ShardMessages.Exported;
+import io.ringstream.shard.ShardMessages.Feed;
 import io.ringstream.shard.ShardMessages.Survey;
 import io.ringstream.shard.ShardMessages.Surveyed;
 import java.nio.file.Path;
@@ -83,7 +84,7 @@ class FeederTest {
     hear(
         cutOfAll(new Directive.Running())
             .withGenerations(founding.serving(), Generation.empty(2, 1, 1)));
-    assertThat(answer(new CountNames(0, 0, LINKS, 2, 10, 1_000)).links()).isEmpty();
+    assertThat(answer(new Feed(0, 0, 0, LINKS, new LayoutId(2, 0), false, false)).links()).isZero();
 
     hear(cutOfAll(new Directive.Cancelled()));
 

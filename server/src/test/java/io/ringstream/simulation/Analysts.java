@@ -229,7 +229,7 @@ final class Analysts {
   }
 
   /** A question, and what clients knew when it was sent. */
-  private record Asked(String words, Freshness freshness, long freshAt, long cutAt) {}
+  record Asked(String words, Freshness freshness, long freshAt, long cutAt) {}
 
   private <A extends Answer> Question question(
       String words,
@@ -247,7 +247,7 @@ final class Analysts {
     };
   }
 
-  private <A extends Answer> void accept(Asked asked, A answer, BiConsumer<A, Graph> verdict) {
+  <A extends Answer> void accept(Asked asked, A answer, BiConsumer<A, Graph> verdict) {
     world.happened(answer.stale() ? Event.STALE_ANSWER : Event.FRESH_ANSWER, asked);
     oracle.answered(answer.watermark());
     oracle.judgeLater(
@@ -277,7 +277,7 @@ final class Analysts {
     assertThat(id).as("the group's id").isEqualTo(oracle.idOf(members, id));
   }
 
-  private static Refusal temporary(Refusal refusal) {
+  static Refusal temporary(Refusal refusal) {
     if (!refusal.code().isTemporary()) {
       throw new AssertionError("A question was refused for good", refusal);
     }

@@ -3,6 +3,7 @@ package io.ringstream.simulation;
 import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
 import io.ringstream.disk.Durably;
+import io.ringstream.shard.index.RunFile;
 import io.ringstream.store.LinkStore;
 import io.ringstream.store.Segment;
 import java.io.IOException;
@@ -74,9 +75,12 @@ final class Disk {
     return file.toString().endsWith(".journal");
   }
 
-  /** The open segment is left alone: the node stops on finding it damaged, as it should. */
+  /**
+   * The open segment is left alone: the node stops on finding it damaged, as it should. The index
+   * is damaged separately, so that its many files take no damage from the others.
+   */
   static boolean isClosed(Path file) {
-    return !file.endsWith("open");
+    return !file.endsWith("open") && !RunFile.isRun(file);
   }
 
   /** Flips a bit of one file, or cuts it short. Null if there is no such file. */

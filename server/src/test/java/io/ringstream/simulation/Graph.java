@@ -27,6 +27,10 @@ final class Graph {
     return links;
   }
 
+  List<Link> unmuted() {
+    return unmuted;
+  }
+
   List<String> mutes() {
     return mutes;
   }

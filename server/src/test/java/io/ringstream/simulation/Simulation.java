@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Answer;
@@ -15,6 +16,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.plan.Plan;
 import io.ringstream.service.Cluster;
+import io.ringstream.shard.index.IndexFiles;
 import io.ringstream.simulation.Census.Event;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -25,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One seed's run: a storm of faults and work, a calm in which all must mend, and the verdict. */
 final class Simulation {
@@ -35,6 +38,7 @@ final class Simulation {
   private final Oracle oracle = new Oracle();
   private final Sensors sensors;
   private final Analysts analysts;
+  private final Investigators investigators;
   private final Operators operators;
   private final Watchers watchers;
   private final HoldSetter holds;
@@ -48,6 +52,7 @@ final class Simulation {
     this.fleet = new Fleet(world, Shape.draw(world), root);
     this.sensors = new Sensors(world, fleet, oracle);
     this.analysts = new Analysts(world, fleet, oracle);
+    this.investigators = new Investigators(world, fleet, oracle, analysts);
     this.operators = new Operators(world, fleet, oracle);
     this.watchers = new Watchers(world, fleet, oracle);
     this.holds = new HoldSetter(world, fleet);
@@ -73,6 +78,7 @@ final class Simulation {
     new Storm(world, fleet).start();
     sensors.start();
     analysts.start();
+    investigators.start();
     operators.start();
     watchers.start();
     holds.start();
@@ -114,7 +120,14 @@ final class Simulation {
         oracle.at(Long.MAX_VALUE).links().stream()
             .map(Simulation::untagged)
             .collect(Collectors.toSet());
+    Set<String> names =
+        survivors.stream()
+            .flatMap(link -> Stream.of(link.src(), link.dst()))
+            .collect(Collectors.toSet());
     for (Host host : fleet.hosts()) {
+      assertThat(IndexFiles.namesUnder(host.disk().data()))
+          .as("the names in the index of node %d", host.id())
+          .allMatch(name -> names.contains(name) || name.startsWith("lone:"));
       for (Link link : host.disk().linksInSegments()) {
         assertThat(Sensors.isAnonymous(link) || survivors.contains(untagged(link)))
             .as("node %d may keep %s", host.id(), link)
@@ -248,7 +261,8 @@ final class Simulation {
   }
 
   private void demandEveryKindOfAnswer(Freshness freshness) {
-    for (Analysts.Question question : analysts.questions()) {
+    for (Analysts.Question question :
+        Iterables.concat(analysts.questions(), investigators.questions(true))) {
       demand(
           "an answer with " + freshness,
           met ->

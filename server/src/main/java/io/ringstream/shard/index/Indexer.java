@@ -1,0 +1,197 @@
+package io.ringstream.shard.index;
+
+import io.ringstream.net.Loop;
+import io.ringstream.store.LinkStore;
+import io.ringstream.store.MissingLinks;
+import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica's index complete and compact, a short step at a time. Every replica indexes its
+ * own links, so the loss of a node leaves two indexes that are ready.
+ */
+public final class Indexer {
+  private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
+
+  private static final long IDLE_MILLIS = 500;
+  private static final long RETRY_MILLIS = 5_000;
+  private static final int READ_LINKS = 8192;
+
+  /** Room that the index leaves on the disk, so that it never takes the log's last bytes. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  private final Loop loop;
+  private final LinkStore store;
+  private final LinkIndex index;
+  private final Settings settings;
+
+  private @Nullable RunMerge merge;
+  private long tailSinceMillis;
+
+  /**
+   * When new links are indexed, and how.
+   *
+   * @param seed a secret for hashing names
+   * @param builderBytes the heap that building one run may take
+   * @param tailLinks the newest links wait until there are so many, which readers scan meanwhile
+   * @param tailMillis or until they have waited so long
+   */
+  public record Settings(long seed, long builderBytes, long tailLinks, long tailMillis) {
+    public static Settings of(long seed, long builderBytes) {
+      // A tiny budget is a test's, whose few links must reach every part of the index.
+      return new Settings(
+          seed, builderBytes, builderBytes / 512, builderBytes < 1 << 20 ? 500 : 15_000);
+    }
+  }
+
+  /** Works on {@code loop} until the index is closed. */
+  public Indexer(Loop loop, LinkStore store, LinkIndex index, Settings settings) {
+    this.loop = loop;
+    this.store = store;
+    this.index = index;
+    this.settings = settings;
+    tailSinceMillis = loop.nowMillis();
+    loop.execute(this::step);
+  }
+
+  private void step() {
+    long pauseMillis = 0;
+    try {
+      if (index.isClosed()) {
+        endMerge();
+        return;
+      }
+      // A purge waits for an obsolete draft, so it must go even if building fails.
+      if (merge != null && merge.isObsolete()) {
+        endMerge();
+      }
+      boolean built = build();
+      boolean merged = merge(built);
+      pauseMillis = built || merged ? 0 : IDLE_MILLIS;
+    } catch (LinkIndex.Superseded | MissingLinks _) {
+      pauseMillis = IDLE_MILLIS;
+    } catch (IOException failure) {
+      if (!index.isClosed()) {
+        LOG.warn("The index falls behind, and will try again: {}", failure.toString());
+      }
+      pauseMillis = RETRY_MILLIS;
+    }
+    loop.after(pauseMillis, this::step);
+  }
+
+  /** Builds one run within one step, so that the node's replicas never hold two builders. */
+  private boolean build() throws IOException {
+    int purgedThrough = index.purgedThrough();
+    Span span = nextSpan().orElse(null);
+    if (span == null) {
+      return false;
+    }
+    requireDisk(settings.builderBytes());
+    var builder = new RunBuilder(settings.seed(), index.nextSerial(), span.from(), purgedThrough);
+    for (long at = span.from(); at < span.to() && !isFull(builder); ) {
+      for (StoredChunk chunk : store.read(new Span(at, span.to()), READ_LINKS)) {
+        if (!isFull(builder)) {
+          builder.add(chunk, span.to());
+        }
+      }
+      at = builder.run().span().to();
+    }
+    RunWriter writer = index.create(builder.run());
+    try {
+      builder.writeTo(writer);
+      index.publish(writer);
+    } finally {
+      index.abandon(writer);
+    }
+    return true;
+  }
+
+  private boolean isFull(RunBuilder builder) {
+    return builder.run().span().length() > 0 && builder.heapBytes() >= settings.builderBytes();
+  }
+
+  /** What readers must scan comes first, and then what only obsolete runs cover. */
+  private Optional<Span> nextSpan() {
+    long end = store.end();
+    List<Run> runs = index.runs();
+    long indexedEnd =
+        Math.min(end, runs.stream().mapToLong(run -> run.span().to()).max().orElse(0));
+    var wanted = new ArrayList<Span>();
+    if (indexedEnd == end) {
+      tailSinceMillis = loop.nowMillis();
+    } else if (end - indexedEnd >= settings.tailLinks()
+        || loop.nowMillis() - tailSinceMillis >= settings.tailMillis()) {
+      tailSinceMillis = loop.nowMillis();
+      wanted.add(new Span(indexedEnd, end));
+    }
+    wanted.addAll(LinkIndex.holes(runs, indexedEnd));
+    wanted.addAll(LinkIndex.holes(current(runs), indexedEnd));
+    List<Span> gaps = store.gaps();
+    return wanted.stream().flatMap(span -> firstStoredPart(span, gaps).stream()).findFirst();
+  }
+
+  private static Optional<Span> firstStoredPart(Span span, List<Span> gaps) {
+    long from = span.from();
+    long to = span.to();
+    for (Span gap : gaps) {
+      if (gap.contains(from)) {
+        from = gap.to();
+      } else if (gap.from() > from) {
+        to = Math.min(to, gap.from());
+      }
+    }
+    return from < to
+        ? Optional.of(new Span(from, Math.min(to, from + MergePolicy.MAX_POSITIONS)))
+        : Optional.empty();
+  }
+
+  /** While there is a backlog, runs are merged as widely as possible, which is less work in all. */
+  private boolean merge(boolean justBuilt) throws IOException {
+    if (merge == null) {
+      List<Run> inputs = MergePolicy.next(current(index.runs()), store.closedEnd());
+      if (inputs.isEmpty() || (justBuilt && inputs.size() < MergePolicy.MAX_INPUTS)) {
+        return false;
+      }
+      long bytes = 0;
+      for (Run input : inputs) {
+        bytes += index.fileBytes(input);
+      }
+      requireDisk(bytes);
+      merge = new RunMerge(index, inputs);
+    }
+    boolean ended = true;
+    try {
+      ended = merge.step();
+    } finally {
+      if (ended) {
+        endMerge();
+      }
+    }
+    return true;
+  }
+
+  private void endMerge() throws IOException {
+    RunMerge ended = merge;
+    merge = null;
+    if (ended != null) {
+      ended.close();
+    }
+  }
+
+  private List<Run> current(List<Run> runs) {
+    return runs.stream().filter(run -> !index.isObsolete(run)).toList();
+  }
+
+  private void requireDisk(long bytes) throws IOException {
+    if (index.usableDiskBytes() < bytes + RESERVE_BYTES) {
+      throw new IOException("the disk is nearly full");
+    }
+  }
+}

@@ -1,0 +1,316 @@
+package io.ringstream.shard.index;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.Durably;
+import io.ringstream.store.Span;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The runs of one shard replica. The directory's listing is the only manifest. Runs may overlap,
+ * after a crash or during a purge, and any run that covers a position is right about it.
+ *
+ * <p>A purge makes runs <em>obsolete</em>. They go on serving readers until the {@link Indexer} has
+ * indexed their spans again from the purged segments.
+ */
+public final class LinkIndex implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkIndex.class);
+
+  private final Path directory;
+  private final Set<Run> drafts = new HashSet<>();
+  private volatile List<Run> runs = List.of();
+  private volatile Purge purge;
+  private long lastSerial;
+  private volatile boolean closed;
+
+  /** The segments are purged {@code through} that order, and all runs {@code doneThrough} that. */
+  private record Purge(int doneThrough, int through, Predicate<Run> mayHoldDropped) {}
+
+  /** Where to look for the links in a span: in that run, or else in every chunk. */
+  public record Source(Span span, @Nullable Run run) {}
+
+  /** What to do with a run's entries. */
+  public interface Reading {
+    void from(RunCursor cursor) throws IOException;
+  }
+
+  /**
+   * Opens or creates an index, reading only the runs' footers.
+   *
+   * @param end where the replica's links end; runs that reach beyond it are deleted
+   * @param purgedThrough the last purge that the replica has completed
+   */
+  public LinkIndex(Path directory, long end, int purgedThrough) {
+    this.directory = directory;
+    purge = new Purge(purgedThrough, purgedThrough, _ -> false);
+    Durably.createDirectories(directory);
+    // A merged run's name must be durable before its inputs are deleted.
+    Durably.syncDirectory(directory);
+    var found = new ArrayList<Run>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.sorted().toList()) {
+        Run run = describe(file);
+        if (run == null || run.span().to() > end) {
+          Files.delete(file);
+        } else {
+          found.add(run);
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot open " + directory, failure);
+    }
+    found.sort(Comparator.comparingLong(Run::serial));
+    found.forEach(this::add);
+    lastSerial = found.isEmpty() ? 0 : found.getLast().serial();
+    Durably.syncDirectory(directory);
+  }
+
+  // For readers.
+
+  /** The source for the positions from {@code position} on, as far as one source reaches. */
+  public Source sourceAt(long position) {
+    Run best = null;
+    long nextStart = Long.MAX_VALUE;
+    for (Run run : runs) {
+      if (run.span().from() > position) {
+        nextStart = run.span().from();
+        break;
+      }
+      if (run.span().contains(position) && (best == null || run.span().to() > best.span().to())) {
+        best = run;
+      }
+    }
+    return new Source(new Span(position, best == null ? nextStart : best.span().to()), best);
+  }
+
+  /** Reads a run. False if it has been replaced or is damaged: then ask for another source. */
+  public boolean read(Run run, Reading reading) {
+    try (RunFile file = open(run)) {
+      reading.from(new RunCursor(file));
+      return true;
+    } catch (IOException failure) {
+      discard(run, failure);
+      return false;
+    }
+  }
+
+  /** How many of the positions before {@code end} are in no run. */
+  public long unindexed(long end) {
+    return holes(runs, end).stream().mapToLong(Span::length).sum();
+  }
+
+  // For the replica's maintenance.
+
+  /**
+   * Declares that the segments are purged through that order, and returns how many positions are
+   * still in obsolete runs. Once it has returned 0, no file here holds a dropped name.
+   */
+  public synchronized long purge(int through, Predicate<Run> mayHoldDropped) {
+    if (through > purge.through()) {
+      Predicate<Run> earlier = purge.mayHoldDropped();
+      purge = new Purge(purge.doneThrough(), through, earlier.or(mayHoldDropped));
+    }
+    long left =
+        Stream.concat(runs.stream(), drafts.stream())
+            .filter(this::isObsolete)
+            .mapToLong(run -> run.span().length())
+            .sum();
+    if (left == 0 && !closed) {
+      Durably.syncDirectory(directory);
+      purge = new Purge(purge.through(), purge.through(), _ -> false);
+    }
+    return left;
+  }
+
+  /** Deletes the obsolete runs without waiting for their replacements. */
+  public synchronized void deleteObsolete() {
+    runs.stream().filter(this::isObsolete).forEach(this::remove);
+  }
+
+  /** No file is created or deleted after this, so the directory may be. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    runs = List.of();
+  }
+
+  // For the indexer.
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** In the order of their first positions. */
+  List<Run> runs() {
+    return runs;
+  }
+
+  boolean isObsolete(Run run) {
+    Purge now = purge;
+    return Math.max(run.purgedThrough(), now.doneThrough()) < now.through()
+        && now.mayHoldDropped().test(run);
+  }
+
+  /** What the segments are purged through. Ask before reading from them. */
+  int purgedThrough() {
+    return purge.through();
+  }
+
+  /** The last order through which a listed run is known to be purged. */
+  synchronized int purgedThrough(Run run) {
+    return isObsolete(run) || !runs.contains(run)
+        ? run.purgedThrough()
+        : Math.max(run.purgedThrough(), purge.through());
+  }
+
+  synchronized long nextSerial() {
+    return ++lastSerial;
+  }
+
+  /** The spans before {@code end} that none of those runs covers. */
+  static List<Span> holes(List<Run> runs, long end) {
+    var holes = new ArrayList<Span>();
+    long covered = 0;
+    for (Run run : runs) {
+      if (covered < Math.min(end, run.span().from())) {
+        holes.add(new Span(covered, Math.min(end, run.span().from())));
+      }
+      covered = Math.max(covered, run.span().to());
+    }
+    if (covered < end) {
+      holes.add(new Span(covered, end));
+    }
+    return holes;
+  }
+
+  RunFile open(Run run) throws IOException {
+    RunFile file = RunFile.open(fileOf(run));
+    if (!file.run().equals(run)) {
+      file.close();
+      throw new DamagedFile(fileOf(run), "another run has taken its place");
+    }
+    return file;
+  }
+
+  /** Starts a run's file, which must end in {@link #abandon} even if it has been published. */
+  synchronized RunWriter create(Run run) throws IOException {
+    if (closed || run.purgedThrough() < purge.through()) {
+      throw new Superseded();
+    }
+    var writer = new RunWriter(run, FileChannel.open(draftOf(run), CREATE_NEW, WRITE));
+    drafts.add(run);
+    return writer;
+  }
+
+  /** Finishes a run, and deletes the runs that it makes redundant. */
+  void publish(RunWriter writer) throws IOException {
+    writer.finish();
+    synchronized (this) {
+      if (closed) {
+        throw new Superseded();
+      }
+      Files.move(draftOf(writer.run()), fileOf(writer.run()), ATOMIC_MOVE);
+      drafts.remove(writer.run());
+      Durably.syncDirectory(directory);
+      add(writer.run());
+    }
+  }
+
+  synchronized void abandon(RunWriter writer) throws IOException {
+    writer.close();
+    if (!closed && drafts.contains(writer.run())) {
+      delete(draftOf(writer.run()));
+      drafts.remove(writer.run());
+    }
+  }
+
+  /** Deletes a run that could not be read, unless it has been replaced meanwhile. */
+  synchronized void discard(Run run, IOException why) {
+    if (runs.contains(run)) {
+      LOG.warn("{} of the index is built again: {}", run.span(), why.getMessage());
+      remove(run);
+    }
+  }
+
+  long usableDiskBytes() throws IOException {
+    return Files.getFileStore(directory).getUsableSpace();
+  }
+
+  long fileBytes(Run run) throws IOException {
+    return Files.size(fileOf(run));
+  }
+
+  /** The index was closed or purged while a run was being built for it. */
+  static final class Superseded extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private void add(Run added) {
+    List<Run> earlier = runs;
+    runs =
+        Stream.concat(earlier.stream(), Stream.of(added))
+            .sorted(Comparator.comparingLong(run -> run.span().from()))
+            .toList();
+    List<Span> toIndex =
+        holes(runs.stream().filter(run -> !isObsolete(run)).toList(), Long.MAX_VALUE);
+    for (Run run : earlier) {
+      boolean redundant =
+          isObsolete(run)
+              ? toIndex.stream().noneMatch(run.span()::overlaps)
+              : added.span().covers(run.span()) && !isObsolete(added);
+      if (redundant) {
+        remove(run);
+      }
+    }
+  }
+
+  private void remove(Run run) {
+    runs = runs.stream().filter(other -> !other.equals(run)).toList();
+    delete(fileOf(run));
+  }
+
+  private @Nullable Run describe(Path file) throws IOException {
+    if (!RunFile.isRun(file)) {
+      return null;
+    }
+    try (RunFile opened = RunFile.open(file)) {
+      return fileOf(opened.run()).equals(file) ? opened.run() : null;
+    } catch (DamagedFile damage) {
+      LOG.warn("{}. That part of the index is built again.", damage.getMessage());
+      return null;
+    }
+  }
+
+  private Path fileOf(Run run) {
+    return directory.resolve(run.span().from() + "-" + run.serial() + RunFile.SUFFIX);
+  }
+
+  private Path draftOf(Run run) {
+    return directory.resolve(run.serial() + Durably.TEMPORARY_SUFFIX);
+  }
+
+  private static void delete(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot delete " + file, failure);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.ringstream.shard.index;
+
+import java.util.List;
+
+/** Decides which runs to merge next. Touches nothing. */
+final class MergePolicy {
+  static final int MAX_INPUTS = 32;
+
+  /** A merged run is at least this many times as long as any input, so a link is merged rarely. */
+  private static final int GROWTH = 7;
+
+  /** About 1.5 GB. It bounds the disk that a merge needs, and a reader's set of buckets. */
+  static final long MAX_POSITIONS = 1L << 28;
+
+  /**
+   * A restart deletes every run that reaches beyond the closed segments, because the log may
+   * replace those links. So only runs that are quick to build again may do so.
+   */
+  private static final long MAX_UNSYNCED_POSITIONS = 1L << 21;
+
+  private MergePolicy() {}
+
+  /**
+   * The oldest and then the longest series of adjacent runs that is worth merging, or none.
+   *
+   * @param runs in the order of their first positions
+   * @param closedEnd where the replica's closed segments end
+   */
+  static List<Run> next(List<Run> runs, long closedEnd) {
+    for (int first = 0; first < runs.size(); first++) {
+      int best = first;
+      long from = runs.get(first).span().from();
+      long to = from;
+      long longest = 0;
+      for (int last = first; last < Math.min(runs.size(), first + MAX_INPUTS); last++) {
+        Run run = runs.get(last);
+        long limit = run.span().to() > closedEnd ? MAX_UNSYNCED_POSITIONS : MAX_POSITIONS;
+        if (run.span().from() != to || run.span().to() - from > limit) {
+          break;
+        }
+        to = run.span().to();
+        longest = Math.max(longest, run.span().length());
+        if (to - from >= GROWTH * longest) {
+          best = last;
+        }
+      }
+      if (best > first) {
+        return List.copyOf(runs.subList(first, best + 1));
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,45 @@
+package io.ringstream.shard.query;
+
+import io.ringstream.predicate.LinkPredicate;
+import io.ringstream.predicate.Verdict;
+import io.ringstream.shard.SnapshotReader;
+import io.ringstream.shard.SnapshotReader.Rows;
+import io.ringstream.shard.index.NameTable;
+import io.ringstream.shard.query.ScanMessages.Scope;
+import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The links in a request's scope, on this replica. */
+record LinkSource(SnapshotReader reader, Scope scope, @Nullable LinkPredicate where) {
+  static LinkSource open(SnapshotReader.Factory readers, Scope scope) {
+    return new LinkSource(
+        readers.open(scope.shard(), scope.watermark(), scope.planVersion()),
+        scope,
+        scope.where() == null ? null : LinkPredicate.of(scope.where()));
+  }
+
+  NameTable table(List<String> names) {
+    return NameTable.of(reader.seed(), names);
+  }
+
+  /** False if the filter rules out every link with a time in that range. */
+  boolean mayMatch(long earliestMillis, long latestMillis) {
+    return earliestMillis <= latestMillis
+        && (where == null || where.over(earliestMillis, latestMillis) != Verdict.NONE);
+  }
+
+  /** The links of a chunk that are in the span and the scope, or null if it plainly has none. */
+  @Nullable Rows rows(StoredChunk stored, Span span) {
+    if (stored.links() == 0
+        || !mayMatch(stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
+      return null;
+    }
+    Rows rows = reader.rows(stored, span, scope.muted());
+    if (where != null) {
+      rows.rows().and(where.matches(rows.chunk()));
+    }
+    return rows;
+  }
+}

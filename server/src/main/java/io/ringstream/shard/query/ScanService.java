@@ -1,0 +1,95 @@
+package io.ringstream.shard.query;
+
+import io.ringstream.net.Endpoint;
+import io.ringstream.net.Loop;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.shard.SnapshotReader;
+import io.ringstream.shard.query.ScanMessages.CountNeighbors;
+import io.ringstream.shard.query.ScanMessages.Expand;
+import io.ringstream.shard.query.ScanMessages.FindHubs;
+import io.ringstream.shard.query.ScanMessages.FindLinks;
+import io.ringstream.shard.query.ScanMessages.FindNames;
+import io.ringstream.shard.query.ScanMessages.MeasureHubs;
+import io.ringstream.shard.query.ScanMessages.Scan;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+
+/** Serves the {@link ScanMessages} for this node's replicas. Requests take turns, step by step. */
+public final class ScanService {
+  /** What any request needs for buffers, chunks and sets of buckets. */
+  private static final int REQUEST_BYTES = 256 * 1024;
+
+  private final Endpoint endpoint;
+  private final Loop loop;
+  private final SnapshotReader.Factory readers;
+
+  /**
+   * In bytes. It is taken on the network's thread, so that requests cannot pile up in the loop's
+   * queue either. A request that finds none is declined, and goes to another replica.
+   */
+  private final Semaphore memory;
+
+  /** A quarter of {@code bytes} keeps the counts of busy entities' neighbours. */
+  public ScanService(Endpoint endpoint, SnapshotReader.Factory readers, long bytes) {
+    memory = new Semaphore(Math.toIntExact(bytes - bytes / 4));
+    this.endpoint = endpoint;
+    this.loop = endpoint.loop();
+    this.readers = readers;
+    serve(FindLinks.class, FindLinksTask::new);
+    serve(Expand.class, ExpandTask::new);
+    serve(CountNeighbors.class, new NeighborCounts(bytes / 4)::task);
+    serve(FindNames.class, FindNamesTask::new);
+    serve(FindHubs.class, FindHubsTask::new);
+    serve(MeasureHubs.class, MeasureHubsTask::new);
+  }
+
+  private <R, Q extends Scan<R>> void serve(
+      Class<Q> type, BiFunction<LinkSource, Q, ScanTask<R>> newTask) {
+    endpoint
+        .peers()
+        .serve(
+            type,
+            request -> {
+              int bytes =
+                  Math.toIntExact(
+                      REQUEST_BYTES + request.nameBytes() + request.budget().replyBytes());
+              if (!memory.tryAcquire(bytes)) {
+                return CompletableFuture.failedFuture(
+                    PeerFailure.declined("this node is reading for too many questions"));
+              }
+              long untilMillis = loop.nowMillis() + request.budget().millis();
+              return loop.submitReadOnly(
+                      () -> {
+                        LinkSource source = LinkSource.open(readers, request.scope());
+                        var reply = new CompletableFuture<R>();
+                        run(source, newTask.apply(source, request), untilMillis, reply);
+                        return reply;
+                      })
+                  .whenComplete((_, _) -> memory.release(bytes));
+            });
+  }
+
+  /** It takes at least one step, so that a caller who asks again always makes progress. */
+  private <R> void run(
+      LinkSource source, ScanTask<R> task, long untilMillis, CompletableFuture<R> reply) {
+    try {
+      if (!task.isDone()) {
+        task.step();
+      }
+      if (task.isDone() || loop.nowMillis() >= untilMillis) {
+        source.reader().requireNoLaterCut();
+        reply.complete(task.result());
+      } else {
+        loop.execute(() -> run(source, task, untilMillis, reply));
+      }
+    } catch (UncheckedIOException diskFailed) {
+      throw diskFailed;
+    } catch (RuntimeException failure) {
+      // As in Loop.submitReadOnly, a question that meets a bug must not stop one node after
+      // another.
+      reply.completeExceptionally(failure);
+    }
+  }
+}
