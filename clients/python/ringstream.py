@@ -176,6 +176,42 @@ class Client:
         """Ends a hold. Cuts that were ordered before still spare its links."""
         self._call("DELETE", "/v1/holds/" + urllib.parse.quote(id, safe=""))
 
+    def watch(self, id, a, b=None, *, webhook=None, authorization=None):
+        """Sets a watch, which alerts once for each name in `a` that is connected to one in `b`.
+
+        Without `b`, it alerts for each name that is an entity. The same call again changes nothing.
+        """
+        lists = {"a": _names(a), "b": None if b is None else _names(b)}
+        body = _encode({**lists, "webhook": webhook, "authorization": authorization})
+        return self._call("PUT", "/v1/watches/" + urllib.parse.quote(id, safe=""), body=body)
+
+    def watches(self):
+        return self._call("GET", "/v1/watches")["watches"]
+
+    def unwatch(self, id):
+        self._call("DELETE", "/v1/watches/" + urllib.parse.quote(id, safe=""))
+
+    def alerts(self, after=0, *, follow=False):
+        """Yields each alert after that number, in order.
+
+        With `follow`, it then waits for new ones for ever, through outages too.
+        """
+        while True:
+            try:
+                page = self._call("GET", "/v1/alerts", {"after": after, "limit": 1000})["alerts"]
+            except Refusal as refusal:
+                if not (follow and refusal.is_temporary):
+                    raise
+                page = []
+            for alert in page:
+                self._see(alert["watermark"])
+                after = alert["number"]
+                yield alert
+            if not page and not follow:
+                return
+            if not page:
+                time.sleep(_POLL_SECONDS)
+
     def _become_producer(self):
         """Once in each process: a forked one's batches must not pass for its parent's retries."""
         self._process = os.getpid()
@@ -184,9 +220,12 @@ class Client:
 
     def _call(self, method, path, query=None, body=None, headers=None):
         reply = self._nodes.call(method, path + _query_string(query or {}), body, headers)
-        with self._seeing:
-            self.watermark = max(self.watermark, reply.get("watermark") or reply.get("scope", 0))
+        self._see(reply.get("watermark") or reply.get("scope", 0))
         return reply
+
+    def _see(self, watermark):
+        with self._seeing:
+            self.watermark = max(self.watermark, watermark)
 
 
 class _Nodes:
@@ -248,6 +287,10 @@ class _Nodes:
         if url.scheme == "http":
             return http.client.HTTPConnection(url.netloc, timeout=_REPLY_SECONDS)
         return http.client.HTTPSConnection(url.netloc, timeout=_REPLY_SECONDS, context=self._tls)
+
+
+def _names(names):
+    return [names] if isinstance(names, str) else list(names)
 
 
 def _batches(links):

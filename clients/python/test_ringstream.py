@@ -82,6 +82,19 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual((receipt["links"], receipt["skipped"]), (1, {"unreadable": 1}))
 
+    def test_a_watch_alerts_when_its_names_become_connected(self):
+        watch, vault = "w" + secrets.token_hex(4), self.hub + "vault"
+        self.assertEqual(self.client.watch(watch, [self.hub], vault)["watch"]["targets"], 1)
+
+        Client().send([(self.hub, vault)])
+
+        alert = next(each for each in self.client.alerts(follow=True) if each["watch"] == watch)
+        self.assertEqual((alert["a"], alert["b"]), (self.hub, vault))
+        self.assertGreaterEqual(self.client.watermark, alert["watermark"])
+        self.assertEqual(list(self.client.alerts(alert["number"])), [])
+        self.client.unwatch(watch)
+        self.assertNotIn(watch, [each["id"] for each in self.client.watches()])
+
     def test_a_cut_drops_what_its_dry_run_said(self):
         self.client.send([(self.hub, self.hub)] * 3, tags=[self.hub])
         drop = f'"{self.hub}" in tags'

@@ -35,6 +35,8 @@ import io.ringstream.cli.upkeep.BackupCommand;
 import io.ringstream.cli.upkeep.CheckCommand;
 import io.ringstream.cli.upkeep.NodesCommand;
 import io.ringstream.cli.upkeep.RestoreCommand;
+import io.ringstream.cli.watch.AlertsCommand;
+import io.ringstream.cli.watch.WatchCommand;
 import io.ringstream.config.StartFailure;
 import io.ringstream.config.Units;
 import io.ringstream.disk.NewerFormat;
@@ -80,6 +82,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       HubsCommand.class,
       ExportCommand.class,
       ConsoleCommand.class,
+      WatchCommand.class,
+      AlertsCommand.class,
       CutCommand.class,
       MuteCommand.class,
       TagCommand.class,

@@ -3,6 +3,7 @@ package io.ringstream.client;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Order;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Watch;
 import java.time.Duration;
 import java.util.Map;
 
@@ -29,6 +30,12 @@ public final class Backups {
             .query("watermark", backup.watermark())
             .query("plan_version", backup.planVersion());
     return transport.call(request, Backup.Page.class, patience);
+  }
+
+  /** A watch as it was set, with its webhook's secrets. Setting it again restores it. */
+  public Watch.Definition watch(String id) {
+    return transport.call(
+        new Request("GET", "/v1/backup/watches", id), Watch.Definition.class, patience);
   }
 
   /** Saves a page's links once, as a producer of that name would. */

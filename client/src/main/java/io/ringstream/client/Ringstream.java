@@ -331,6 +331,10 @@ public final class Ringstream implements AutoCloseable {
     return call(get("/v1/audit").query("after", after), AuditPage.class).entries();
   }
 
+  public Watches watches() {
+    return new Watches(transport, patience);
+  }
+
   public Tokens tokens() {
     return new Tokens(transport, patience);
   }

@@ -2,6 +2,7 @@ package io.ringstream.watch;
 
 import com.github.luben.zstd.Zstd;
 import io.ringstream.api.Alert;
+import io.ringstream.net.Stored;
 import io.ringstream.net.Wire;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   public record Block(int plainBytes, byte[] compressed) {}
 
   /** Like values side by side compress best. No name is empty, so "" stands for no {@code b}. */
+  @Stored
   private record Columns(String[] watch, String[] a, String[] b, long[] watermark, long[] millis) {}
 
   public long newest() {
@@ -91,7 +93,7 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   private List<Alert> unpack(int index) {
     Block block = blocks.get(index);
     Columns all =
-        Wire.decode(Zstd.decompress(block.compressed(), block.plainBytes()), Columns.class);
+        Wire.decodeStored(Zstd.decompress(block.compressed(), block.plainBytes()), Columns.class);
     long first = oldest + (long) index * BLOCK_ALERTS;
     return IntStream.range(0, BLOCK_ALERTS)
         .mapToObj(

@@ -53,7 +53,7 @@ public record WatchState(
   private WatchState put(WatchChange.Put put) {
     var bytes = new ByteArrayOutputStream(upload.stream().mapToInt(part -> part.length).sum());
     upload.forEach(bytes::writeBytes);
-    WatchLists lists = Wire.decode(bytes.toByteArray(), WatchLists.class);
+    WatchLists lists = Wire.decodeStored(bytes.toByteArray(), WatchLists.class);
     StoredWatch old = watches.get(put.id());
     var all = new TreeMap<>(watches);
     all.put(

@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copy the stored links, the mutes and the holds, as they stand at one watermark, into a new folder.",
+      "Watches are copied too, with the secrets of their webhooks.",
       "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
     })
 public final class BackupCommand implements Callable<Integer> {
@@ -68,10 +69,11 @@ public final class BackupCommand implements Callable<Integer> {
     try {
       Backup point = cluster.backups().begin();
       Answer.Summary summary = summaryAt(point.watermark());
+      folder.write(WatchBackup.of(cluster));
       List<Integer> pages =
           Lanes.overShards(
               point.ends().size(), shard -> copy(cluster, point, shard, folder, terminal));
-      var contents = new Contents(id, point, pages, links.get(), summary);
+      var contents = new Contents(id, point, pages, links.get(), summary, true);
       folder.finish(contents);
       return contents;
     } catch (RuntimeException | InterruptedException failure) {

@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shard-N/00000000.page …     a few megabytes of links, and whose page it is
+ * watches                     with their secrets, if the contents say that there is such a file
  * contents                    written last: without it, there is no backup
  * </pre>
  */
 record BackupFolder(Path path) {
   private static final int CONTENTS_MAGIC = 0x52534243; // RSBC
+  private static final int WATCHES_MAGIC = 0x52534257; // RSBW
   private static final int PAGE_MAGIC = 0x52534250; // RSBP
 
   /**
@@ -35,10 +37,16 @@ record BackupFolder(Path path) {
    *
    * @param pages how many each shard has
    * @param summary at the same watermark, which only a cluster at rest can give
+   * @param hasWatches false in a backup of version 0.1
    */
   @Stored
   record Contents(
-      String id, Backup point, List<Integer> pages, long links, Answer.@Nullable Summary summary) {}
+      String id,
+      Backup point,
+      List<Integer> pages,
+      long links,
+      Answer.@Nullable Summary summary,
+      boolean hasWatches) {}
 
   /** A page's name, which is also inside it, so that no page can stand in for another. */
   record Slot(String backup, int shard, int index) {}
@@ -61,6 +69,16 @@ record BackupFolder(Path path) {
   void write(Slot slot, byte[] data) {
     Durably.createDirectories(folder(slot));
     CheckedFile.write(file(slot), PAGE_MAGIC, Wire.encode(new Page(slot, data)));
+  }
+
+  void write(WatchBackup watches) {
+    CheckedFile.write(path.resolve("watches"), WATCHES_MAGIC, Wire.encode(watches));
+  }
+
+  WatchBackup watches(Contents contents) {
+    return contents.hasWatches()
+        ? Wire.decodeStored(read(path.resolve("watches"), WATCHES_MAGIC), WatchBackup.class)
+        : WatchBackup.EMPTY;
   }
 
   void finish(Contents contents) {

@@ -44,10 +44,16 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Only verify the backup's files. It needs no cluster.")
   private boolean check;
 
+  @Option(
+      names = "--without-webhooks",
+      description = "For a trial: restore the watches so that they post their alerts nowhere.")
+  private boolean withoutWebhooks;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Terminal terminal = remote.terminal();
     Contents contents = new BackupFolder(from).contents();
+    WatchBackup watches = new BackupFolder(from).watches(contents);
     forEachPage(contents, "Verified", terminal, (_, _) -> {});
     if (check) {
       String sentence = "The backup is sound: " + Spelling.count(contents.links(), "link") + ".";
@@ -64,6 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
       // without.
       contents.point().mutes().forEach(mute -> restore(cluster, mute));
       forEachPage(contents, "Restored", terminal, (slot, data) -> restore(cluster, slot, data));
+      watches.restore(cluster, !withoutWebhooks);
       return compare(contents, cluster.summary(), terminal);
     }
   }

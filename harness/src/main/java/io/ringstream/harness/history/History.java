@@ -11,12 +11,12 @@ public record History(
     List<Asking> askings,
     List<Ordering> orderings,
     List<Probe> probes,
-    List<HoldChange> holdChanges) {
+    List<HoldChange> holdChanges, Alerting alerting) {
 
-  /** A run without holds. */
+  /** A run without holds or watches. */
   public History(
       List<Sending> sendings, List<Asking> askings, List<Ordering> orderings, List<Probe> probes) {
-    this(sendings, askings, orderings, probes, List.of());
+    this(sendings, askings, orderings, probes, List.of(), Alerting.NONE);
   }
 
   /**
@@ -50,7 +50,7 @@ public record History(
   /** With the batches that other generators sent. */
   public History plus(Stream<Sending> others) {
     List<Sending> all = Stream.concat(sendings.stream(), others).toList();
-    return new History(all, askings, orderings, probes, holdChanges);
+    return new History(all, askings, orderings, probes, holdChanges, alerting);
   }
 
   public Stream<Exchange> exchanges() {

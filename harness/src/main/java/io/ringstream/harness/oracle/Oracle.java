@@ -20,6 +20,7 @@ public final class Oracle {
   private final Sightings seen = new Sightings();
   private final Acks acks;
   private final Orders orders;
+  private final Alerts alerts;
   private final List<Claim> claims;
 
   private Oracle(Workload workload, History history) {
@@ -28,6 +29,7 @@ public final class Oracle {
     this.orders =
         new Orders(
             history.orderings(), new HoldTimeline(history.holdChanges(), verdict), seen, verdict);
+    this.alerts = new Alerts(workload, history.alerting(), seen, verdict);
     this.claims =
         history.askings().stream()
             .flatMap(asking -> Claim.of(asking, new Replies(verdict)).stream())
@@ -69,7 +71,13 @@ public final class Oracle {
     }
     List<Effect> effects = orders.effects();
     var graph = new Graph(workload, acks, effects, evidence);
-    claims.forEach(new Examiner(workload, graph, verdict)::examine);
+    var examiner = new Examiner(workload, graph, verdict);
+    alerts.prepare(orders);
+    for (Claim claim : claims) {
+      alerts.checkThrough(claim.watermark(), graph);
+      examiner.examine(claim);
+    }
+    alerts.checkThrough(Long.MAX_VALUE, graph);
     graph.advanceTo(Long.MAX_VALUE);
     for (Effect effect : effects) {
       long truth = graph.droppedBy(effect);

@@ -57,6 +57,11 @@ final class Orders {
     return cutsSeenDone;
   }
 
+  /** When the order was first sent. */
+  long placedNanos(Instruction instruction) {
+    return placedNanos.getOrDefault(instruction, Long.MIN_VALUE);
+  }
+
   /** The orders that were done, by scope. */
   List<Effect> effects() {
     return outcomes.entrySet().stream()

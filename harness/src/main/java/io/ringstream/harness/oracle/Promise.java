@@ -34,6 +34,14 @@ public enum Promise {
   GROUP_IDS,
   /** Pages are full, of one watermark, and list each member once. */
   MEMBERS_ARE_COMPLETE,
+  /** An alert names what its watch does, and is true at its watermark. */
+  ALERTS_ARE_TRUE,
+  /** Alerts are numbered from 1 without gaps, and one that has been seen never changes or goes. */
+  ALERTS_KEEP_THEIR_NUMBERS,
+  /** A name that matches at the scope of a cut or mute, or at the end, has alerted. */
+  ALERTS_ARE_NOT_LOST,
+  /** A name alerts again only after an order has ended its match. */
+  ALERTS_ARE_NOT_REPEATED,
   /** A path is stored links of the graph, in order, and visits no entity twice. */
   PATHS_ARE_REAL
 }

@@ -3,6 +3,7 @@ package io.ringstream.harness.recorder;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
 import io.ringstream.api.Status;
+import io.ringstream.api.Watch;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Asking;
 import io.ringstream.harness.history.History.Sending;
@@ -46,6 +47,7 @@ public final class Recorder implements AutoCloseable {
   private final Sensors sensors;
   private final Analysts analysts;
   private final Operators operators;
+  private final Watchers watchers;
 
   public Recorder(Client cluster, Workload workload) {
     this(cluster, workload, Habits.OF_TESTS);
@@ -58,6 +60,7 @@ public final class Recorder implements AutoCloseable {
     this.analysts = new Analysts(workload, wire);
     this.sensors = new Sensors(workload, habits, wire, analysts::probe);
     this.operators = new Operators(wire);
+    this.watchers = new Watchers(wire);
     if (habits.wary()) {
       wire.lookout().start();
     }
@@ -72,6 +75,11 @@ public final class Recorder implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       analysts.hire(kinds, sensors::started);
     }
+  }
+
+  /** Returns once the watch is accepted. Its alerts are read until the run ends. */
+  public void watch(String id, Watch.Definition watch) {
+    watchers.set(id, watch);
   }
 
   /** Waits for the batches so far, starts on those up to that share of all, and returns. */
@@ -182,6 +190,7 @@ public final class Recorder implements AutoCloseable {
     operators.awaitAll();
     analysts.awaitProbes();
     audit(Freshness.FRESH);
+    watchers.audit();
     return stop();
   }
 
@@ -194,13 +203,15 @@ public final class Recorder implements AutoCloseable {
         analysts.askings(),
         operators.orderings(),
         analysts.probes(),
-        operators.holdChanges());
+        operators.holdChanges(),
+        watchers.history());
   }
 
   @Override
   public void close() {
     sensors.close();
     operators.close();
+    watchers.close();
     analysts.close();
     wire.lookout().close();
     wire.nodes().forEach(node -> node.hangUp());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order;
 import io.ringstream.api.Status;
+import io.ringstream.api.Watch;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Promises;
 import io.ringstream.harness.cluster.ClusterSpec;
@@ -19,6 +20,7 @@ import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
+import io.ringstream.harness.workload.Indicators;
 import io.ringstream.harness.workload.Workload;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,7 +32,7 @@ import java.util.function.Supplier;
 
 /**
  * A cluster under recorded load, for a test to harm. Sensors send throughout, and analysts ask all
- * five kinds of question, fresh and stale, of every node.
+ * five kinds of question, fresh and stale, of every node. Two watches raise alerts.
  */
 final class Drill implements AutoCloseable {
   /** Three stages of a possible four are in use, and every node is a member of control. */
@@ -46,6 +48,7 @@ final class Drill implements AutoCloseable {
   static final String REBUILT_FROM_SHARDS = "no copy of a stage is left";
 
   private static final int ANALYSTS = 12;
+  private static final int WATCHED_BATCHES = 12_000;
   private static final Pace OPENING = Pace.of(100_000).withoutProbes();
   private static final Pace STEADY = Pace.of(15_000).withoutProbes();
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
@@ -76,6 +79,7 @@ final class Drill implements AutoCloseable {
     var drill = new Drill(clusters, spec, grind);
     try {
       drill.recorder.hireAnalysts(ANALYSTS);
+      drill.setWatches(grind);
       drill.recorder.sendUpTo((double) Grind.OPENING_BATCHES / grind.batches(), OPENING);
       drill.recorder.sendUpTo(1, STEADY);
       drill.carryOut(drill.routine.next());
@@ -86,6 +90,15 @@ final class Drill implements AutoCloseable {
       drill.close();
       throw e;
     }
+  }
+
+  /** The names are spread over a few minutes of load, so that alerts fall due during the faults. */
+  private void setWatches(Grind grind) {
+    List<String> targets = Indicators.from(grind, Grind.OPENING_BATCHES, 20, 1);
+    recorder.watch(
+        "seen", Watch.Definition.of(Indicators.from(grind, WATCHED_BATCHES, 2_000, 2), null));
+    recorder.watch(
+        "joined", Watch.Definition.of(Indicators.from(grind, WATCHED_BATCHES, 2_000, 3), targets));
   }
 
   /** Waits for the cluster to be whole, and finds the node in that role. */

@@ -1,9 +1,12 @@
 package io.ringstream.harness.oracle;
 
+import io.ringstream.api.Alert;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Watch;
+import io.ringstream.harness.history.Alerting;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Asking;
@@ -43,6 +46,8 @@ final class Story implements Workload {
   private final List<Asking> askings = new ArrayList<>();
   private final List<Ordering> orderings = new ArrayList<>();
   private final List<HoldChange> holdChanges = new ArrayList<>();
+  private final List<Alerting.Setting> settings = new ArrayList<>();
+  private final List<Alerting.Reading> readings = new ArrayList<>();
   private long nanos;
 
   static Reply ok(Object body) {
@@ -116,8 +121,22 @@ final class Story implements Workload {
     return this;
   }
 
+  Story watching(String id, int a, int b) {
+    var saved = new Watch.Saved(new Watch(id, 1, 1, 0, 0, null, "ann", Instant.EPOCH), null);
+    var watch = Watch.Definition.of(List.of(name(a)), List.of(name(b)));
+    settings.add(new Alerting.Setting(id, watch, List.of(exchange(ok(saved)))));
+    return this;
+  }
+
+  Story read(long after, long newest, Alert... alerts) {
+    readings.add(
+        new Alerting.Reading(after, exchange(ok(new Alert.Page(List.of(alerts), 1, newest)))));
+    return this;
+  }
+
   Set<Promise> broken() {
-    return Oracle.judge(this, new History(sendings, askings, orderings, List.of(), holdChanges))
+    var alerting = new Alerting(settings, readings, true);
+    return Oracle.judge(this, new History(sendings, askings, orderings, List.of(), holdChanges, alerting))
         .broken();
   }
 

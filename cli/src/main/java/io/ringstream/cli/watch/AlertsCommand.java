@@ -1,0 +1,69 @@
+package io.ringstream.cli.watch;
+
+import io.ringstream.api.Alert;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.client.Ringstream;
+import io.ringstream.client.Watches;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ringstream alerts}. */
+@Command(
+    name = "alerts",
+    description = "Print the alerts that watches have raised, oldest first and one a line.")
+public final class AlertsCommand implements Callable<Integer> {
+  @Mixin private Remote remote;
+
+  @Option(names = "--after", paramLabel = "NUMBER", description = "Only the alerts after this one.")
+  private long after;
+
+  @Option(names = "--watch", paramLabel = "ID", description = "Only the alerts of this watch.")
+  private @Nullable String watch;
+
+  @Option(names = "--follow", description = "Go on printing new alerts, until Ctrl-C.")
+  private boolean follow;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Ringstream cluster = remote.connect()) {
+      Watches watches = cluster.watches();
+      Alert.Page page;
+      do {
+        page = watches.alerts(after);
+        page.alerts().forEach(this::print);
+      } while (after < page.newest());
+      if (follow) {
+        watches.follow(after, this::print);
+      }
+    }
+    return Exit.OK;
+  }
+
+  private void print(Alert alert) {
+    if (alert.number() > after + 1) {
+      remote
+          .terminal()
+          .note("The cluster no longer keeps the alerts before " + alert.number() + ".");
+    }
+    after = alert.number();
+    if (watch == null || watch.equals(alert.watch())) {
+      remote.show(alert, terminal -> terminal.print(line(alert)));
+    }
+  }
+
+  private static String line(Alert alert) {
+    return "%d  %s  %s: %s %s"
+        .formatted(
+            alert.number(),
+            Spelling.time(alert.at()),
+            alert.watch(),
+            alert.a(),
+            alert.b() == null ? "was seen" : "is connected to " + alert.b());
+  }
+}

@@ -1,0 +1,153 @@
+package io.ringstream.cli.watch;
+
+import io.ringstream.api.Watch;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ringstream watch}. */
+@Command(
+    name = "watch",
+    description = {
+      "List, add or remove watches, which alert when a name appears or two become connected.",
+      "%n  ringstream watch add --file indicators.txt",
+      "  ringstream watch add crown-jewels --file indicators.txt --to host:10.0.0.7%n"
+    })
+public final class WatchCommand implements Callable<Integer> {
+  @Mixin private Remote remote;
+
+  @Override
+  public Integer call() throws IOException {
+    list();
+    return Exit.OK;
+  }
+
+  @Command(description = "List the watches.")
+  void list() throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      List<Watch> watches = cluster.watches().list();
+      remote.show(Map.of("watches", watches), terminal -> terminal.table(rows(watches)));
+    }
+  }
+
+  @Command(description = "Set a watch, or replace it. Names that have alerted do not alert again.")
+  void add(@Mixin WatchOptions options) throws IOException {
+    String id = options.id();
+    Watch.Definition watch = options.definition();
+    try (Ringstream cluster = remote.connect()) {
+      Watch.Saved saved = cluster.watches().set(id, watch);
+      remote.show(saved, terminal -> describe(saved, terminal));
+      long bare = watch.a().stream().filter(name -> !WatchOptions.hasKind(name)).count();
+      if (bare > 0) {
+        remote
+            .terminal()
+            .note(
+                Spelling.count(bare, "name")
+                    + " lack a prefix such as host: or domain:, which names from logs always have.");
+      }
+    }
+  }
+
+  @Command(description = "Print a watch's names, each after the letter of its list.")
+  void show(@Parameters(paramLabel = "ID") String id) throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      Watch.Definition watch = cluster.watches().names(id);
+      remote.show(
+          watch,
+          terminal -> {
+            watch.a().forEach(name -> terminal.print("a  " + name));
+            if (watch.b() != null) {
+              watch.b().forEach(name -> terminal.print("b  " + name));
+            }
+          });
+    }
+  }
+
+  @Command(description = "Remove a watch. Its alerts stay.")
+  void remove(@Parameters(paramLabel = "ID") String id) throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      if (cluster.watches().list().stream().noneMatch(watch -> watch.id().equals(id))) {
+        throw new Failure("There is no watch " + id + ": see ringstream watch list.");
+      }
+      cluster.watches().remove(id);
+      remote.show(Map.of("removed", id), terminal -> terminal.print("Removed " + id + "."));
+    }
+  }
+
+  @Command(description = "Show or replace the prefixes with which a webhook must begin.")
+  void prefixes(
+      @Parameters(
+              paramLabel = "PREFIX",
+              arity = "0..*",
+              description = "Such as https://hooks.example/")
+          @Nullable List<String> wanted,
+      @Option(names = "--none", description = "Allow no webhook at all.") boolean none)
+      throws IOException {
+    if (none && wanted != null) {
+      throw new Failure("Give either prefixes or --none.");
+    }
+    try (Ringstream cluster = remote.connect()) {
+      if (none || wanted != null) {
+        cluster.watches().setWebhookPrefixes(wanted == null ? List.of() : wanted);
+      }
+      List<String> prefixes = cluster.watches().webhookPrefixes();
+      remote.show(
+          Map.of("prefixes", prefixes),
+          terminal ->
+              (prefixes.isEmpty() ? List.of("No webhook is allowed.") : prefixes)
+                  .forEach(terminal::print));
+    }
+  }
+
+  private static void describe(Watch.Saved saved, Terminal terminal) {
+    Watch watch = saved.watch();
+    terminal.print(
+        "%s watches %s%s."
+            .formatted(
+                watch.id(),
+                Spelling.count(watch.names(), "name"),
+                watch.targets() == null
+                    ? ""
+                    : " for a connection to " + Spelling.count(watch.targets(), "target")));
+    if (saved.secret() != null) {
+      terminal.print("Its webhook's posts are signed with " + saved.secret());
+    }
+  }
+
+  private static List<List<String>> rows(List<Watch> watches) {
+    return Stream.concat(
+            Stream.of(List.of("ID", "NAMES", "TARGETS", "ALERTING", "SET", "BY", "WEBHOOK")),
+            watches.stream()
+                .map(
+                    watch ->
+                        List.of(
+                            watch.id(),
+                            Spelling.number(watch.names()),
+                            watch.targets() == null ? "-" : Spelling.number(watch.targets()),
+                            Spelling.number(watch.alerting()),
+                            Spelling.time(watch.setAt()),
+                            watch.setBy(),
+                            delivery(watch.webhook()))))
+        .toList();
+  }
+
+  private static String delivery(Watch.@Nullable Delivery webhook) {
+    if (webhook == null) {
+      return "-";
+    }
+    return webhook.origin() + (webhook.error() == null ? "" : " fails: " + webhook.error());
+  }
+}

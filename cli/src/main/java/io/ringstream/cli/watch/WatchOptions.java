@@ -1,0 +1,89 @@
+package io.ringstream.cli.watch;
+
+import io.ringstream.api.Watch;
+import io.ringstream.cli.terminal.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments of {@code ringstream watch add}. */
+final class WatchOptions {
+  private static final Pattern KIND = Pattern.compile("[a-z]+:.*");
+
+  @Parameters(
+      paramLabel = "ID",
+      arity = "0..1",
+      description = "The watch's id. Default: the name of the file, without its extension.")
+  private @Nullable String id;
+
+  @Option(
+      names = "--name",
+      paramLabel = "ENTITY",
+      description = "A name to watch. May be repeated.")
+  private List<String> names = new ArrayList<>();
+
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description =
+          "Names to watch, one a line. Lines that begin with # are skipped; - is standard input.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--to",
+      paramLabel = "ENTITY",
+      description = "Alert only once a name is connected to this one. May be repeated.")
+  private List<String> targets = new ArrayList<>();
+
+  @Option(names = "--to-file", paramLabel = "FILE", description = "Like --to, one name a line.")
+  private @Nullable Path targetFile;
+
+  @Option(
+      names = "--webhook",
+      paramLabel = "URL",
+      description =
+          "Post each alert there. An Authorization header is taken from $RINGSTREAM_WEBHOOK_AUTHORIZATION.")
+  private @Nullable String webhook;
+
+  static boolean hasKind(String name) {
+    return KIND.matcher(name).matches();
+  }
+
+  String id() {
+    if (id != null) {
+      return id;
+    } else if (file == null || file.toString().equals("-")) {
+      throw new Failure("Give the watch an id: ringstream watch add ID --name ENTITY");
+    }
+    return String.valueOf(file.getFileName()).replaceFirst("\\.[^.]*$", "");
+  }
+
+  Watch.Definition definition() throws IOException {
+    List<String> a = joined(names, file);
+    List<String> b = joined(targets, targetFile);
+    if (a.isEmpty()) {
+      throw new Failure("There is nothing to watch: give --name, or a --file with names in it.");
+    } else if (targetFile != null && b.isEmpty()) {
+      throw new Failure(targetFile + " has no names: add some, or leave --to-file out.");
+    }
+    return new Watch.Definition(
+        a,
+        b.isEmpty() ? null : b,
+        webhook,
+        webhook == null ? null : System.getenv("RINGSTREAM_WEBHOOK_AUTHORIZATION"),
+        null);
+  }
+
+  private static List<String> joined(List<String> given, @Nullable Path more) throws IOException {
+    var all = new ArrayList<>(given);
+    if (more != null) {
+      all.addAll(NameFiles.read(more));
+    }
+    return all;
+  }
+}

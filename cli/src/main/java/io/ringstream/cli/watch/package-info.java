@@ -1,0 +1,2 @@
+/** The commands that set watches and read their alerts. */
+package io.ringstream.cli.watch;

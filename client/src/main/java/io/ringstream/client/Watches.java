@@ -1,0 +1,92 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Watches, the alerts that they raise, and the prefixes that their webhooks must have. */
+public final class Watches {
+  private static final String PATH = "/v1/watches";
+  private static final String PREFIXES = "/v1/webhook-prefixes";
+  private static final int PAGE = 1_000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final Transport transport;
+  private final Duration patience;
+
+  private record Listing(List<Watch> watches) {}
+
+  private record Prefixes(List<String> prefixes) {}
+
+  Watches(Transport transport, Duration patience) {
+    this.transport = transport;
+    this.patience = patience;
+  }
+
+  /** Sets or replaces a watch. Names that have alerted already do not alert again. */
+  public Watch.Saved set(String id, Watch.Definition watch) {
+    return transport.call(new Request("PUT", PATH, id).json(watch), Watch.Saved.class, patience);
+  }
+
+  public List<Watch> list() {
+    return transport.call(new Request("GET", PATH), Listing.class, patience).watches();
+  }
+
+  /** A watch's two lists, without its webhook. */
+  public Watch.Definition names(String id) {
+    return transport.call(new Request("GET", PATH, id), Watch.Definition.class, patience);
+  }
+
+  public void remove(String id) {
+    transport.call(new Request("DELETE", PATH, id), Listing.class, patience);
+  }
+
+  /** The next page of alerts. Later answers are no older than these, so they show the paths. */
+  public Alert.Page alerts(long after) {
+    Request request = new Request("GET", "/v1/alerts").query("after", after).query("limit", PAGE);
+    Alert.Page page = transport.call(request, Alert.Page.class, patience);
+    page.alerts().forEach(alert -> transport.saw(alert.watermark()));
+    return page;
+  }
+
+  /**
+   * Gives {@code listener} each alert after that number, once and in order, until the thread is
+   * interrupted. It outlasts an outage of any length.
+   */
+  public void follow(long after, Consumer<Alert> listener) throws InterruptedException {
+    long last = after;
+    while (true) {
+      List<Alert> alerts = alertsIfAvailable(last);
+      if (alerts.isEmpty()) {
+        Thread.sleep(POLL_INTERVAL);
+      } else {
+        alerts.forEach(listener);
+        last = alerts.getLast().number();
+      }
+    }
+  }
+
+  public List<String> webhookPrefixes() {
+    return transport.call(new Request("GET", PREFIXES), Prefixes.class, patience).prefixes();
+  }
+
+  /** Replaces them all. Only an admin may. */
+  public void setWebhookPrefixes(List<String> prefixes) {
+    transport.call(
+        new Request("PUT", PREFIXES).json(new Prefixes(prefixes)), Prefixes.class, patience);
+  }
+
+  private List<Alert> alertsIfAvailable(long after) {
+    try {
+      return alerts(after).alerts();
+    } catch (Refusal refusal) {
+      if (!refusal.code().isTemporary()) {
+        throw refusal;
+      }
+      return List.of();
+    }
+  }
+}

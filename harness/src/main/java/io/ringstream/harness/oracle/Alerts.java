@@ -1,0 +1,180 @@
+package io.ringstream.harness.oracle;
+
+import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_NOT_LOST;
+import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_NOT_REPEATED;
+import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_TRUE;
+import static io.ringstream.harness.oracle.Promise.ALERTS_KEEP_THEIR_NUMBERS;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Watch;
+import io.ringstream.harness.history.Alerting;
+import io.ringstream.harness.history.Exchange;
+import io.ringstream.harness.workload.Workload;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Judges the alerts. Whatever needs the true graph waits as a step until the graph, which only
+ * moves forward, has reached the step's watermark.
+ */
+final class Alerts {
+  private final Workload workload;
+  private final Alerting history;
+  private final Verdict verdict;
+  private final Map<String, Watched> watches = new TreeMap<>();
+  private final TreeMap<Long, Alert> byNumber = new TreeMap<>();
+  private final PriorityQueue<Step> steps =
+      new PriorityQueue<>(Comparator.comparingLong(Step::watermark).thenComparingLong(Step::rank));
+
+  /** For each watch and name, the watermark of its first alert. */
+  private final Map<List<String>, Long> firstAlerts = new HashMap<>();
+
+  /** The names that have alerted, as far as the steps have come, and have matched ever since. */
+  private final Set<List<String>> standing = new HashSet<>();
+
+  private record Watched(Set<String> a, Set<String> b, long acceptedNanos) {}
+
+  /** At one watermark, an order's effect comes first, and then the alerts by their numbers. */
+  private record Step(long watermark, long rank, Consumer<Groups> check) {}
+
+  Alerts(Workload workload, Alerting history, Sightings seen, Verdict verdict) {
+    this.workload = workload;
+    this.history = history;
+    this.verdict = verdict;
+    history.settings().forEach(this::accept);
+    var newest = new Sightings();
+    history.readings().stream()
+        .sorted(Comparator.comparingLong(reading -> reading.exchange().sentNanos()))
+        .forEach(
+            reading ->
+                new Replies(verdict)
+                    .read(reading.exchange(), Alert.Page.class, "alerts", false)
+                    .ifPresent(page -> accept(reading, page, newest, seen)));
+  }
+
+  /** Lays out the steps. Call it before the graph moves. */
+  void prepare(Orders orders) {
+    if (watches.isEmpty() && byNumber.isEmpty()) {
+      return;
+    }
+    for (Alert alert : byNumber.values()) {
+      firstAlerts.merge(List.of(alert.watch(), alert.a()), alert.watermark(), Math::min);
+      steps.add(new Step(alert.watermark(), alert.number(), groups -> check(alert, groups)));
+    }
+    long previous = 0;
+    for (Effect effect : orders.effects()) {
+      steps.add(new Step(effect.watermark(), 0, this::forgetWhatHasEnded));
+      if (history.isComplete() && !effect.is(Kind.TAGGING) && effect.scope() > previous) {
+        long placedNanos = orders.placedNanos(effect.instruction());
+        steps.add(
+            new Step(
+                effect.scope(), 0, groups -> requireAll(groups, placedNanos, effect.watermark())));
+      }
+      previous = effect.watermark();
+    }
+    if (history.isComplete()) {
+      steps.add(
+          new Step(
+              Long.MAX_VALUE, 0, groups -> requireAll(groups, Long.MAX_VALUE, Long.MAX_VALUE)));
+    }
+  }
+
+  /** Moves the graph on as far as the last step that is not beyond {@code watermark}. */
+  void checkThrough(long watermark, Graph graph) {
+    while (!steps.isEmpty() && steps.element().watermark() <= watermark) {
+      Step step = steps.remove();
+      graph.advanceTo(step.watermark());
+      step.check().accept(graph.groups());
+    }
+  }
+
+  private void accept(Alerting.Setting setting) {
+    Watch.Definition watch = setting.watch();
+    long acceptedNanos = Long.MAX_VALUE;
+    for (Exchange exchange : setting.exchanges()) {
+      if (new Replies(verdict).read(exchange, Watch.Saved.class, setting.id(), false).isPresent()) {
+        acceptedNanos = exchange.receivedNanos();
+      }
+    }
+    watches.merge(
+        setting.id(),
+        new Watched(
+            Set.copyOf(watch.a()),
+            watch.b() == null ? Set.of() : Set.copyOf(watch.b()),
+            acceptedNanos),
+        (one, other) -> one.acceptedNanos() <= other.acceptedNanos() ? one : other);
+  }
+
+  private void accept(Alerting.Reading reading, Alert.Page page, Sightings newest, Sightings seen) {
+    Exchange exchange = reading.exchange();
+    long known = newest.highestBefore(exchange.sentNanos());
+    boolean hidesNone =
+        page.newest() >= known && (!page.alerts().isEmpty() || page.newest() <= reading.after());
+    verdict.require(hidesNone, ALERTS_KEEP_THEIR_NUMBERS, "with", known, "seen,", exchange);
+    newest.add(exchange, page.newest());
+    long expected = reading.after();
+    for (Alert alert : page.alerts()) {
+      Alert first = byNumber.computeIfAbsent(alert.number(), _ -> alert);
+      verdict.require(
+          alert.number() == ++expected, ALERTS_KEEP_THEIR_NUMBERS, "a gap before", alert);
+      verdict.require(alert.equals(first), ALERTS_KEEP_THEIR_NUMBERS, alert, "was", first);
+      seen.add(exchange, alert.watermark());
+    }
+  }
+
+  private void check(Alert alert, Groups groups) {
+    Watched watch = watches.get(alert.watch());
+    int a = workload.entity(alert.a());
+    boolean holds =
+        watch != null
+            && watch.a().contains(alert.a())
+            && (alert.b() == null
+                ? watch.b().isEmpty() && groups.root(a) != Groups.UNKNOWN
+                : watch.b().contains(alert.b()) && groups.connected(a, workload.entity(alert.b())));
+    verdict.require(holds, ALERTS_ARE_TRUE, alert);
+    verdict.require(
+        standing.add(List.of(alert.watch(), alert.a())), ALERTS_ARE_NOT_REPEATED, alert);
+  }
+
+  private void forgetWhatHasEnded(Groups groups) {
+    standing.retainAll(new HashSet<>(matching(groups, Long.MAX_VALUE)));
+  }
+
+  /** Each name that matches a watch accepted by that time has alerted below that watermark. */
+  private void requireAll(Groups groups, long acceptedByNanos, long below) {
+    for (List<String> name : matching(groups, acceptedByNanos)) {
+      boolean alerted = firstAlerts.getOrDefault(name, Long.MAX_VALUE) < below;
+      verdict.require(alerted, ALERTS_ARE_NOT_LOST, name, "has no alert below", below);
+    }
+  }
+
+  private List<List<String>> matching(Groups groups, long acceptedByNanos) {
+    var found = new ArrayList<List<String>>();
+    watches.forEach(
+        (id, watch) -> {
+          Set<Integer> targets =
+              watch.b().stream()
+                  .map(name -> groups.root(workload.entity(name)))
+                  .collect(Collectors.toSet());
+          for (String name : watch.a()) {
+            int root = groups.root(workload.entity(name));
+            if (watch.acceptedNanos() <= acceptedByNanos
+                && root != Groups.UNKNOWN
+                && (targets.isEmpty() || targets.contains(root))) {
+              found.add(List.of(id, name));
+            }
+          }
+        });
+    return found;
+  }
+}

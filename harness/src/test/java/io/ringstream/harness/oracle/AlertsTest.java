@@ -1,0 +1,67 @@
+package io.ringstream.harness.oracle;
+
+import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_NOT_LOST;
+import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_NOT_REPEATED;
+import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_TRUE;
+import static io.ringstream.harness.oracle.Promise.ALERTS_KEEP_THEIR_NUMBERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Alert;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.workload.Rule;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** The watch asks whether entity 0 is connected to 3, which batches 0 and 1 make true together. */
+class AlertsTest {
+  private static final Story NAMES = new Story();
+  private static final Rule FIRST_BATCH = Rule.before(Instant.ofEpochMilli(1));
+
+  @Test
+  void catchesAnAlertThatCameTooEarly() {
+    assertThat(connected().read(0, 1, alert(1, 2)).broken()).isEmpty();
+    assertThat(connected().read(0, 1, alert(1, 1)).broken()).containsExactly(ALERTS_ARE_TRUE);
+  }
+
+  @Test
+  void catchesAnAlertThatNeverCame() {
+    assertThat(connected().read(0, 0).broken()).containsExactly(ALERTS_ARE_NOT_LOST);
+  }
+
+  @Test
+  void catchesAnAlertThatACutOvertook() {
+    Instruction cut = Instruction.cut("first", FIRST_BATCH);
+
+    assertThat(connected().done(cut, 3, 4, 2).read(0, 1, alert(1, 3)).broken()).isEmpty();
+    assertThat(connected().done(cut, 3, 4, 2).read(0, 0).broken())
+        .containsExactly(ALERTS_ARE_NOT_LOST);
+  }
+
+  @Test
+  void catchesASecondAlertUnlessAnOrderEndedTheFirst() {
+    Instruction mute = Instruction.mute("first", FIRST_BATCH);
+    Story lifted = connected().done(mute, 3, 4, 0).done(mute.lifting(), 5, 6, 0);
+
+    assertThat(lifted.read(0, 2, alert(1, 2), alert(2, 6)).broken()).isEmpty();
+    assertThat(connected().read(0, 2, alert(1, 2), alert(2, 2)).broken())
+        .containsExactly(ALERTS_ARE_NOT_REPEATED);
+  }
+
+  @Test
+  void catchesAGapAChangedAlertAndAForgottenOne() {
+    assertThat(connected().read(0, 2, alert(2, 2)).broken())
+        .containsExactly(ALERTS_KEEP_THEIR_NUMBERS);
+    assertThat(connected().read(0, 1, alert(1, 2)).read(0, 1, alert(1, 3)).broken())
+        .containsExactly(ALERTS_KEEP_THEIR_NUMBERS);
+    assertThat(connected().read(0, 1, alert(1, 2)).read(1, 0).broken())
+        .containsExactly(ALERTS_KEEP_THEIR_NUMBERS);
+  }
+
+  private static Story connected() {
+    return new Story().watching("w", 0, 3).acknowledged(0, 1).acknowledged(1, 2);
+  }
+
+  private static Alert alert(long number, long watermark) {
+    return new Alert(number, "w", NAMES.name(0), NAMES.name(3), watermark, Instant.EPOCH);
+  }
+}
