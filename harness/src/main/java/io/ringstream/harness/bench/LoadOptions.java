@@ -52,6 +52,14 @@ final class LoadOptions {
   int analysts = 60;
 
   @Option(
+      names = "--watch",
+      paramLabel = "NAMES",
+      converter = Count.class,
+      description =
+          "Watches that many names, of which one in twenty is seen, and times the alerts.")
+  long watchedNames;
+
+  @Option(
       names = "--ask",
       split = ",",
       description = "Some of connected, group, summary, members and path. Default: all.")

@@ -87,12 +87,19 @@ final class Trial {
         recorder.hireOperator(routine, Duration.ofSeconds(load.orderPauseSeconds));
       }
       loadHistory(recorder);
+      if (load.watchedNames > 0) {
+        recorder.watch("feed", AlertDelays.watch(offer.workload(), (int) load.watchedNames));
+      }
       recorder.hireAnalysts(load.analysts);
       long startNanos = offerTheRest(recorder);
       History history = finish(recorder, routine);
       long warmNanos = startNanos + SECONDS.toNanos(load.warmUpSeconds);
       long endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
       findings.put("quiet_producer_wait_max_ms", quiet.longestWaitMillis(warmNanos, endNanos));
+      if (load.watchedNames > 0) {
+        long warmNanos = startNanos + SECONDS.toNanos(load.warmUpSeconds);
+        AlertDelays.addFigures(offer.workload(), history, warmNanos, findings);
+      }
       List<Absence> absences = recorder.absences();
       findings.put("nodes_set_aside", absences.size());
       Flows flows =

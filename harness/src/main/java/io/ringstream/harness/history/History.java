@@ -11,7 +11,8 @@ public record History(
     List<Asking> askings,
     List<Ordering> orderings,
     List<Probe> probes,
-    List<HoldChange> holdChanges, Alerting alerting) {
+    List<HoldChange> holdChanges,
+    Alerting alerting) {
 
   /** A run without holds or watches. */
   public History(

@@ -1,0 +1,66 @@
+package io.ringstream.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Alert;
+import io.ringstream.net.Wire;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AlertLogTest {
+  @Test
+  void theNewestMillionAreKeptAndReadBackAcrossBlocks() {
+    AlertLog log = logOf(1_003_500, AlertLogTest::usual);
+    AlertLog reopened = Wire.decode(Wire.encode(log), AlertLog.class);
+
+    assertThat(reopened.newest()).isEqualTo(1_003_500);
+    assertThat(reopened.oldest()).isEqualTo(3_001);
+    assertThat(reopened.isShortened()).isFalse();
+    assertThat(reopened.after(0, 1)).containsExactly(usual(3_001));
+    assertThat(reopened.after(1_001_990, 5_000))
+        .isEqualTo(range(1_001_991, 1_003_500, AlertLogTest::usual));
+    assertThat(reopened.after(1_003_500, 10)).isEmpty();
+  }
+
+  @Test
+  void longRandomNamesShortenTheLogInsteadOfFillingTheHeap() {
+    AlertLog log = logOf(140_000, AlertLogTest::huge);
+
+    assertThat(log.isShortened()).isTrue();
+    assertThat((long) Wire.encode(log).length).isLessThan(AlertLog.MAX_BYTES + (1 << 20));
+    assertThat(log.after(139_999, 5)).containsExactly(huge(140_000));
+  }
+
+  private static AlertLog logOf(long count, LongFunction<Alert> alert) {
+    AlertLog log = AlertLog.EMPTY;
+    while (log.newest() < count) {
+      log = log.plus(range(log.newest() + 1, Math.min(count, log.newest() + 3_700), alert));
+    }
+    return log;
+  }
+
+  private static List<Alert> range(long first, long last, LongFunction<Alert> alert) {
+    return LongStream.rangeClosed(first, last).mapToObj(alert).toList();
+  }
+
+  private static Alert usual(long number) {
+    String b = number % 3 == 0 ? null : "host:10.0.0." + number % 7;
+    return new Alert(
+        number, "feed", "domain:" + random(number, 8) + ".example", b, number / 9, Instant.EPOCH);
+  }
+
+  private static Alert huge(long number) {
+    return new Alert(number, "feed", random(number, 256), null, 1, Instant.EPOCH);
+  }
+
+  private static String random(long seed, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+}

@@ -1,0 +1,104 @@
+package io.ringstream.watch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.Label;
+import io.ringstream.forest.Sighting;
+import io.ringstream.net.ManualLoop;
+import io.ringstream.net.Wire;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A log that commits at once, and a forest whose groups a test sets by hand. */
+final class FakeControl implements WatchLog, GroupLookup {
+  static final long LOOKUP_MILLIS = 10;
+  private static final Label KEY = new Label(1, 2);
+
+  final ManualLoop loop = new ManualLoop();
+  final WatchEvaluator evaluator = new WatchEvaluator(this, this, loop, () -> Instant.EPOCH);
+  WatchState state = WatchState.EMPTY;
+  long watermark;
+  long labelsAsked;
+  boolean silent;
+  Runnable afterEachBatch = () -> {};
+  private final Map<Label, Label> groups = new HashMap<>();
+  private long generation = 1;
+
+  void put(String id, List<String> a, List<String> b) {
+    var lists = new WatchLists(NameList.of(a), b == null ? null : NameList.of(b));
+    commit(
+        List.of(
+            new WatchChange.Upload(0, Wire.encode(lists)),
+            new WatchChange.Put(id, null, "ann", 0)));
+  }
+
+  /** Merges the groups of these names, under the label of the first. */
+  void join(String... names) {
+    Label label = label(names[0]);
+    for (String name : names) {
+      Label old = groups.computeIfAbsent(label(name), own -> own);
+      groups.replaceAll((_, group) -> group.equals(old) ? label : group);
+    }
+    watermark++;
+    loop.execute(evaluator::wake);
+  }
+
+  /** A cut that drops every link takes effect. */
+  void cutAll() {
+    groups.clear();
+    generation++;
+    watermark++;
+    loop.execute(evaluator::wake);
+  }
+
+  List<String> alertedNames() {
+    return state.alerts().after(0, 100_000).stream().map(alert -> alert.a()).toList();
+  }
+
+  @Override
+  public View view() {
+    return new View(state, KEY, generation, watermark);
+  }
+
+  @Override
+  public CompletableFuture<?> commit(List<WatchChange> changes) {
+    changes.forEach(change -> state = state.apply(change));
+    loop.execute(evaluator::wake);
+    return completedFuture(true);
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Groups> find(List<Label> entities) {
+    labelsAsked += entities.size();
+    return silent
+        ? new CompletableFuture<>()
+        : loop.pause(LOOKUP_MILLIS).thenApply(_ -> answer(entities));
+  }
+
+  private Groups answer(List<Label> entities) {
+    List<Sighting> found =
+        entities.stream()
+            .map(
+                it ->
+                    groups.containsKey(it)
+                        ? new Sighting(groups.get(it), 1, null)
+                        : Sighting.of(it))
+            .toList();
+    var answer = new Groups(generation, watermark, found);
+    afterEachBatch.run();
+    return answer;
+  }
+
+  private static Label label(String name) {
+    return new Fingerprints(KEY).of(name);
+  }
+}
