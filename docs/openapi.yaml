@@ -1302,6 +1302,47 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/tickets:
+    post:
+      operationId: issueTicket
+      tags: [access]
+      summary: Make a ticket with which a browser signs in as the caller
+      description: |
+        The console takes it from the address `/#ticket=TICKET`, so that no token gets into the
+        browser's history. It works once, for ten minutes, and only at the node that made it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, maxProperties: 0}
+            example: {}
+      responses:
+        "200":
+          description: The ticket.
+          content:
+            application/json:
+              schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+
+  /tickets/{id}:
+    delete:
+      operationId: redeemTicket
+      tags: [access]
+      summary: Exchange a ticket for its token
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The token, or null if the ticket is unknown, used or too old.
+          content:
+            application/json:
+              schema: {type: object, required: [token], properties: {token: {type: [string, "null"]}}}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+
   /v1/audit:
     get:
       operationId: audit

@@ -15,11 +15,19 @@ public final class Tokens {
   private final Transport transport;
   private final Duration patience;
 
+  private record Ticket(String ticket) {}
+
   private record Listing(List<Token> tokens) {}
 
   Tokens(Transport transport, Duration patience) {
     this.transport = transport;
     this.patience = patience;
+  }
+
+  /** A ticket that the node which gets this request exchanges, once, for this client's token. */
+  public String ticket() {
+    Request request = new Request("POST", "/v1/tickets").json(Map.of());
+    return transport.call(request, Ticket.class, patience).ticket();
   }
 
   public List<Token> list() {

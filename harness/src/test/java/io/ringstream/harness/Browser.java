@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ringstream.harness.http.Await;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -138,6 +140,22 @@ final class Browser implements AutoCloseable {
     for (int tabs = 0; !(Boolean) run(arrived, selector); tabs++) {
       assertThat(tabs).as("presses of Tab to reach %s", selector).isLessThan(MOST_TABS);
       press(Keys.TAB);
+    }
+  }
+
+  /** Chooses files in a file input, as its dialog would. */
+  void choose(String selector, Path file) {
+    await(selector, found -> !found.isEmpty());
+    driver.findElement(By.cssSelector(selector)).sendKeys(file.toAbsolutePath().toString());
+  }
+
+  /** Saves the page in both themes, if {@code RINGSTREAM_SCREENSHOTS} names a folder for that. */
+  void screenshot(String name) throws IOException {
+    String folder = System.getenv("RINGSTREAM_SCREENSHOTS");
+    for (int turn = 0; folder != null && turn < 2; turn++) {
+      run("document.getElementById('theme').click()");
+      String file = name + "-" + run("return document.documentElement.dataset.theme") + ".png";
+      Files.write(Path.of(folder, file), driver.getScreenshotAs(OutputType.BYTES));
     }
   }
 

@@ -77,12 +77,20 @@ class ConsoleIT {
     browser.await("h2", "Connected by 1 link");
 
     browser.run("sessionStorage.clear()");
-    browser.open(Script.run("console", "--dir", cluster.dir()).output().strip());
+    String printed = Script.run("console", "--dir", cluster.dir()).output().strip();
+    assertThat(printed).doesNotContain(cluster.token());
+    browser.open(printed);
 
     browser.await("#pulse", "fresh");
     assertThat(Long.parseLong(browser.texts("#watermark strong").getFirst()))
         .isGreaterThanOrEqualTo(watermark);
     assertThat(browser.address()).endsWith("/#/look");
+
+    browser.run("sessionStorage.clear()");
+    browser.open(printed);
+    browser.await("dialog[open]", "has been used already");
+    browser.press(cluster.token(), ENTER);
+    browser.await("#pulse", "fresh");
   }
 
   @Test

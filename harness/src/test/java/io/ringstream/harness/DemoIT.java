@@ -40,7 +40,7 @@ class DemoIT {
     assertThat(read(output))
         .containsSubsequence(
             "Not connected.", "account:contractor", "links dropped", "tagged incident-7")
-        .containsPattern("console is at http://127.0.0.1:\\d+/#token=\\w")
+        .containsPattern("console is at http://127.0.0.1:\\d+/#ticket=\\w")
         .doesNotContain("Exception");
     List<String> groups = groupsNamedIn(read(output));
     assertThat(groups).hasSize(4);

@@ -1,7 +1,5 @@
 package io.ringstream.gateway;
 
-import io.ringstream.api.Code;
-import io.ringstream.api.Refusal;
 import io.ringstream.console.Site;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -17,22 +15,19 @@ final class ConsoleFiles {
   private static final int MAX_UNDER_WAY = 32;
 
   private final Site site = new Site();
-  private int underWay;
+
+  /** Slow readers grow old here and are dropped, so they cannot keep a browser out. */
+  private final Crowd underWay = new Crowd(MAX_UNDER_WAY);
 
   /** Replies if the request is for one of them, and says whether it was. */
-  boolean serve(HttpServerRequest request, Exchange exchange) {
+  boolean serve(HttpServerRequest request, Exchange exchange, Connection connection) {
     boolean isGet = request.decoderResult().isSuccess() && request.method().equals(HttpMethod.GET);
     Optional<Site.Asset> asset = isGet ? site.find(request.path()) : Optional.empty();
     if (asset.isEmpty()) {
       return false;
     }
-    if (underWay == MAX_UNDER_WAY) {
-      exchange.replyAtOnce(
-          Reply.problem(new Refusal(Code.BACKPRESSURE, "Too many are loading the console.")));
-    } else {
-      underWay++;
-      exchange.replyAtOnce(reply(asset.get(), request)).onComplete(_ -> underWay--);
-    }
+    underWay.add(connection);
+    exchange.replyAtOnce(reply(asset.get(), request)).onComplete(_ -> underWay.remove(connection));
     return true;
   }
 

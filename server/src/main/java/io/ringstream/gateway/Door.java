@@ -72,7 +72,7 @@ final class Door {
     return Refusal.unavailable("This node cannot check that token just now. Send it again.");
   }
 
-  private static String secret(List<String> authorization) {
+  static String secret(List<String> authorization) {
     if (authorization.size() != 1
         || !authorization.getFirst().regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Refusal(

@@ -147,7 +147,7 @@ public final class Gateway implements AutoCloseable {
       Exchange exchange = new Exchange(request, connection, limits, watching);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)
-          && !console.serve(request, exchange)) {
+          && !console.serve(request, exchange, connection)) {
 
         exchange.begin(routes, door, admission);
       }

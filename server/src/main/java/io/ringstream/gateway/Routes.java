@@ -98,6 +98,9 @@ final class Routes {
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
     add(PUT, "/v1/token-limits/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::limit);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
+    TicketEndpoints tickets = new TicketEndpoints();
+    add(POST, "/v1/tickets", ASK, 200, LIGHT, NONE, tickets::issue);
+    add(DELETE, "/tickets/{id}", Permission.OPEN, 200, LIGHT, NONE, tickets::redeem);
     add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
 
     BackupEndpoints backups = new BackupEndpoints(cluster);

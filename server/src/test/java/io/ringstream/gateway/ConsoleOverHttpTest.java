@@ -1,12 +1,18 @@
 package io.ringstream.gateway;
 
 import static java.net.http.HttpResponse.BodyHandlers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class ConsoleOverHttpTest extends GatewayFixture {
@@ -41,6 +47,44 @@ class ConsoleOverHttpTest extends GatewayFixture {
     }
 
     await("the page is served", () -> send(request("/")).statusCode() == 200);
+  }
+
+  @Test
+  void clientsThatNeverReadDoNotKeepABrowserOut() throws Exception {
+    start();
+    byte[] requests =
+        "GET /console/cytoscape/cytoscape.esm.min.mjs HTTP/1.1\r\nHost: x\r\n\r\n"
+            .repeat(40)
+            .getBytes(UTF_8);
+    var idlers = new ArrayList<Socket>();
+    try {
+      for (int client = 0; client < 40; client++) {
+        var socket = new Socket();
+        idlers.add(socket);
+        socket.setReceiveBufferSize(1024);
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        socket.getOutputStream().write(requests);
+      }
+      await(
+          "the oldest are dropped",
+          () -> idlers.stream().filter(ConsoleOverHttpTest::isReset).count() >= 8);
+
+      assertThat(send(request("/")).statusCode()).isEqualTo(200);
+    } finally {
+      for (Socket socket : idlers) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Finds out without reading. HTTP allows a blank line between two requests. */
+  private static boolean isReset(Socket socket) {
+    try {
+      socket.getOutputStream().write("\r\n".getBytes(UTF_8));
+      return false;
+    } catch (IOException reset) {
+      return true;
+    }
   }
 
   private HttpRequest.Builder request(String path) {

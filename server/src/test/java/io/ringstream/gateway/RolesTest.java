@@ -32,7 +32,7 @@ class RolesTest extends GatewayFixture {
       return Set.of(Role.SENSOR, Role.ADMIN);
     } else if (path.matches("/v1/(tokens|audit|backup|restore).*")) {
       return Set.of(Role.ADMIN);
-    } else if (route.method().name().equals("GET") || path.equals("/v1/lookup")) {
+    } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
       return Set.of(Role.VIEWER, Role.ANALYST, Role.ADMIN);
     } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings|watches).*")) {
       return Set.of(Role.ANALYST, Role.ADMIN);

@@ -83,6 +83,7 @@ public final class DemoCommand implements Callable<Integer> {
     terminal.print("");
     terminal.print("Traffic is still flowing. Open the console in a browser:");
     terminal.print("  " + console);
+    terminal.print("That address signs in once. For another, run: bin/ringstream console" + where);
     terminal.print("Or in another terminal, try:");
     terminal.print("  bin/ringstream status" + where);
     terminal.print("  bin/ringstream members " + Traffic.BAD_DOMAIN + where);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
     name = "console",
     description = {
       "Print the address of the web console.",
-      "It holds your token, so keep it to yourself. The addresses that the console shows hold none."
+      "It signs in with your token, once and within ten minutes, so keep it to yourself until then."
     })
 public final class ConsoleCommand implements Callable<Integer> {
   @Mixin private Remote remote;

@@ -136,7 +136,8 @@ final class Story implements Workload {
 
   Set<Promise> broken() {
     var alerting = new Alerting(settings, readings, true);
-    return Oracle.judge(this, new History(sendings, askings, orderings, List.of(), holdChanges, alerting))
+    return Oracle.judge(
+            this, new History(sendings, askings, orderings, List.of(), holdChanges, alerting))
         .broken();
   }
 

@@ -1,8 +1,11 @@
 // Requests to the node that served this page. Every failure is thrown as a Refusal.
-import { askForToken, token } from "./token.js";
+import { askForToken, signedIn, token } from "./token.js";
 
 /** A node answers or refuses within five seconds. */
 const PATIENCE_MILLIS = 8000;
+
+/** A node gives a body a minute to arrive. */
+const UPLOAD_MILLIS = 70_000;
 
 /** These refusals usually pass within a moment, and every request may safely be sent again. */
 const PASSING = ["unavailable", "backpressure"];
@@ -34,6 +37,19 @@ export function call(method, path, body, tries = USUAL_TRIES) {
   return request(method, () => path, body, tries);
 }
 
+/** Saves a file as one batch. It has a producer of its own, so that a retry counts once. */
+export function upload(file, format) {
+  const producer = `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
+  const headers = { "ringstream-producer": producer, "ringstream-sequence": 0 };
+  return request("POST", () => `links?format=${format}`, new Upload(file, headers), USUAL_TRIES);
+}
+
+class Upload {
+  constructor(file, headers) {
+    Object.assign(this, { file, headers });
+  }
+}
+
 /** Runs `step` again and again, never twice at once, until `signal` ends it. Hidden tabs rest. */
 export async function poll(millis, signal, step) {
   while (!signal.aborted) {
@@ -47,6 +63,7 @@ function pause(millis) {
 }
 
 async function request(method, path, body, tries) {
+  await signedIn();
   for (;;) {
     const used = token();
     const { status, json } = await exchange(method, path(), body, used);
@@ -63,16 +80,17 @@ async function request(method, path, body, tries) {
 }
 
 async function exchange(method, path, body, bearer) {
+  const isUpload = body instanceof Upload;
   try {
     const reply = await fetch(`v1/${path}`, {
       method,
       headers: {
         ...(bearer && { authorization: `Bearer ${bearer}` }),
-        ...(body && { "content-type": "application/json" }),
+        ...(isUpload ? body.headers : body && { "content-type": "application/json" }),
       },
-      body: body && JSON.stringify(body),
+      body: isUpload ? body.file : body && JSON.stringify(body),
       cache: "no-store",
-      signal: AbortSignal.timeout(PATIENCE_MILLIS),
+      signal: AbortSignal.timeout(isUpload ? UPLOAD_MILLIS : PATIENCE_MILLIS),
     });
     return { status: reply.status, json: await reply.json() };
   } catch {

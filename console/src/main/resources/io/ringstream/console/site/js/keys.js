@@ -8,6 +8,8 @@ const SHORTCUTS = {
   1: click("[data-view=look]"),
   2: click("[data-view=orders]"),
   3: click("[data-view=ring]"),
+  4: click("[data-view=watches]"),
+  5: click("[data-view=holds]"),
   r: () => go(location.hash),
   "[": click("#previous-page"),
   "]": click("#next-page"),

@@ -1,6 +1,7 @@
 // Shows the view that the address names. A view gets a signal that ends when it is left.
 import { address, here } from "./address.js";
 import { fill } from "./dom.js";
+import { holdsView } from "./holds/view.js";
 import { onKey } from "./keys.js";
 import { lookView } from "./look/view.js";
 import { startMasthead } from "./masthead.js";
@@ -8,11 +9,15 @@ import { ordersView } from "./orders/view.js";
 import { ringView } from "./ring/view.js";
 import { disarm } from "./text.js";
 import { takeTokenFromAddress } from "./token.js";
+import { startCountingAlerts } from "./watches/unseen.js";
+import { watchesView } from "./watches/view.js";
 
 const VIEWS = new Map([
   ["look", lookView],
   ["orders", ordersView],
   ["ring", ringView],
+  ["watches", watchesView],
+  ["holds", holdsView],
 ]);
 const THEME = "ringstream.theme";
 const main = document.querySelector("main");
@@ -30,7 +35,7 @@ function show() {
   tab.setAttribute("aria-current", "page");
   // An investigation is still there after a look at the orders or the ring.
   if (view === "look") tab.href = location.hash;
-  document.title = `${disarm(terms.a ?? tab.textContent)} · Ringstream`;
+  document.title = `${disarm(terms.a ?? tab.firstChild.textContent)} · Ringstream`;
 
   fill(main, VIEWS.get(view)(terms, showing.signal));
   main.focus({ preventScroll: true });
@@ -57,3 +62,4 @@ addEventListener("hashchange", show);
 
 show();
 startMasthead();
+startCountingAlerts();

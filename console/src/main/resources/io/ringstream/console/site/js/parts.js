@@ -26,6 +26,47 @@ export function button(label, onclick, attributes) {
   return el("button", { type: "button", onclick, ...attributes }, label);
 }
 
+/** The id of an order, a watch or a hold. */
+export function idField(value, attributes) {
+  return el("input", {
+    name: "id",
+    pattern: String.raw`[A-Za-z0-9][A-Za-z0-9._\-]{0,127}`,
+    title: "Letters, digits, dots and dashes",
+    spellcheck: "false",
+    autocomplete: "off",
+    value,
+    ...attributes,
+  });
+}
+
+/** Asks before something that is hard to undo, and resolves to whether the user agreed. */
+export function confirm(question, consequence, verb) {
+  return new Promise((resolve) => {
+    const onclose = () => {
+      dialog.remove();
+      resolve(dialog.returnValue === "yes");
+    };
+    const dialog = el(
+      "dialog",
+      { onclose, "aria-label": question },
+      el(
+        "form",
+        { method: "dialog" },
+        el("h2", {}, question),
+        el("p", {}, consequence),
+        el(
+          "div.actions",
+          {},
+          el("button", { autofocus: true }, "Cancel"),
+          el("button.danger", { id: "confirm", value: "yes" }, verb),
+        ),
+      ),
+    );
+    document.querySelector("main").append(dialog);
+    dialog.showModal();
+  });
+}
+
 /** `tone` is good, warn, bad, busy or plain. The word always says as much as the colour. */
 export function badge(tone, word, title) {
   return el(`span.badge.${tone}`, { title }, word);

@@ -30,7 +30,7 @@ const MEANINGS = {
   ],
   invalid_predicate: ["This predicate cannot be used", "Nothing was ordered."],
   invalid_request: ["This cannot succeed as written", "Nothing was done."],
-  conflict: ["This conflicts with an order", "Nothing was changed."],
+  conflict: ["This conflicts with what is set already", "Nothing was changed."],
   forbidden: ["Your token may not do this", "Nothing was done."],
 };
 

@@ -5,6 +5,7 @@ import { bar, entity, figure, note, panel, stamp, table } from "../parts.js";
 import { count, number, percent } from "../text.js";
 import { answered } from "./answered.js";
 import { muteLink } from "./links.js";
+import { welcome } from "./welcome.js";
 
 const ROWS = 16;
 
@@ -14,16 +15,20 @@ export function overview(freshness) {
       const answer = await ask(question, { ...terms, ...freshness });
       return panel(title, stamp(answer), describe(answer));
     });
-  return [
-    section("The graph", "summary", {}, summary),
-    el(
-      "div.columns.overview",
-      {},
-      section("Largest groups", "groups", { limit: ROWS }, largest),
-      section("Busiest entities", "hubs", { limit: ROWS }, busiest),
-      section("Groups by size", "histogram", {}, sizes),
-    ),
-  ];
+  const details = el(
+    "div.columns.overview",
+    {},
+    section("Largest groups", "groups", { limit: ROWS }, largest),
+    section("Busiest entities", "hubs", { limit: ROWS }, busiest),
+    section("Groups by size", "histogram", {}, sizes),
+  );
+  const totals = answered("The graph", async () => {
+    const answer = await ask("summary", freshness);
+    if (answer.links > 0 || answer.stale) return panel("The graph", stamp(answer), summary(answer));
+    details.remove();
+    return welcome();
+  });
+  return [totals, details];
 }
 
 function summary({ links, entities, groups, largest }) {

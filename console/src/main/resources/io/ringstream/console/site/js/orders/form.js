@@ -2,7 +2,7 @@
 import { address } from "../address.js";
 import { call } from "../api.js";
 import { el, fill } from "../dom.js";
-import { badge, bar, button, panel } from "../parts.js";
+import { badge, bar, button, idField, panel } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, legible, number, percent, rearm } from "../text.js";
 
@@ -116,18 +116,7 @@ function fields(terms) {
       "Tag to add",
       el("input", { name: "tag", required: true, value: disarm(terms.tag ?? ""), ...plain }),
     ),
-    el(
-      "label",
-      {},
-      "Id of the order",
-      el("input", {
-        name: "id",
-        pattern: String.raw`[A-Za-z0-9][A-Za-z0-9._\-]{0,127}`,
-        title: "Letters, digits, dots and dashes",
-        value: terms.id,
-        ...plain,
-      }),
-    ),
+    el("label", {}, "Id of the order", idField(terms.id)),
     el(
       "div.actions",
       {},

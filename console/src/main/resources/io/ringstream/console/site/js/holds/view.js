@@ -1,0 +1,136 @@
+// Holds: the predicates whose links no cut may drop. Only an admin sets or lifts one.
+import { call, poll } from "../api.js";
+import { el, fill, patch } from "../dom.js";
+import { bar, button, confirm, idField, note, panel, table } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, disarm, legible, number, percent, time } from "../text.js";
+
+const PERIOD_MILLIS = 1000;
+const EXAMPLES = {
+  "The last 30 days": 'time >= now - duration("720h")',
+  "An incident": '"incident-7" in tags',
+  "One entity": '"host:10.1.2.3" in [src, dst]',
+};
+
+export function holdsView(terms, signal) {
+  const [trouble, list] = [el("div"), el("div", {}, note("Asking…"))];
+  const lift = async (id) => {
+    const agreed = await confirm(
+      `Lift the hold ${id}?`,
+      "Cuts that are ordered from now on, by a policy too, may delete its links for good.",
+      "Lift it",
+    );
+    if (agreed) fill(trouble, await call("DELETE", `holds/${id}`).then(() => null, explain));
+  };
+  poll(PERIOD_MILLIS, signal, async () => {
+    patch(list, await call("GET", "holds").then(({ holds }) => holdsTable(holds, lift), explain));
+  });
+  return el("div.columns.orders", {}, holdForm(terms), panel("Holds", null, trouble, list));
+}
+
+function holdsTable(holds, lift) {
+  const rows = Object.entries(holds).map(([id, hold]) => ({ id, ...hold }));
+  if (rows.length === 0) return note("No hold is in force, so a cut may delete any link.");
+  const columns = [
+    ["Hold", (hold) => [el("strong", {}, hold.id), el("pre", {}, legible(hold.keep))]],
+    ["Set by", (hold) => disarm(hold.set_by), "tight"],
+    ["Set at (UTC)", (hold) => time(hold.set_at), "tight"],
+    [
+      "",
+      (hold) => button("Lift", () => lift(hold.id), { "aria-label": `Lift hold ${hold.id}` }),
+      "number",
+    ],
+  ];
+  return table(columns, rows, (hold) => ({ "data-hold": hold.id }));
+}
+
+function holdForm(terms) {
+  const result = el("div.result", { "aria-live": "polite" });
+  const keep = el(
+    "textarea",
+    { name: "keep", rows: 6, required: true, spellcheck: "false" },
+    legible(terms.keep ?? ""),
+  );
+  const id = idField(terms.id, { required: true });
+  const use = (predicate) => () => {
+    keep.value = predicate;
+    fill(result);
+    keep.focus();
+  };
+  const draft = () => ({ id: id.value, keep: legible(keep.value) });
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    const hold = draft();
+    fill(result, el("p.hint", {}, "Counting…"));
+    const outcome = await preview(hold, result).catch(explain);
+    // The form may have changed meanwhile, and a preview must never stand for another hold.
+    if (JSON.stringify(hold) === JSON.stringify(draft())) fill(result, outcome);
+  };
+  const form = el(
+    "form.order",
+    { onsubmit, oninput: () => fill(result) },
+    el(
+      "p.meaning",
+      {},
+      "Every cut spares the links that a hold is true of, whoever orders it. Setting a hold cancels each cut that has not taken effect yet.",
+    ),
+    el("label", {}, "Which links to keep", keep),
+    el(
+      "div.examples",
+      {},
+      Object.entries(EXAMPLES).map(([title, predicate]) => button(title, use(predicate))),
+    ),
+    el("label", {}, "Id of the hold", id),
+    el(
+      "div.actions",
+      {},
+      el("button.primary", { id: "preview" }, "Preview"),
+      el("span.hint", {}, "Counts the links, and changes nothing."),
+    ),
+    result,
+  );
+  return panel("New hold", null, form);
+}
+
+/** A dry run of the same predicate counts apart the links that other holds keep already. */
+async function preview(hold, result) {
+  const [run, { holds }] = await Promise.all([
+    call("POST", "dry-runs", { drop: hold.keep }),
+    call("GET", "holds"),
+  ]);
+  const all = run.would_drop + run.would_keep;
+  const matched = run.would_drop + run.held;
+  const share = all && matched / all;
+  const replaces = Object.hasOwn(holds, hold.id);
+  const set = async () => fill(result, await place(hold).catch((refusal) => explain(refusal, set)));
+  return el(
+    "div.preview",
+    {},
+    el(
+      "p",
+      {},
+      "Keeps ",
+      el("strong", {}, `${run.exact ? "" : "about "}${count(matched, "link")}`),
+      ` of ${number(all)} (${percent(share)})`,
+    ),
+    bar(share, "good"),
+    replaces &&
+      el("div.warning", {}, "It replaces this hold:", el("pre", {}, legible(holds[hold.id].keep))),
+    el(
+      "div.actions",
+      {},
+      button(replaces ? "Replace the hold" : "Set the hold", set, { id: "give", class: "primary" }),
+    ),
+  );
+}
+
+async function place(hold) {
+  const { cancelled } = await call("PUT", `holds/${hold.id}`, { keep: hold.keep });
+  return el(
+    "div.preview",
+    {},
+    el("p", {}, el("strong", {}, hold.id), " is in force."),
+    cancelled.length > 0 &&
+      el("p.warning", {}, `It cancelled ${count(cancelled.length, "cut")}: ${cancelled.join(", ")}.`),
+  );
+}

@@ -1,0 +1,82 @@
+// Where a watch is set. The lists are pasted, one name a line.
+import { call } from "../api.js";
+import { el, fill } from "../dom.js";
+import { confirm, idField, panel } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, disarm, rearm } from "../text.js";
+
+const PLAIN = { spellcheck: "false", autocomplete: "off" };
+
+export function watchForm(terms) {
+  const result = el("div.result", { "aria-live": "polite" });
+  const list = (name, attributes) =>
+    el("textarea", { name, ...PLAIN, ...attributes }, disarm(terms[name] ?? ""));
+  const form = el(
+    "form.order",
+    {},
+    el(
+      "p.meaning",
+      {},
+      "A watch alerts once for each name that is, or comes to be, in one group with a target. Without targets, it alerts when a name is first seen.",
+    ),
+    el(
+      "label",
+      {},
+      "Names, one a line",
+      list("a", { rows: 7, required: true, placeholder: "domain:bad.example\nhost:203.0.113.9" }),
+    ),
+    el("label", {}, "Targets (optional)", list("b", { rows: 3, placeholder: "host:10.0.0.7" })),
+    el(
+      "label",
+      {},
+      "Webhook (optional)",
+      el("input", { name: "webhook", type: "url", placeholder: "https://hooks.example/…", ...PLAIN }),
+    ),
+    el("label", {}, "Id of the watch", idField(terms.id, { required: true })),
+    el("div.actions", {}, el("button.primary", { id: "set-watch" }, "Set the watch")),
+    result,
+  );
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    fill(result);
+    fill(result, await save(form).catch((refusal) => explain(refusal, () => form.requestSubmit())));
+  });
+  return panel("New watch", null, form);
+}
+
+function names(text) {
+  return text
+    .split("\n")
+    .map((line) => line.trim())
+    .filter((line) => line && !line.startsWith("#"))
+    .map(rearm);
+}
+
+async function save(form) {
+  const id = form.elements.id.value;
+  const [a, b] = [names(form.elements.a.value), names(form.elements.b.value)];
+  const body = { a, b: b.length > 0 ? b : null, webhook: form.elements.webhook.value || null };
+  const old = (await call("GET", "watches")).watches.find((watch) => watch.id === id);
+  const agreed =
+    !old ||
+    (await confirm(
+      `Replace the watch ${id}?`,
+      `This takes the place of its ${count(old.names, "name")}, its targets and its webhook. Names that have alerted do not alert again.`,
+      "Replace it",
+    ));
+  if (!agreed) return null;
+  const { watch, secret } = await call("PUT", `watches/${id}`, body);
+  const bare = [...a, ...b].filter((name) => !/^[a-z]+:/.test(name)).length;
+  return el(
+    "div.preview",
+    {},
+    el("p", {}, el("strong", {}, watch.id), ` watches ${count(watch.names, "name")}.`),
+    bare > 0 &&
+      el(
+        "p.warning",
+        {},
+        `A prefix such as host: or domain: is missing from ${count(bare, "name")}. Names from logs always have one, so those may never match.`,
+      ),
+    secret && el("p.hint", {}, "Its posts are signed with ", el("code.secret", {}, secret)),
+  );
+}

@@ -1,0 +1,124 @@
+// Watches: a form that sets one, those that are set, and their alerts, live.
+import { address, lookAt } from "../address.js";
+import { call, poll } from "../api.js";
+import { el, fill, patch } from "../dom.js";
+import { badge, button, confirm, entity, note, panel, table } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, disarm, number, time } from "../text.js";
+import { watchForm } from "./form.js";
+import { markSeen } from "./unseen.js";
+
+const PERIOD_MILLIS = 700;
+const PAGE = 50;
+
+export function watchesView(terms, signal) {
+  const [trouble, watches] = [el("div"), el("div", {}, note("Asking…"))];
+  const alerts = el("div", {}, panel("Alerts", null, note("Asking…")));
+  const remove = async (watch) => {
+    const agreed = await confirm(
+      `Remove the watch ${watch.id}?`,
+      "Its alerts stay. Those that its webhook has not taken yet are no longer posted.",
+      "Remove it",
+    );
+    if (agreed) fill(trouble, await call("DELETE", `watches/${watch.id}`).then(() => null, explain));
+  };
+  const before = Number(terms.before) >= 1 ? Math.floor(Number(terms.before)) : Infinity;
+  poll(PERIOD_MILLIS, signal, async () => {
+    const list = call("GET", "watches").then((all) => watchesTable(all.watches, remove), explain);
+    const page = alertsBefore(before).then(alertsPanel, (refusal) =>
+      panel("Alerts", null, explain(refusal)),
+    );
+    patch(watches, await list);
+    patch(alerts, await page);
+  });
+  return el(
+    "div.columns.orders.watches",
+    {},
+    watchForm(terms),
+    el("div.stack", {}, panel("Watches", null, trouble, watches), alerts),
+  );
+}
+
+/** Numbers have no gaps, so the newest number says where the last page begins. */
+async function alertsBefore(before) {
+  const { oldest, newest } = await call("GET", `alerts?after=${Number.MAX_SAFE_INTEGER}`);
+  const last = Math.min(newest, before - 1);
+  const after = Math.max(oldest - 1, last - PAGE);
+  const page = last > after && (await call("GET", `alerts?after=${after}&limit=${last - after}`));
+  if (last === newest) markSeen(newest);
+  return { alerts: page ? page.alerts.toReversed() : [], oldest, newest, after, last };
+}
+
+function alertsPanel({ alerts, oldest, newest, after, last }) {
+  const columns = [
+    ["#", (alert) => number(alert.number), "number"],
+    ["Raised (UTC)", (alert) => time(alert.at), "tight"],
+    ["Watch", (alert) => alert.watch, "tight"],
+    ["Name", (alert) => entity(alert.a)],
+    ["Connected to", (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b))],
+    ["", evidence, "number"],
+  ];
+  const page = (id, label, before) => el("a", { id, href: address("watches", { before }) }, label);
+  return panel(
+    "Alerts",
+    el("span.stamp", {}, newest > 0 && `${count(newest, "alert")} so far, newest first`),
+    alerts.length > 0
+      ? table(columns, alerts, (alert) => ({ "data-alert": alert.number }))
+      : note(newest > 0 ? "These alerts are no longer kept." : "No watch has raised one yet."),
+    (last < newest || after >= oldest) &&
+      el(
+        "footer",
+        {},
+        last < newest
+          ? page("previous-page", "Newer", last + PAGE < newest && last + PAGE + 1)
+          : el("span"),
+        after >= oldest && page("next-page", "Older", after + 1),
+      ),
+  );
+}
+
+function evidence(alert) {
+  const isPair = alert.b !== null && alert.b !== alert.a;
+  return el(
+    "a.evidence",
+    {
+      href: lookAt(alert.a, isPair && alert.b),
+      title: `It was true at watermark ${number(alert.watermark)}. This shows the graph as it is now.`,
+    },
+    isPair ? "Show the path" : "Show its group",
+  );
+}
+
+function watchesTable(watches, remove) {
+  if (watches.length === 0) return note("Nothing is watched yet.");
+  const columns = [
+    ["Watch", describe, "wide"],
+    ["Alerting", (watch) => badge(watch.alerting ? "warn" : "plain", number(watch.alerting))],
+    ["Webhook", (watch) => delivery(watch.webhook)],
+    [
+      "",
+      (watch) => button("Remove", () => remove(watch), { "aria-label": `Remove watch ${watch.id}` }),
+      "number",
+    ],
+  ];
+  return table(columns, watches, (watch) => ({ "data-watch": watch.id }));
+}
+
+function describe(watch) {
+  const names = count(watch.names, "name");
+  return [
+    el("strong", {}, watch.id),
+    watch.targets === null
+      ? ` · ${names}, when seen`
+      : ` · ${names}, when connected to ${count(watch.targets, "target")}`,
+    el("div.hint", {}, `${disarm(watch.set_by)} · ${time(watch.set_at)} UTC`),
+  ];
+}
+
+function delivery(webhook) {
+  if (!webhook) return el("span.hint", {}, "–");
+  const state = webhook.error
+    ? badge("bad", "failing")
+    : badge(webhook.pending ? "busy" : "good", webhook.pending ? "posting" : "up to date");
+  return [state, el("div.hint", {}, webhook.origin, webhook.error && `: ${webhook.error}`)];
+}
