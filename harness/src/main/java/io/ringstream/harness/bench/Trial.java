@@ -97,7 +97,6 @@ final class Trial {
       long endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
       findings.put("quiet_producer_wait_max_ms", quiet.longestWaitMillis(warmNanos, endNanos));
       if (load.watchedNames > 0) {
-        long warmNanos = startNanos + SECONDS.toNanos(load.warmUpSeconds);
         AlertDelays.addFigures(offer.workload(), history, warmNanos, findings);
       }
       List<Absence> absences = recorder.absences();
