@@ -55,5 +55,7 @@ of its own.
 ## Limits
 
 - A scrub reads through the page cache, so it sees the disk's damage only once the pages are evicted.
-- One bad bit costs the whole segment, until another copy refills it. Where there is no other copy, the
-  file is kept as `*.damaged`, and no cut purges it.
+- One bad bit costs the whole segment, until another copy refills it. Until then the file is kept as
+  `*.damaged`, and no cut is reported as purged. At first a replica decided when it opened whether it was the only copy, and
+  kept or deleted such files for good. That was wrong both after a cluster had grown (dropped names stayed on disk) and after
+  it had shrunk (the last copy was deleted). The gap itself now decides, so nothing needs to know how many copies there are.

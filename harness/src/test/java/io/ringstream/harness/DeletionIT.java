@@ -3,6 +3,7 @@ package io.ringstream.harness;
 import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.Handmade.lines;
 import static io.ringstream.harness.workload.Workload.day;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Order;
@@ -11,7 +12,11 @@ import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.workload.Dice;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,6 +57,44 @@ class DeletionIT {
     assertThat(client.summary().links()).isEqualTo(20);
     assertThat(client.group("spared-name").size()).isEqualTo(21);
     assertThat(DOOMED.filesUnder(cluster.dir())).as("after a restart").isEmpty();
+  }
+
+  @Test
+  void aDamagedSegmentOfAClusterThatHasGrownFromOneNodeIsPurgedToo() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1).withSetting("scrub-every=1s"));
+    cluster.client().save(doomed(0, 2_000) + line("first", "first", day(30), "tap"));
+    cluster.client().orderCut("closes-the-segment", "src == 'first'");
+    cluster.client().awaitCut("closes-the-segment", Order::purged);
+    cluster.add();
+    cluster.add();
+    cluster.client().awaitWhole();
+    Await.until(
+        "three copies",
+        () -> cluster.files(".segment").keySet(),
+        files -> files.stream().map(Path::getParent).distinct().count() == 3);
+
+    Await.until(
+        "the damage to be found",
+        () -> damageFirstSegment(cluster),
+        _ -> cluster.log(0).contains("is damaged"));
+    cluster.client().orderCut("all", "true");
+    cluster.client().awaitCut("all", Order::purged);
+
+    assertThat(cluster.files(".damaged")).isEmpty();
+    assertThat(DOOMED.filesUnder(cluster.dir())).isEmpty();
+  }
+
+  /** It writes the same bytes each time, so it may be repeated in case the file was repacked. */
+  private static Path damageFirstSegment(LocalCluster cluster) {
+    Path segment = cluster.files(".segment").keySet().iterator().next();
+    if (segment.startsWith(cluster.data(0))) {
+      try (var file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+        file.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), file.size() - 6);
+      } catch (IOException replacedMeanwhile) {
+        // The next try finds its successor.
+      }
+    }
+    return segment;
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.ringstream.net.Halt;
 import io.ringstream.net.PeerFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +40,7 @@ final class RatisMachine<R> extends BaseStateMachine {
   private @Nullable RaftServer server;
   private @Nullable IncomingSnapshot incoming;
   private long bytesSinceSnapshot;
-  private long syncedFolderMillis;
+  private @Nullable FolderSync folderSync;
   private boolean folderIsReleased;
   private volatile long lastDataIndex = -1;
   private volatile EntryId lastBegun = EntryId.NONE;
@@ -87,6 +86,7 @@ final class RatisMachine<R> extends BaseStateMachine {
     super.initialize(raft, group, raftStorage);
     server = raft;
     logFolder = raftStorage.getStorageDir().getCurrentDir().toPath();
+    folderSync = new FolderSync(logFolder, System::nanoTime);
     storage.init(raftStorage);
     // Nothing writes here yet, and from now on only the log's own folder changes.
     Durably.syncTree(raftStorage.getStorageDir().getRoot().toPath());
@@ -164,13 +164,7 @@ final class RatisMachine<R> extends BaseStateMachine {
       throw PeerFailure.unknown("the log is closed");
     }
     try {
-      long changedMillis = Files.getLastModifiedTime(requireNonNull(logFolder)).toMillis();
-      if (changedMillis != syncedFolderMillis) {
-        // File times are coarse: a second change within the same tick would look like this one.
-        boolean settled = Math.abs(System.currentTimeMillis() - changedMillis) > 50;
-        Durably.syncDirectory(logFolder);
-        syncedFolderMillis = settled ? changedMillis : 0;
-      }
+      requireNonNull(folderSync).syncIfChanged();
     } catch (IOException | UncheckedIOException failure) {
       throw Halt.because("the log's folder could not be synced", failure);
     }

@@ -26,12 +26,15 @@ public final class ControlClient {
   private static final long HEARTBEAT_PATIENCE_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 50;
   private static final long USUAL_SEARCH_MILLIS = 30_000;
+  private static final long UNCONFIRMED = Long.MAX_VALUE;
 
   private final NodeConfig config;
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final LeaderSearch search;
   private final long sinceMillis;
+  private long confirmedVersion = UNCONFIRMED;
+  private boolean confirming;
   private boolean toldOfSearch;
   private int outsider;
   private int informant;
@@ -71,6 +74,25 @@ public final class ControlClient {
   /** When, by the main loop's clock, the briefing was last known to be the leader's own plan. */
   public OptionalLong briefedAtMillis() {
     return briefedAtMillis;
+  }
+
+  /**
+   * Whether that plan is recent enough to delete a replica by. A node that has lost its plan file
+   * may be given an old plan by a peer or a deposed leader, in which a replica that it has since
+   * received is not its own. So once in each run it asks a quorum for the current version; until
+   * the reply has come, the answer is false. Only the main loop may call.
+   */
+  public boolean isConfirmed(Plan plan) {
+    if (confirmedVersion == UNCONFIRMED && !confirming) {
+      confirming = true;
+      endpoint
+          .loop()
+          .when(
+              call(new ControlMessages.Read(), HEARTBEAT_PATIENCE_MILLIS),
+              present -> confirmedVersion = present.planVersion(),
+              _ -> confirming = false);
+    }
+    return plan.version() >= confirmedVersion;
   }
 
   int leader() {

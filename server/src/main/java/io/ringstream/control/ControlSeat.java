@@ -195,7 +195,7 @@ public final class ControlSeat {
         seat.taken()
             .ifPresent(taken -> taken.log().handOver(briefing.fitToLead(Plan.CONTROL_GROUP)));
       }
-    } else {
+    } else if (client.isConfirmed(plan)) {
       seat.leave();
     }
     succeed();

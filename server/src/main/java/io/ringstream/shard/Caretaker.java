@@ -103,6 +103,7 @@ final class Caretaker {
       if (!store.compactOnce()) {
         scrub();
       }
+      store.discardDamaged();
       discardAside(plan);
       rest();
     }
@@ -176,6 +177,10 @@ final class Caretaker {
     } else if (purgeNextSegment(now, end)) {
       upkeep.loop().execute(this::step);
     } else if (!purgeIndex(now)) {
+      rest();
+    } else if (end > 0 && !store.discardDamaged()) {
+      // A damaged file may hold dropped links, and also the last copy of others. So it stays, and
+      // the cut is not purged, until another copy has replaced it or an operator has removed it.
       rest();
     } else {
       // Only a cut is a reason to delete what may be the last of the shard's links.

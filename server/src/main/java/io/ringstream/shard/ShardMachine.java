@@ -43,7 +43,6 @@ public final class ShardMachine implements Machine<List<Outcome>> {
   public static final int PURGED_MAGIC = 0x52535047; // RSPG
 
   private final Path folder;
-  private final boolean onlyCopy;
   private final Producers producers;
   private @Nullable LinkStore store;
   private @Nullable LinkIndex index;
@@ -61,9 +60,8 @@ public final class ShardMachine implements Machine<List<Outcome>> {
   @Stored
   record Entry(long elapsedMillis, List<Stamp> stamps, List<Medley> medleys, List<Piece> pieces) {}
 
-  ShardMachine(Path folder, int shards, boolean onlyCopy) {
+  ShardMachine(Path folder, int shards) {
     this.folder = folder;
-    this.onlyCopy = onlyCopy;
     this.producers = new Producers(shards);
   }
 
@@ -162,7 +160,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
       notePurged(0);
     }
     purgedThrough = readPurged();
-    store = LinkStore.open(links, end, onlyCopy);
+    store = LinkStore.open(links, end);
     index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
   }
 

@@ -125,8 +125,7 @@ public final class Shards {
       Path folder = folder(shard);
       if (!copies.containsKey(shard)
           && (placement.holders().contains(config.id()) || Files.exists(folder))) {
-        Supplier<ShardMachine> machine =
-            () -> new ShardMachine(folder, plan.shards().size(), placement.holders().size() == 1);
+        Supplier<ShardMachine> machine = () -> new ShardMachine(folder, plan.shards().size());
         copies.put(
             shard,
             new Copy(new Seat<>(shard, folder, SNAPSHOT_BYTES, logs, upkeep.loop(), machine)));
@@ -142,7 +141,7 @@ public final class Shards {
       copy.seat.take(placement.members(), placement.epoch().seenBy(incarnation));
     } else if (copy.seat.isVacated()) {
       copies.remove(shard);
-    } else {
+    } else if (control.isConfirmed(briefing.plan())) {
       copy.seat.leave();
     }
     copy.seat

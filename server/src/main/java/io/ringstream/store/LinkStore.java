@@ -43,10 +43,9 @@ public final class LinkStore implements AutoCloseable {
    * Opens or creates a store, reading only the segments' footers.
    *
    * @param end from the shard's last snapshot; all beyond it is removed, for the log to repeat
-   * @param onlyCopy whether to set damaged files aside, as nothing can replace them
    */
-  public static LinkStore open(Path directory, long end, boolean onlyCopy) {
-    return new LinkStore(new SegmentDirectory(directory, onlyCopy), end);
+  public static LinkStore open(Path directory, long end) {
+    return new LinkStore(new SegmentDirectory(directory), end);
   }
 
   // For the writing thread.
@@ -193,6 +192,20 @@ public final class LinkStore implements AutoCloseable {
   /** Verifies every byte now stored for a segment. False if it found damage, and so made a gap. */
   public boolean scrub(Segment segment) {
     return upkeep.scrub(segment.span());
+  }
+
+  /**
+   * Deletes the files of damaged segments, if other copies have replaced all their links.
+   *
+   * @return false if any is left
+   */
+  public boolean discardDamaged() {
+    // A file is listed only after its gap has opened, so the list must be read before the gaps.
+    List<Path> files = directory.damagedFiles();
+    if (!files.isEmpty() && gaps().isEmpty()) {
+      directory.deleteDamaged(files);
+    }
+    return directory.damagedFiles().isEmpty();
   }
 
   private void restartAt(long position) {

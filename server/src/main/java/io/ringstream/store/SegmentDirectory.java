@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,12 +27,11 @@ final class SegmentDirectory {
   private static final String DAMAGED_SUFFIX = ".damaged";
 
   private final Path path;
-  private final boolean onlyCopy;
   private final AtomicLong lastSerial = new AtomicLong();
+  private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
 
-  SegmentDirectory(Path path, boolean onlyCopy) {
+  SegmentDirectory(Path path) {
     this.path = path;
-    this.onlyCopy = onlyCopy;
   }
 
   /** Clears away what a crash left, and lists, in order, the segments that start before an end. */
@@ -45,6 +46,8 @@ final class SegmentDirectory {
         inspect(file, name, found);
       } else if (name != null || isUnfinished(file)) {
         delete(file);
+      } else if (file.toString().endsWith(DAMAGED_SUFFIX)) {
+        damaged.add(file);
       }
     }
     List<ClosedSegment> tiling = keepNewest(found);
@@ -78,20 +81,31 @@ final class SegmentDirectory {
     delete(fileOf(segment));
   }
 
-  /** Takes a damaged file out of use. If no other copy exists, someone may want what is left. */
+  /** Takes a damaged file out of use, but keeps it: there may be no other copy to replace it. */
   void condemn(Path file, DamagedFile damage) {
-    if (!onlyCopy || !Files.exists(file)) {
-      LOG.warn("{}. Its links must come from another copy.", damage.getMessage());
-      delete(file);
+    LOG.warn("{}. Its links must come from another copy.", damage.getMessage());
+    if (!Files.exists(file)) {
       return;
     }
     Path aside = file.resolveSibling(file.getFileName() + DAMAGED_SUFFIX);
-    LOG.error("{}. It was the only copy, and is kept as {}.", damage.getMessage(), aside);
+    LOG.warn("Until they do, it is kept as {}.", aside);
     try {
       Files.move(file, aside, REPLACE_EXISTING);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot set aside " + file, e);
     }
+    damaged.add(aside);
+  }
+
+  /** The files that {@link #condemn} has kept, less any that an operator has removed. */
+  List<Path> damagedFiles() {
+    return damaged.stream().filter(Files::exists).toList();
+  }
+
+  void deleteDamaged(List<Path> files) {
+    files.forEach(SegmentDirectory::delete);
+    sync();
+    files.forEach(damaged::remove);
   }
 
   void sync() {

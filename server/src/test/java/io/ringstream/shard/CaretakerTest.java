@@ -22,6 +22,7 @@ import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
+import io.ringstream.store.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ class CaretakerTest {
   @BeforeEach
   void startWithoutASnapshot() throws IOException {
     Files.createFile(Files.createDirectory(folder.resolve("links")).resolve("the-last-copy"));
-    machine = new ShardMachine(folder, 1, false);
+    machine = new ShardMachine(folder, 1);
     seat = new Seat<>(0, folder, Long.MAX_VALUE, CaretakerTest::open, loop, () -> machine);
     seat.take(List.of(0), Epoch.FIRST);
     loop.runFor(0);
@@ -78,7 +79,32 @@ class CaretakerTest {
     assertThat(folder.resolve(Seat.ASIDE)).doesNotExist();
   }
 
+  @Test
+  void aCutIsNotPurgedWhileTheOnlyCopyOfADamagedSegmentIsKept() throws IOException {
+    Stores.save(machine.store(), 3, 1);
+    machine.store().closeSegment();
+    Path segment = Stores.segmentFiles(folder.resolve("links")).getFirst();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[40] ^= 1;
+    Files.write(segment, bytes);
+
+    careAfter(Order.Kind.CUT, machine.store().end());
+
+    Path kept = Path.of(segment + ".damaged");
+    assertThat(kept).hasBinaryContent(bytes);
+    assertThat(machine.purgedThrough()).isZero();
+
+    Files.delete(kept);
+    loop.runFor(1_000);
+    assertThat(machine.purgedThrough()).isEqualTo(1);
+  }
+
   private void purgeAfter(Order.Kind kind, long scopeEnd) {
+    careAfter(kind, scopeEnd);
+    assertThat(machine.purgedThrough()).as("orders purged").isEqualTo(1);
+  }
+
+  private void careAfter(Order.Kind kind, long scopeEnd) {
     String tag = kind == Order.Kind.TAGGING ? "tag" : null;
     var terms = new Terms(kind, "id", "true", new Formula.Constant(true), tag, "desk", 0);
     var done = new Directive.Done(2, 0, 0, false);
@@ -94,8 +120,6 @@ class CaretakerTest {
     new Caretaker(
         0, folder, upkeep, briefing, seat, seat.taken().orElseThrow(), Duration.ofDays(1));
     loop.runFor(1_000);
-
-    assertThat(machine.purgedThrough()).as("orders purged").isEqualTo(1);
   }
 
   private static <R> ReplicatedLog<R> open(

@@ -49,7 +49,7 @@ class FeederTest {
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    copy = new ShardMachine(folder, 1, false);
+    copy = new ShardMachine(folder, 1);
     copy.open(null);
     for (int link = 0; link < LINKS; link++) {
       var one = new Link("host:" + link, "host:hub", Instant.EPOCH, "s", List.of());

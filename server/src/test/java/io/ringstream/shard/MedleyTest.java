@@ -23,7 +23,7 @@ class MedleyTest {
 
   @BeforeEach
   void open(@TempDir Path folder) {
-    machine = new ShardMachine(folder, 1, false);
+    machine = new ShardMachine(folder, 1);
     machine.open(null);
   }
 

@@ -104,7 +104,7 @@ final class Disk {
         tree(data).stream()
             .filter(path -> path.getFileName().toString().endsWith("links"))
             .toList()) {
-      try (LinkStore store = LinkStore.open(folder, Integer.MAX_VALUE, false)) {
+      try (LinkStore store = LinkStore.open(folder, Integer.MAX_VALUE)) {
         for (Segment segment : store.segments().stream().filter(store::scrub).toList()) {
           store.read(segment.span(), Integer.MAX_VALUE).stream()
               .filter(stored -> stored.links() > 0)

@@ -26,7 +26,7 @@ class DamageTest {
 
   private final FileSystem memory = Stores.memory();
   private final Path directory = memory.getPath("/shard");
-  private final LinkStore store = LinkStore.open(directory, 0, false);
+  private final LinkStore store = LinkStore.open(directory, 0);
   private final Segment segment = saveSegment(store, 2, 1);
   private final Path file = segmentFiles(directory).getFirst();
 
@@ -89,24 +89,34 @@ class DamageTest {
   @Test
   void aMergeThatMeetsDamageSparesTheNeighbours() throws IOException {
     Segment damaged = saveSegment(store, 1, 5);
-    flip(segmentFiles(directory).getLast(), 40);
+    Path damagedFile = segmentFiles(directory).getLast();
+    flip(damagedFile, 40);
 
     assertThat(store.compactOnce()).isTrue();
 
     assertThat(store.segments()).containsExactly(segment);
     assertThat(store.gaps()).containsExactly(damaged.span());
-    assertThat(Stores.files(directory)).containsExactly(file, directory.resolve("open"));
+    assertThat(Stores.files(directory))
+        .containsExactlyInAnyOrder(
+            file, memory.getPath(damagedFile + ".damaged"), directory.resolve("open"));
   }
 
   @Test
-  void theOnlyCopyIsSetAsideForGood() throws IOException {
+  void aDamagedFileIsKeptUntilAnotherCopyHasReplacedIt() throws IOException {
+    List<StoredChunk> copy = store.read(ALL, 2);
     flip(file, 40);
     byte[] damaged = Files.readAllBytes(file);
 
-    assertThat(LinkStore.open(directory, ALL.to(), true).scrub(segment)).isFalse();
+    assertThat(LinkStore.open(directory, ALL.to()).scrub(segment)).isFalse();
 
-    assertThat(LinkStore.open(directory, ALL.to(), true).gaps()).containsExactly(ALL);
+    LinkStore reopened = LinkStore.open(directory, ALL.to());
+    assertThat(reopened.gaps()).containsExactly(ALL);
+    assertThat(reopened.discardDamaged()).isFalse();
     assertThat(Files.readAllBytes(memory.getPath(file + ".damaged"))).isEqualTo(damaged);
+
+    reopened.fill(ALL, copy);
+    assertThat(reopened.discardDamaged()).isTrue();
+    assertThat(memory.getPath(file + ".damaged")).doesNotExist();
   }
 
   @Test
@@ -126,15 +136,14 @@ class DamageTest {
     bytes.putInt(end - 8, 3).putInt(end - 4, FileBytes.checksum(bytes, end - 12, end - 4));
     Files.write(file, bytes.array());
 
-    assertThatThrownBy(() -> LinkStore.open(directory, ALL.to(), false))
-        .isInstanceOf(NewerFormat.class);
+    assertThatThrownBy(() -> LinkStore.open(directory, ALL.to())).isInstanceOf(NewerFormat.class);
     assertThat(file).exists();
   }
 
   private void assertBecomesGap(byte[] damaged) throws IOException {
     Files.write(file, damaged);
     assertThatThrownBy(() -> SegmentFile.check(file)).isInstanceOf(DamagedFile.class);
-    try (LinkStore reopened = LinkStore.open(directory, ALL.to(), false)) {
+    try (LinkStore reopened = LinkStore.open(directory, ALL.to())) {
       assertThatThrownBy(() -> linksIn(reopened, ALL)).isInstanceOf(MissingLinks.class);
       assertThat(reopened.gaps()).containsExactly(ALL);
       assertThat(file).doesNotExist();

@@ -76,7 +76,7 @@ class LinkStoreModelTest {
     Trial(Path directory, Random random) {
       this.directory = directory;
       this.random = random;
-      store = LinkStore.open(directory, 0, false);
+      store = LinkStore.open(directory, 0);
     }
 
     void take(Step step) throws IOException {
@@ -195,7 +195,7 @@ class LinkStoreModelTest {
         snapshots.removeLast();
       }
       forgetFrom(snapshots.getLast().intValue());
-      store = LinkStore.open(directory, end, false);
+      store = LinkStore.open(directory, end);
     }
 
     /** Turns the files back to a moment before the new one was named, or the old ones all gone. */

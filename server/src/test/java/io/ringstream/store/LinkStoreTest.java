@@ -36,7 +36,7 @@ class LinkStoreTest {
 
   @BeforeEach
   void open() {
-    store = LinkStore.open(directory, 0, false);
+    store = LinkStore.open(directory, 0);
   }
 
   @AfterEach
@@ -103,7 +103,7 @@ class LinkStoreTest {
     assertThat(store.compactOnce()).isTrue();
 
     store.close();
-    store = LinkStore.open(directory, 10, false);
+    store = LinkStore.open(directory, 10);
 
     assertThat(linksIn(store, new Span(0, 10))).hasSize(10);
     assertThat(linksOnDisk()).hasSize(10);

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Short ways to put links into a store and to get them out. */
-final class Stores {
+public final class Stores {
   private Stores() {}
 
   static FileSystem memory() {
@@ -44,7 +44,7 @@ final class Stores {
   }
 
   /** Commits batches in which each link has the number of its position. */
-  static void save(LinkStore store, int batches, int linksEach) {
+  public static void save(LinkStore store, int batches, int linksEach) {
     for (int batch = 0; batch < batches; batch++) {
       store.append(numbered(store.end(), linksEach));
       store.commit();
@@ -98,7 +98,7 @@ final class Stores {
     }
   }
 
-  static List<Path> segmentFiles(Path directory) {
+  public static List<Path> segmentFiles(Path directory) {
     return files(directory).stream().filter(SegmentFile::isClosedSegment).toList();
   }
 }
