@@ -53,6 +53,29 @@ We supposed that limits on the text's length and depth would bound the cost. The
 - RE2/J 1.8 never returns from compiling `(?i)[\x{80}-\x{2000}]`: its case folding goes round for
   ever on U+1C80 to U+1C88. We tried every code point, and there are no others.
 
+Then we supposed that the size of RE2/J's program bounds its cost. That was wrong twice. These are the best of
+several runs on a busy machine, so they are rough; the trial was not committed.
+
+| Pattern | Instructions | To compile | To run on 32 / 512 characters |
+|---|---:|---:|---:|
+| `\pL\|` 8 times | 3 | 0.6 ms | |
+| `\pL\|` 128 times | 3 | 27 ms | |
+| `\pL\|` 490 times | 3 | 337 ms | |
+| `(?i)[…]` with the range from `A` to U+1BFF 600 times | 3 | 70 ms | |
+| `(?:.?){280}\d` | 563 | | 0.4 / 3.0 ms |
+
+A loop repeated the third pattern 1,600 times, on the thread that also feeds cuts. And one instruction counted as one
+step, although it may run once for each character: 10,000 of them could take 60 ms for a link.
+
+A time limit would have been simpler, but RE2/J cannot be interrupted, and nodes would disagree about what is valid. So
+the cost of compiling is estimated from the text (`Regexes.compileSteps`), an instruction on a name counts as 16 steps,
+and both count against the predicate's one budget. Mutes, which had no common limit, now have one. Compiling has its own
+loop, and a predicate that has waited 4 s for it is dropped.
+
+The worst predicate that is still accepted takes about 3 ms for a link with a name of 512 bytes. A reader yields only
+between chunks, so it can hold its loop for about 2 s, or 12 s if one chunk repeats such names 4,096 times and the
+predicate defeats the dictionary. An automaton built when the predicate is accepted would remove that, and is not built.
+
 The reference is dev.cel 0.15, quirks included. It orders strings by UTF-16 units, not by bytes, and
 says that `duration("-3599.5s").getHours()` is not 0; we do the same. The property test found that it
 fails on a sum of durations that is negative and has part of a second, so the test avoids those.

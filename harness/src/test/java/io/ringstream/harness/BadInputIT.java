@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,10 +110,25 @@ class BadInputIT {
   }
 
   @Test
-  void aPatternThatTakesADeepStackToCompileIsServed() {
-    Request dryRun = Request.post("/v1/dry-runs", Map.of("drop", "src.matches('a{0,990}')"));
+  void aPatternThatTakesADeepStackToCompileIsServedOrRefusedForItsSize() {
+    assertThat(client.send(dryRun("src.matches('a{0,295}')")).status()).isEqualTo(200);
+    assertProblem(client.send(dryRun("src.matches('a{0,990}')")), 422, "invalid_predicate");
+  }
 
-    assertThat(client.send(dryRun).status()).isEqualTo(200);
+  @Test
+  void aPatternThatIsSlowToCompileIsRefusedAndHoldsUpNoOtherPredicate() {
+    String forty = IntStream.range(0, 40).boxed().toList().toString();
+    String slow = "src.matches(r'" + "\\pL|".repeat(490) + "a')";
+    String where = forty + ".exists(i, " + forty + ".exists(j, " + slow + "))";
+    Request tagging = Request.put("/v1/taggings/slow", Map.of("tag", "t", "where", where));
+
+    assertProblem(client.send(dryRun(where)), 422, "invalid_predicate");
+    assertProblem(client.send(tagging), 422, "invalid_predicate");
+    assertThat(client.send(dryRun("true")).status()).isEqualTo(200);
+  }
+
+  private static Request dryRun(String drop) {
+    return Request.post("/v1/dry-runs", Map.of("drop", drop));
   }
 
   @Test

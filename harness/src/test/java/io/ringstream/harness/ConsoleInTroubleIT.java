@@ -2,7 +2,6 @@ package io.ringstream.harness;
 
 import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.Handmade.lines;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Order;
@@ -11,7 +10,6 @@ import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -26,10 +24,7 @@ class ConsoleInTroubleIT {
   private static final String PADDING = "ab".repeat(200);
 
   /** Minutes of work on padded names, so that the cut is still running when it is looked for. */
-  private static final String LABORIOUS =
-      IntStream.range(0, 100)
-          .mapToObj(i -> "dst.matches('(?i)[ab]+[c-z]{2}|[ba]+[x-z]" + i + "')")
-          .collect(joining(" || "));
+  private static final String LABORIOUS = "dst.matches('(?:.?){280}[x-z]')";
 
   private LocalCluster cluster;
   private Client client;

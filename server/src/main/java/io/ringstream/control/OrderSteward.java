@@ -256,6 +256,8 @@ final class OrderSteward {
     requireRoomInHistory(plan, terms);
     if (terms.kind() == Order.Kind.TAGGING) {
       requireRoomForTagging(plan, terms);
+    } else if (terms.kind() == Order.Kind.MUTE) {
+      MuteBudget.requireRoom(plan, terms, weights);
     }
     // The scope is used up only if the order is taken.
     draft.reviseIfItFits(

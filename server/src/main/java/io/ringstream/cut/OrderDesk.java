@@ -37,7 +37,6 @@ import io.ringstream.plan.Plan;
 import io.ringstream.plan.StandingHold;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
-import io.ringstream.predicate.PredicateCompiler;
 import io.ringstream.service.Cluster;
 import io.ringstream.shard.ShardMessages.Survey;
 import io.ringstream.shard.ShardMessages.Surveyed;
@@ -281,9 +280,7 @@ public final class OrderDesk implements Cluster.Orders {
   }
 
   private CompletableFuture<Formula> compile(String predicate, long nowMillis) {
-    return compiler.submitReadOnly(
-        () ->
-            completedFuture(PredicateCompiler.compile(predicate, Instant.ofEpochMilli(nowMillis))));
+    return new CompileQueue(compiler).compile(predicate, nowMillis);
   }
 
   private CompletableFuture<Map<String, Policy>> policies(Request<Policies> request) {

@@ -12,12 +12,21 @@ import java.util.function.Function;
  * @param upkeep whatever waits for the disk
  * @param query questions about the stored links
  * @param index building the index of the links
+ * @param compiler checking the predicates that clients send
  */
 public record Loops(
-    Loop main, Loop ring, Loop feed, Loop scan, Loop upkeep, Loop query, Loop index) {
+    Loop main,
+    Loop ring,
+    Loop feed,
+    Loop scan,
+    Loop upkeep,
+    Loop query,
+    Loop index,
+    Loop compiler) {
   static final String SCAN = "scan";
   static final String QUERY = "query";
   static final String INDEX = "index";
+  static final String COMPILER = "compiler";
 
   public static Loops named(Function<String, Loop> newLoop) {
     return new Loops(
@@ -27,6 +36,7 @@ public record Loops(
         newLoop.apply(SCAN),
         newLoop.apply("upkeep"),
         newLoop.apply(QUERY),
-        newLoop.apply(INDEX));
+        newLoop.apply(INDEX),
+        newLoop.apply(COMPILER));
   }
 }

@@ -24,7 +24,7 @@ public final class ThreadLoop implements Loop {
     return Loops.named(
         name ->
             switch (name) {
-              case Loops.SCAN, Loops.QUERY -> deferring(name);
+              case Loops.SCAN, Loops.QUERY, Loops.COMPILER -> deferring(name);
               case Loops.INDEX -> new BackgroundLoop(deferring(name));
               default -> new ThreadLoop(name);
             });

@@ -96,13 +96,13 @@ public final class Node implements Cluster {
         new LinkQueryService(
             new QueryContexts(
                 new Endpoint(world.peers(), loops.query()),
-                loops.scan(),
+                loops.compiler(),
                 briefing,
                 inquiry,
                 world.calendar(),
                 config.budget().queryBytes()),
             loops.main());
-    this.desk = new OrderDesk(main, loops.scan(), briefing, control, world.calendar());
+    this.desk = new OrderDesk(main, loops.compiler(), briefing, control, world.calendar());
     var policies =
         new PolicyRunner(
             loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);

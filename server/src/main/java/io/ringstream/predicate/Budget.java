@@ -11,6 +11,9 @@ import java.util.Map;
  * size with every loop, so each value is weighed as soon as it is made.
  */
 final class Budget {
+  /** Going once through so much of a text, at its longest, counts as a step. */
+  static final int BYTES_PER_STEP = 32;
+
   private static final int CHARS_PER_NODE = 16;
   private static final int MAX_NODES = 10_000;
   private static final int MAX_DEPTH = 100;
@@ -48,10 +51,29 @@ final class Budget {
     long within = Subterms.of(term).stream().mapToLong(Budget::stepsPerLink).sum();
     return switch (term) {
       case Quantity.TagCount _ -> Math.min(Link.MAX_TAGS * within, Integer.MAX_VALUE);
-      case Formula.Matches matches -> within * Regexes.instructions(matches.regex());
+      case Formula.Matches matches ->
+          within + Regexes.steps(matches.regex(), maxBytes(matches.text()));
+      case Formula.Related(Text left, Formula.Relation relation, _)
+          when relation == Formula.Relation.CONTAINS ->
+          1 + within + maxBytes(left) / BYTES_PER_STEP;
       case Text.Literal literal -> 1 + literal.value().length() / CHARS_PER_NODE;
       case Text.Joined _ -> within;
       default -> 1 + within;
+    };
+  }
+
+  private static long maxBytes(Text text) {
+    return switch (text) {
+      case Text.Literal literal -> Utf8.of(literal.value()).length();
+      case Text.Tag _, Text.TagAt _ -> Link.MAX_TAG_BYTES;
+      case Text.Joined joined -> joined.parts().stream().mapToLong(Budget::maxBytes).sum();
+      case Text.Field field ->
+          switch (field.name()) {
+            case SRC, DST -> Link.MAX_NAME_BYTES;
+            case SENSOR -> Link.MAX_SENSOR_BYTES;
+            case KIND -> Link.MAX_KIND_BYTES;
+            case SENDER -> Link.MAX_SENDER_BYTES;
+          };
     };
   }
 

@@ -1,17 +1,19 @@
 package io.ringstream.predicate;
 
+import com.google.common.base.Suppliers;
 import io.ringstream.link.Chunk;
 import java.util.BitSet;
+import java.util.function.Supplier;
 
 /** A {@link Formula} made ready to run. Immutable and thread-safe; make one and keep it. */
 public final class LinkPredicate {
   private final Formula formula;
-  private final Selector selector;
+  private final Supplier<Selector> selector;
   private final boolean readsTags;
 
   private LinkPredicate(Formula formula) {
     this.formula = formula;
-    this.selector = Selector.of(formula);
+    this.selector = Suppliers.memoize(() -> Selector.of(formula));
     this.readsTags = Column.readBy(formula).contains(Column.TAGS);
   }
 
@@ -19,7 +21,7 @@ public final class LinkPredicate {
     return new LinkPredicate(formula);
   }
 
-  /** What it costs for one link, in steps such as a comparison or an instruction of a pattern. */
+  /** What it costs for one link with the longest names, in steps such as one comparison. */
   public static long stepsPerLink(Formula formula) {
     return Budget.stepsPerLink(formula);
   }
@@ -28,7 +30,7 @@ public final class LinkPredicate {
   public BitSet matches(Chunk chunk) {
     var rows = new BitSet(chunk.size());
     rows.set(0, chunk.size());
-    return selector.select(chunk, rows);
+    return selector.get().select(chunk, rows);
   }
 
   /** What is sure of any links whose times lie in this range, both ends included. */

@@ -1,5 +1,7 @@
 package io.ringstream.predicate;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.regex.Matcher;
@@ -7,8 +9,16 @@ import java.util.regex.Matcher;
 /** Admits only regular expressions that are valid and cheap, both to compile and to run. */
 final class Regexes {
   private static final int MAX_LENGTH = 2_000;
-  private static final int MAX_INSTRUCTIONS = 2_000;
+  private static final int MAX_INSTRUCTIONS = 600;
   private static final int MAX_ESTIMATE = 250_000;
+  private static final int MAX_COMPILE_STEPS = 5_000;
+
+  /** Each change of the plan makes every mute and tagging ready to run again. */
+  private static final Cache<String, Pattern> COMPILED =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(128).build();
+
+  private static final java.util.regex.Pattern UNICODE_CLASS =
+      java.util.regex.Pattern.compile("\\\\[pP]");
 
   /** A counted repetition, and before it the end of a group or quotation if there is one. */
   private static final java.util.regex.Pattern REPETITION =
@@ -35,6 +45,11 @@ final class Regexes {
       throw new Objection(
           "(?i) cannot be used with characters from U+1C00 upward. Write both cases, as in [Aa].");
     }
+    if (regex.length() <= MAX_LENGTH && compileSteps(regex) > MAX_COMPILE_STEPS) {
+      throw new Objection(
+          "This regular expression takes too long to compile. Use fewer Unicode classes such as"
+              + " \\pL, and fewer ranges under (?i).");
+    }
     if (regex.length() > MAX_LENGTH
         || estimate(regex) > MAX_ESTIMATE
         || instructions(regex) > MAX_INSTRUCTIONS) {
@@ -46,11 +61,47 @@ final class Regexes {
   }
 
   static int instructions(String regex) {
+    return compiled(regex).programSize();
+  }
+
+  static Pattern compiled(String regex) {
     try {
-      return Pattern.compile(regex).programSize();
+      return COMPILED.asMap().computeIfAbsent(regex, Pattern::compile);
     } catch (PatternSyntaxException bad) {
       throw new Objection("This is not a regular expression in RE2's syntax: " + bad.getMessage());
     }
+  }
+
+  /**
+   * What it costs to compile the expression, and to run it on a text of that many bytes. RE2/J may
+   * run every instruction for every character. An expression that an earlier release accepted may
+   * take too long to compile, and is then weighed without that.
+   */
+  static long steps(String regex, long textBytes) {
+    long toCompile = compileSteps(regex);
+    return toCompile > MAX_COMPILE_STEPS
+        ? toCompile
+        : toCompile + instructions(regex) * Math.max(1, textBytes / Budget.BYTES_PER_STEP);
+  }
+
+  /**
+   * An estimate from the text alone, in steps of about a microsecond. The size of the program does
+   * not show this cost: 490 alternatives of {@code \pL} take a third of a second, and give three
+   * instructions. Such a class has hundreds of ranges, which are sorted again at each merge with
+   * another class, and (?i) folds the case of a range one character at a time.
+   */
+  static long compileSteps(String regex) {
+    long classes = UNICODE_CLASS.matcher(regex).results().count();
+    long steps = regex.length() + classes * (60 + 10 * (classes + count(regex, '|')));
+    if (IGNORE_CASE.matcher(regex).find()) {
+      boolean mayBeWide = regex.contains("\\x{") || regex.chars().anyMatch(unit -> unit > 0x7f);
+      steps += count(regex, '-') * (mayBeWide ? 150 : 16);
+    }
+    return steps;
+  }
+
+  private static long count(String regex, char sought) {
+    return regex.chars().filter(unit -> unit == sought).count();
   }
 
   /**

@@ -77,7 +77,7 @@ final class RowTests {
   }
 
   private static Predicate<Row> matches(Function<Row, Utf8> text, String regex) {
-    Pattern pattern = Pattern.compile(regex);
+    Pattern pattern = Regexes.compiled(regex);
     Utf8 required = Utf8.of(RequiredText.of(regex));
     return row -> {
       Utf8 subject = text.apply(row);

@@ -131,9 +131,10 @@ final class Translation {
   private Value apply(CelExpr call, List<Value> arguments, Bindings bindings) {
     String function = call.call().function();
     if (function.equals("matches")) {
-      long instructions = Regexes.instructions(Regexes.checked(arguments.getLast()));
+      String regex = Regexes.checked(arguments.getLast());
+      long instructions = Regexes.instructions(regex);
       int chars = arguments.getFirst() instanceof Known(String text) ? text.length() : 0;
-      budget.spend(instructions * (1 + chars));
+      budget.spend(10 * Regexes.compileSteps(regex) + instructions * (1 + chars));
     }
     if (arguments.stream().allMatch(Known.class::isInstance)) {
       return constant(call, arguments);

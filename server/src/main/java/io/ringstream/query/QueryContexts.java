@@ -7,19 +7,18 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Refusal;
+import io.ringstream.cut.CompileQueue;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
 import io.ringstream.predicate.Formula;
-import io.ringstream.predicate.PredicateCompiler;
 import io.ringstream.question.Inquiry;
 import io.ringstream.question.Seal;
 import io.ringstream.question.Snapshot;
 import io.ringstream.service.Cluster.LinkQueries.Options;
 import io.ringstream.shard.SnapshotReader;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -240,11 +239,7 @@ public final class QueryContexts {
     String where = filter.where();
     return where == null
         ? completedFuture(Optional.empty())
-        : compiler.submitReadOnly(
-            () ->
-                completedFuture(
-                    Optional.of(
-                        PredicateCompiler.compile(where, Instant.ofEpochMilli(nowMillis)))));
+        : new CompileQueue(compiler).compile(where, nowMillis).thenApply(Optional::of);
   }
 
   /** A cursor is valid only for the question that it came from. No name has a line break. */

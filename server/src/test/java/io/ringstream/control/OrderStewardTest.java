@@ -43,7 +43,7 @@ class OrderStewardTest {
 
   @Test
   void costlyTaggingsCannotAddUpButLeaveRoomForPlainOnes() {
-    var costly = new Formula.Matches(new Text.Field(Text.Name.SRC), ".{900}");
+    var costly = new Formula.Matches(new Text.Field(Text.Name.SRC), ".{100}");
 
     assertThatThrownBy(() -> IntStream.range(0, 11).forEach(number -> tag("t" + number, costly)))
         .hasMessageContaining("cost too much");
@@ -76,6 +76,22 @@ class OrderStewardTest {
   private static Checkpoint fed(long links) {
     return new Checkpoint(
         Checkpoint.BETWEEN_WATERMARKS, new long[] {links}, links, OrderCounts.NONE, List.of());
+  }
+
+  @Test
+  void costlyMutesCannotAddUp() {
+    var src = new Text.Field(Text.Name.SRC);
+    mute("first", new Formula.Matches(src, ".{200}"));
+
+    assertThatThrownBy(() -> mute("second", new Formula.Matches(src, ".{200}")))
+        .hasMessageContaining("the mutes would cost too much");
+    assertThatThrownBy(() -> mute("alone", new Formula.Matches(src, ".{400}")))
+        .hasMessageContaining("too much for a mute");
+    mute("plain", new Formula.Before(7));
+  }
+
+  private void mute(String id, Formula where) {
+    place(new Terms(Order.Kind.MUTE, id, "", where, null, "desk", 0));
   }
 
   private void tag(String id, Formula where) {

@@ -73,7 +73,20 @@ class PredicateCompilerTest {
 
   static Stream<Arguments> refusesWhatWouldExhaustANode() {
     String tenfold = ".map(x, x+x+x+x+x+x+x+x+x+x)".repeat(6);
+    String letters = "\\pL|".repeat(490);
+    String forty = IntStream.range(0, 40).boxed().toList().toString();
+    String twice = forty + ".exists(i, " + forty + ".exists(j, %s))";
+    String seventy = IntStream.range(0, 70).mapToObj(i -> "'x" + i + "'").toList().toString();
     return Stream.of(
+        arguments(twice.formatted("src.matches(r'" + letters + "a')"), "too long to compile"),
+        arguments(
+            seventy + ".exists(s, src.matches(r'" + letters + "' + s))", "too long to compile"),
+        arguments(
+            twice.formatted("'b'.matches(r'" + "\\pN|".repeat(12) + "a')"), "too long to compile"),
+        arguments(seventy + ".exists(s, src.matches(r'\\pL|\\pN|' + s))", "for each link"),
+        arguments("src.matches('(?i)[" + "A-\u1BFF".repeat(600) + "]')", "too long to compile"),
+        arguments("src.matches('(?:.?){250}!') || dst.matches('(?:.?){250}!')", "for each link"),
+        arguments("(src + dst + src).matches('(?:.?){150}!')", "for each link"),
         arguments("src == '" + "a".repeat(40_000) + "'", "size exceeds limit"),
         arguments("(".repeat(5_000) + "true" + ")".repeat(5_000), "recursion limit"),
         arguments("src in [" + "'',".repeat(6_000) + "'']", "limit"),
@@ -102,6 +115,17 @@ class PredicateCompilerTest {
       })
   void constantsMayUseTheRestOfCel(String cel) {
     assertThat(PredicateCompiler.compile(cel, NOW)).isEqualTo(Logic.TRUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dst.matches(r'(?i)^domain:([a-z0-9-]+\\.)*(akamai|cloudfront|fastly|edgekey)\\.(net|com)$')",
+        "src.matches(r'^account:\\pL[\\pL\\pN._-]{1,63}@') && dst.matches(r'^host:(\\d{1,3}\\.){3}\\d+$')",
+        "tags.exists(t, t.matches(r'^(incident|case|legal-hold)-[0-9]{4}-[0-9a-f]{8}$'))"
+      })
+  void acceptsThePatternsThatAnalystsWrite(String cel) {
+    assertThat(PredicateCompiler.compile(cel, NOW)).isNotInstanceOf(Formula.Constant.class);
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.ringstream.shard;
 
-import io.ringstream.consensus.Epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.config.Configs;
 import io.ringstream.config.NodeConfig;
+import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.ControlClient;
@@ -56,7 +56,12 @@ class ShardsTest {
   }
 
   private static <R> ReplicatedLog<R> noLog(
-      int group, Path folder, List<Integer> members, Epoch epoch, long snapshotBytes, Machine<R> machine) {
+      int group,
+      Path folder,
+      List<Integer> members,
+      Epoch epoch,
+      long snapshotBytes,
+      Machine<R> machine) {
     throw new AssertionError("the plan gives this node no replica");
   }
 }

@@ -68,10 +68,14 @@ public final class RestoreCommand implements Callable<Integer> {
       contents.point().holds().forEach(cluster::setHold);
       // The mutes come before the links, while they cost nothing, and since the forest may not fit
       // without.
-      contents.point().mutes().forEach(mute -> restore(cluster, mute));
+      boolean allMutes = true;
+      for (Backup.Mute mute : contents.point().mutes()) {
+        allMutes &= restore(cluster, mute, terminal);
+      }
       forEachPage(contents, "Restored", terminal, (slot, data) -> restore(cluster, slot, data));
       watches.restore(cluster, !withoutWebhooks);
-      return compare(contents, cluster.summary(), terminal);
+      int exit = compare(contents, cluster.summary(), terminal);
+      return allMutes ? exit : Exit.NO;
     }
   }
 
@@ -94,11 +98,21 @@ public final class RestoreCommand implements Callable<Integer> {
     terminal.endProgress();
   }
 
-  private static void restore(Ringstream cluster, Backup.Mute mute) {
-    cluster.backups().restore(mute);
+  /** An earlier release allowed costlier mutes. One of those must not keep the links out. */
+  private static boolean restore(Ringstream cluster, Backup.Mute mute, Terminal terminal) {
+    try {
+      cluster.backups().restore(mute);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.INVALID_PREDICATE && refusal.code() != Code.CONFLICT) {
+        throw refusal;
+      }
+      terminal.note("The mute " + mute.id() + " is left out. " + refusal.detail());
+      return false;
+    }
     if (cluster.mutes().await(mute.id(), _ -> {}).state() != Order.State.DONE) {
       throw new Failure("The mute " + mute.id() + " did not take effect: use a new cluster.");
     }
+    return true;
   }
 
   /** A shard's pages go strictly in turn, so one that is too old to be remembered was saved. */
