@@ -118,6 +118,10 @@ paths:
           in: query
           description: The sensor of every link, whatever its record says.
           schema: {$ref: "#/components/schemas/Label"}
+        - name: default_sensor
+          in: query
+          description: The sensor of links whose records name none. By default it is the producer.
+          schema: {$ref: "#/components/schemas/Label"}
         - name: extra
           in: query
           description: Further links to take from logs. It may be repeated.
@@ -1708,6 +1712,10 @@ components:
           description: The first few unreadable records. Absent if there were none.
           type: array
           items: {$ref: "#/components/schemas/BadRecord"}
+        warnings:
+          description: What looks like a mistake in links that were saved, such as times in seconds. Absent if nothing does.
+          type: array
+          items: {type: string}
     BadRecord:
       type: object
       required: [line, detail]

@@ -93,7 +93,10 @@ class Client:
                 "Ringstream-Producer": self._producer,
                 "Ringstream-Sequence": str(next(self._sequences)),
             }
-            return self._call("POST", "/v1/links", query, body, headers)
+            receipt = self._call("POST", "/v1/links", query, body, headers)
+        for warning in receipt.get("warnings", ()):
+            warnings.warn(warning, stacklevel=2)
+        return receipt
 
     def connected(self, a, b):
         """Whether a chain of links joins the two, as a bool. It warns of an UnknownEntity."""

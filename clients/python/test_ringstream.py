@@ -58,6 +58,10 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(self.client.connected(names[0], names[-1]))
         self.assertFalse(self.client.connected(self.hub, "nobody"))
 
+    def test_a_time_in_seconds_is_warned_of(self):
+        with self.assertWarnsRegex(UserWarning, "look like seconds"):
+            self.client.send([{"src": self.hub, "dst": self.hub, "time": 1767225600}])
+
     def test_a_name_without_its_prefix_is_warned_of(self):
         self.client.send([{"src": "host:" + self.hub, "dst": self.hub + "b"}])
 

@@ -10,10 +10,15 @@ import java.util.Objects;
  *
  * @param skipped how many records gave no link, by reason
  * @param problems the first few records that could not be read
+ * @param warnings what looks like a mistake in links that were saved all the same
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Receipt(
-    long watermark, long links, Map<String, Long> skipped, List<Problem> problems) {
+    long watermark,
+    long links,
+    Map<String, Long> skipped,
+    List<Problem> problems,
+    List<String> warnings) {
 
   /** Why the record that begins on a line, counted from 1, could not be read. */
   public record Problem(int line, String detail) {}
@@ -22,5 +27,10 @@ public record Receipt(
   public Receipt {
     skipped = Objects.requireNonNullElse(skipped, Map.of());
     problems = Objects.requireNonNullElse(problems, List.of());
+    warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+
+  public Receipt(long watermark, long links, Map<String, Long> skipped, List<Problem> problems) {
+    this(watermark, links, skipped, problems, List.of());
   }
 }

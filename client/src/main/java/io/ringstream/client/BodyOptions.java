@@ -1,5 +1,8 @@
 package io.ringstream.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Link;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +14,34 @@ import org.jspecify.annotations.Nullable;
  * @param tags for every link in it
  * @param extras the further links to take from logs, such as {@code name-to-address}
  * @param skipErrors whether the links format skips unreadable records, as the others always do
+ * @param defaultSensor for links that name none; otherwise they get the producer's name
  */
 public record BodyOptions(
     String format,
     @Nullable String sensor,
     List<String> tags,
     List<String> extras,
-    boolean skipErrors) {
+    boolean skipErrors,
+    @Nullable String defaultSensor) {
   public static final BodyOptions LINKS = of("links");
+
+  public BodyOptions(
+      String format,
+      @Nullable String sensor,
+      List<String> tags,
+      List<String> extras,
+      boolean skipErrors) {
+    this(format, sensor, tags, extras, skipErrors, null);
+  }
+
+  /** Uses the end of {@code name} if the whole is too long for a sensor. */
+  public BodyOptions withDefaultSensor(String name) {
+    String end = name;
+    while (end.getBytes(UTF_8).length > Link.MAX_SENSOR_BYTES) {
+      end = end.substring(end.offsetByCodePoints(0, 1));
+    }
+    return new BodyOptions(format, sensor, tags, extras, skipErrors, end);
+  }
 
   public static BodyOptions of(String format) {
     return new BodyOptions(format, null, List.of(), List.of(), false);
@@ -30,6 +53,9 @@ public record BodyOptions(
     extras.forEach(extra -> request.query("extra", extra));
     if (sensor != null) {
       request.query("sensor", sensor);
+    }
+    if (defaultSensor != null) {
+      request.query("default_sensor", defaultSensor);
     }
     return skipErrors ? request.query("on_error", "skip") : request;
   }

@@ -12,10 +12,12 @@ import java.util.Map;
  *     that a retry has the same hash on any node
  * @param skipped how many records gave no link, by reason; the reasons are a small, fixed set
  * @param firstProblems the first few unreadable records
+ * @param warnings sentences from a small, fixed set
  */
 public record Body(
     List<PackedChunk> chunks,
     int links,
     long hash,
     Map<String, Long> skipped,
-    List<Problem> firstProblems) {}
+    List<Problem> firstProblems,
+    List<String> warnings) {}

@@ -47,12 +47,12 @@ final class Csv implements Lines.Reader {
     // Files that were joined end to end each bring their own.
     boolean isHeader =
         isFirstRow
-            ? asHeader(cells) != null
+            ? CsvHeader.columnsOf(cells) != null
             : header != null && (line.equals(headerLine) || isLaterHeader(line));
     isFirstRow = false;
     if (isHeader) {
       headerLine = line;
-      header = asHeader(cells(withoutByteOrderMark(line)));
+      header = CsvHeader.columnsOf(cells(withoutByteOrderMark(line)));
       return;
     }
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
@@ -79,7 +79,15 @@ final class Csv implements Lines.Reader {
         time.isEmpty() ? nowMillis : Times.ofLog(time),
         ownSensor.isEmpty() ? null : sensor.set(ownSensor),
         checked(tags),
-        kind.set(cell(cells, "kind")));
+        kind.set(kindIn(cells)));
+  }
+
+  private String kindIn(List<String> cells) {
+    String own = cell(cells, "kind");
+    String protocol = cell(cells, CsvHeader.PROTOCOL);
+    return !own.isEmpty() || protocol.isEmpty()
+        ? own
+        : Kinds.connection(protocol, cell(cells, CsvHeader.SERVER_PORT));
   }
 
   private String cell(List<String> cells, String column) {
@@ -125,22 +133,17 @@ final class Csv implements Lines.Reader {
     return tags;
   }
 
-  static @Nullable List<String> asHeader(List<String> cells) {
-    List<String> columns = cells.stream().map(Csv::column).toList();
-    return columns.contains("src") && columns.contains("dst") ? columns : null;
-  }
-
   /**
    * Attackers choose names, and could spell "src" and "dst" in a row. So a row with anything like a
    * time, an address or a port stays a link.
    */
   static boolean isLaterHeader(String line) {
     String lower = line.toLowerCase(Locale.ROOT);
-    if (!lower.contains("src") && !lower.contains("source")) {
+    if (!lower.contains("src") && !lower.contains("source") && !lower.contains("orig_h")) {
       return false;
     }
     try {
-      List<String> columns = asHeader(cells(withoutByteOrderMark(line)));
+      List<String> columns = CsvHeader.columnsOf(cells(withoutByteOrderMark(line)));
       return columns != null
           && columns.stream().noneMatch(title -> NUMBER.matcher(title).lookingAt());
     } catch (Unreadable _) {
@@ -150,16 +153,6 @@ final class Csv implements Lines.Reader {
 
   private static String withoutByteOrderMark(String line) {
     return line.startsWith("\ufeff") ? line.substring(1) : line;
-  }
-
-  private static String column(String title) {
-    String plain = title.strip().toLowerCase(Locale.ROOT);
-    return switch (plain) {
-      case "source" -> "src";
-      case "target", "destination" -> "dst";
-      case "timestamp" -> "time";
-      default -> plain;
-    };
   }
 
   static List<String> cells(String line) throws Unreadable {

@@ -7,6 +7,10 @@ import io.ringstream.format.Schema.Field;
 final class Ecs implements Log {
   private static final Schema SCHEMA = new Schema();
   private static final Field TIME = SCHEMA.field("@timestamp");
+  private static final Field START = SCHEMA.field("event.start");
+  private static final Field SENSOR =
+      SCHEMA.field("observer.name", "observer.hostname", "host.name", "agent.name");
+  private static final Field TRANSPORT = SCHEMA.field("network.transport", "network.iana_number");
   private static final Field KIND = SCHEMA.field("event.kind");
   private static final Field CATEGORY = SCHEMA.field("event.category");
   private static final Field TYPE = SCHEMA.field("event.type");
@@ -19,7 +23,8 @@ final class Ecs implements Log {
   private static final Field OF_DNS = SCHEMA.field("dns.question.name", "dns.type", "dns.id");
   private static final Field QUERY = SCHEMA.field("dns.question.name");
   private static final Field ANSWERS = SCHEMA.field("dns.resolved_ip", "dns.answers.data");
-  private static final Field SERVER_NAME = SCHEMA.field("tls.client.server_name", "url.domain");
+  private static final Field TLS_NAME = SCHEMA.field("tls.client.server_name");
+  private static final Field URL_DOMAIN = SCHEMA.field("url.domain");
   private static final Field SERVER_DOMAIN = SCHEMA.field("server.domain", "destination.domain");
   private static final Field TARGET_USER = SCHEMA.field("user.target.name");
   private static final Field TARGET_REALM = SCHEMA.field("user.target.domain");
@@ -36,22 +41,31 @@ final class Ecs implements Log {
     if (!record.has(TIME)) {
       throw new Unreadable("@timestamp is missing, so this is not an ECS event");
     }
-    var ends = new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER));
+    var ends =
+        new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER), record.one(SENSOR));
     if (record.has(KIND, "alert")) {
-      return new Event.Other();
+      return new Event.Alert(ends);
     } else if (record.has(CATEGORY, "authentication")) {
       return record.has(TYPE, "end") ? new Event.Other() : logon(record, ends);
-    } else if (record.has(OF_DNS)) {
+    }
+    return traffic(record, ends.startedAt(record.one(START)));
+  }
+
+  private static Event traffic(Values record, Ends ends) {
+    if (record.has(OF_DNS)) {
       return new Event.Question(
           ends.towardResolver(record.one(CLIENT_PORT), record.one(SERVER_PORT)),
           record.all(QUERY),
           record.all(ANSWERS));
-    } else if (record.has(SERVER_NAME)) {
-      return new Event.Visit(ends, record.one(SERVER_NAME));
+    } else if (record.has(TLS_NAME)) {
+      return new Event.Visit(ends, Kinds.TLS, record.one(TLS_NAME));
+    } else if (record.has(URL_DOMAIN)) {
+      return new Event.Visit(ends, Kinds.HTTP, record.one(URL_DOMAIN));
     } else if (record.has(SERVER_DOMAIN) && isWeb(record)) {
-      return new Event.Visit(ends, record.one(SERVER_DOMAIN));
+      String kind = record.has(PROTOCOL, "tls") ? Kinds.TLS : Kinds.HTTP;
+      return new Event.Visit(ends, kind, record.one(SERVER_DOMAIN));
     } else if (record.has(CATEGORY, "network") || (record.has(CLIENT) && record.has(SERVER))) {
-      return new Event.Connection(ends);
+      return new Event.Connection(ends, record.one(TRANSPORT), record.one(SERVER_PORT));
     }
     return new Event.Other();
   }

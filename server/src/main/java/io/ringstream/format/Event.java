@@ -7,10 +7,15 @@ import java.util.List;
  * the empty string.
  */
 sealed interface Event {
-  /** When it happened, and between which addresses. */
-  record Ends(String time, String client, String server) {
+  /** When it happened, and between which addresses, and which sensor saw it. */
+  record Ends(String time, String client, String server, String sensor) {
+    /** A flow is logged when it ends or times out, which can be a day after it began. */
+    Ends startedAt(String start) {
+      return start.isEmpty() || start.equals("0") ? this : new Ends(start, client, server, sensor);
+    }
+
     Ends swapped() {
-      return new Ends(time, server, client);
+      return new Ends(time, server, client, sensor);
     }
 
     /** Some sensors write a DNS response with the resolver first, and only the ports show it. */
@@ -19,7 +24,11 @@ sealed interface Event {
     }
   }
 
-  record Connection(Ends ends) implements Event {}
+  /** {@code protocol} is the transport's name or number. */
+  record Connection(Ends ends, String protocol, String serverPort) implements Event {}
+
+  /** An intrusion detector's alert on traffic between two hosts. */
+  record Alert(Ends ends) implements Event {}
 
   /** A DNS question, with its answers if the record has them. */
   record Question(Ends ends, List<String> names, List<String> answers) implements Event {}
@@ -27,8 +36,8 @@ sealed interface Event {
   /** A DNS answer, from a log that gives the question a record of its own. */
   record Answer(Ends ends, List<String> names, List<String> answers) implements Event {}
 
-  /** A TLS handshake or an HTTP request. */
-  record Visit(Ends ends, String serverName) implements Event {}
+  /** A TLS handshake or an HTTP request, as {@code kind} says. */
+  record Visit(Ends ends, String kind, String serverName) implements Event {}
 
   record Logon(Ends ends, String user, String realm, boolean succeeded) implements Event {}
 

@@ -24,7 +24,7 @@ public enum Format {
   /** Whether the first line of a CSV file names its columns, so that every batch needs it. */
   public static boolean isCsvHeader(String line) {
     try {
-      return Csv.asHeader(Csv.cells(line)) != null;
+      return CsvHeader.columnsOf(Csv.cells(line)) != null;
     } catch (Unreadable _) {
       return false;
     }

@@ -15,6 +15,8 @@ final class LinkRules {
   private final Set<Extra> extras = EnumSet.noneOf(Extra.class);
   private final LinkField src = LinkField.name("a name");
   private final LinkField dst = LinkField.name("a name");
+  private final LinkField sensor = LinkField.sensor();
+  private final LinkField kind = LinkField.kind();
   private final List<Pair> pairs = new ArrayList<>();
 
   LinkRules(Packer packer, Set<String> extras) {
@@ -25,7 +27,9 @@ final class LinkRules {
   void apply(Event event) throws Unreadable {
     pairs.clear();
     switch (event) {
-      case Event.Connection(Ends ends) -> connection(ends);
+      case Event.Connection(Ends ends, String protocol, String port) ->
+          hosts(ends, Kinds.connection(protocol, port));
+      case Event.Alert(Ends ends) -> hosts(ends, Kinds.ALERT);
       case Event.Question question -> question(question);
       case Event.Answer answer -> answer(answer);
       case Event.Visit visit -> visit(visit);
@@ -34,9 +38,9 @@ final class LinkRules {
     }
   }
 
-  private void connection(Ends ends) throws Unreadable {
+  private void hosts(Ends ends, String ofKind) throws Unreadable {
     join(host(ends.client()), host(ends.server()));
-    finish(ends, Skip.NO_ADDRESS);
+    finish(ends, ofKind, Skip.NO_ADDRESS);
   }
 
   private void question(Event.Question question) throws Unreadable {
@@ -45,12 +49,12 @@ final class LinkRules {
       join(client, Names.domain(name));
     }
     joinAnswers(question.names(), question.answers());
-    finish(question.ends(), client == null ? Skip.NO_ADDRESS : Skip.NO_NAME);
+    finish(question.ends(), Kinds.DNS, client == null ? Skip.NO_ADDRESS : Skip.NO_NAME);
   }
 
   private void answer(Event.Answer answer) throws Unreadable {
     joinAnswers(answer.names(), answer.answers());
-    finish(answer.ends(), Skip.DNS_ANSWER);
+    finish(answer.ends(), Kinds.DNS, Skip.DNS_ANSWER);
   }
 
   private void joinAnswers(List<String> names, List<String> answers) {
@@ -66,7 +70,7 @@ final class LinkRules {
     join(client, name);
     joinToServer(Extra.NAME_TO_ADDRESS, name, visit.ends());
     joinToServer(Extra.CLIENT_TO_SERVER, client, visit.ends());
-    finish(visit.ends(), client == null ? Skip.NO_ADDRESS : Skip.NO_NAME);
+    finish(visit.ends(), visit.kind(), client == null ? Skip.NO_ADDRESS : Skip.NO_NAME);
   }
 
   private void logon(Event.Logon logon) throws Unreadable {
@@ -81,7 +85,7 @@ final class LinkRules {
     join(account, client);
     joinToServer(Extra.ACCOUNT_TO_SERVER, account, logon.ends());
     joinToServer(Extra.CLIENT_TO_SERVER, client, logon.ends());
-    finish(logon.ends(), account == null ? Skip.NO_ACCOUNT : Skip.NO_ADDRESS);
+    finish(logon.ends(), Kinds.LOGON, account == null ? Skip.NO_ACCOUNT : Skip.NO_ADDRESS);
   }
 
   private void joinToServer(Extra extra, @Nullable String entity, Ends ends) throws Unreadable {
@@ -97,7 +101,7 @@ final class LinkRules {
   }
 
   /** Gives all of a record's links or none. */
-  private void finish(Ends ends, Skip ifNone) throws Unreadable {
+  private void finish(Ends ends, String ofKind, Skip ifNone) throws Unreadable {
     if (pairs.isEmpty()) {
       packer.skip(ifNone);
       return;
@@ -108,8 +112,19 @@ final class LinkRules {
       src.set(pair.src());
       dst.set(pair.dst());
     }
+    LinkField ownSensor = sensorOf(ends);
+    kind.set(ofKind);
     for (Pair pair : pairs) {
-      packer.link(src.set(pair.src()), dst.set(pair.dst()), timeMillis, null, List.of(), null);
+      packer.link(src.set(pair.src()), dst.set(pair.dst()), timeMillis, ownSensor, List.of(), kind);
+    }
+  }
+
+  /** A name that no link could have is passed over, for it should not cost the record its links. */
+  private @Nullable LinkField sensorOf(Ends ends) {
+    try {
+      return Names.isBlank(ends.sensor()) ? null : sensor.set(ends.sensor());
+    } catch (Unreadable _) {
+      return null;
     }
   }
 

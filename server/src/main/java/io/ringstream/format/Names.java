@@ -3,10 +3,14 @@ package io.ringstream.format;
 import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The one spelling of each entity, whichever log names it. Null means that the log names none. */
 final class Names {
+  /** What a NetBIOS status query asks for, of any host. It may be padded with escaped zeros. */
+  private static final Pattern WILDCARD = Pattern.compile("\\*(?:\\\\x00|\\x00)*+");
+
   private Names() {}
 
   /** IPv6 is spelled as in RFC 5952, without a zone; a mapped IPv4 address is spelled as IPv4. */
@@ -25,7 +29,9 @@ final class Names {
   /** Only ASCII is folded, as in DNS itself: a look-alike must not become the name it imitates. */
   static @Nullable String domain(String name) {
     String bare = name.endsWith(".") ? name.substring(0, name.length() - 1) : name;
-    return bare.isEmpty() ? null : "domain:" + Ascii.toLowerCase(bare);
+    return bare.isEmpty() || (bare.startsWith("*") && WILDCARD.matcher(bare).matches())
+        ? null
+        : "domain:" + Ascii.toLowerCase(bare);
   }
 
   /** What a client called a server: a name or an address, perhaps with a port. */

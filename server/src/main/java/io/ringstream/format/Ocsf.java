@@ -20,6 +20,11 @@ final class Ocsf implements Log {
   private static final Field ACTIVITY = SCHEMA.field("activity_id");
   private static final Field STATUS = SCHEMA.field("status_id");
   private static final Field TIME = SCHEMA.field("time", "time_dt");
+  private static final Field START = SCHEMA.field("start_time", "start_time_dt");
+  private static final Field SENSOR =
+      SCHEMA.field("device.hostname", "device.name", "metadata.product.name");
+  private static final Field PROTOCOL =
+      SCHEMA.field("connection_info.protocol_name", "connection_info.protocol_num");
   private static final Field SOURCE = SCHEMA.field("src_endpoint.ip");
   private static final Field SOURCE_PORT = SCHEMA.field("src_endpoint.port");
   private static final Field DESTINATION = SCHEMA.field("dst_endpoint.ip");
@@ -39,13 +44,15 @@ final class Ocsf implements Log {
 
   @Override
   public Event event(Values record) throws Unreadable {
-    var ends = new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION));
+    var ends =
+        new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION), record.one(SENSOR))
+            .startedAt(record.one(START));
     return switch (record.one(CLASS)) {
       case NETWORK_ACTIVITY ->
           record.has(TLS_NAME)
-              ? new Event.Visit(ends, record.one(TLS_NAME))
-              : new Event.Connection(ends);
-      case HTTP_ACTIVITY -> new Event.Visit(ends, record.one(HTTP_HOST));
+              ? new Event.Visit(ends, Kinds.TLS, record.one(TLS_NAME))
+              : new Event.Connection(ends, record.one(PROTOCOL), record.one(DESTINATION_PORT));
+      case HTTP_ACTIVITY -> new Event.Visit(ends, Kinds.HTTP, record.one(HTTP_HOST));
       case DNS_ACTIVITY ->
           new Event.Question(
               ends.towardResolver(record.one(SOURCE_PORT), record.one(DESTINATION_PORT)),

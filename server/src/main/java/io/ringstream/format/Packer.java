@@ -34,6 +34,13 @@ final class Packer {
    */
   static final int MAX_COUNT = 4 << 20;
 
+  /** As seconds, these are the years 1973 to 2286. As milliseconds they all lie early in 1970. */
+  private static final long MIN_LIKELY_SECONDS = 100_000_000L;
+
+  private static final long MAX_LIKELY_SECONDS = 10_000_000_000L;
+  private static final String SECONDS_WARNING =
+      "Some times look like seconds, but time is in milliseconds: those links were saved with dates in 1970, so a cut by age will drop them.";
+
   private static final byte[] NO_KIND = {};
 
   private final ChunkBuilder builder;
@@ -45,6 +52,7 @@ final class Packer {
   private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
   private final List<Problem> problems = new ArrayList<>();
   private int links;
+  private boolean sawLikelySeconds;
 
   Packer(ChunkBuilder builder, Reading reading, LongConsumer onPacked) {
     this.builder = builder;
@@ -133,7 +141,10 @@ final class Packer {
         links,
         hash,
         Collections.unmodifiableMap(counts),
-        List.copyOf(problems));
+        List.copyOf(problems),
+        sawLikelySeconds && reading.format() == Format.LINKS
+            ? List.of(SECONDS_WARNING)
+            : List.of());
   }
 
   static void requireFewEnough(int count, String ofWhat) {
@@ -166,6 +177,7 @@ final class Packer {
         builder.sender(sender, 0, sender.length),
         reading.nowMillis());
     links++;
+    sawLikelySeconds |= timeMillis >= MIN_LIKELY_SECONDS && timeMillis < MAX_LIKELY_SECONDS;
     if (builder.isFull()) {
       pack();
     }

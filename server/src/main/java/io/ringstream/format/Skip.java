@@ -3,7 +3,7 @@ package io.ringstream.format;
 /** Why a record gave no link. Replies and metrics spell these in lower case. */
 enum Skip {
   UNREADABLE,
-  /** It is no connection, DNS question, TLS or HTTP record, or logon. */
+  /** It is no connection, DNS question, TLS or HTTP record, logon or alert. */
   OTHER_KIND,
   NO_ADDRESS,
   NO_NAME,

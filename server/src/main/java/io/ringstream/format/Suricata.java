@@ -13,6 +13,10 @@ final class Suricata implements Log {
   private static final Field SOURCE = SCHEMA.field("src_ip");
   private static final Field SOURCE_PORT = SCHEMA.field("src_port");
   private static final Field DESTINATION = SCHEMA.field("dest_ip");
+  private static final Field DESTINATION_PORT = SCHEMA.field("dest_port");
+  private static final Field PROTOCOL = SCHEMA.field("proto");
+  private static final Field START = SCHEMA.field("flow.start", "netflow.start");
+  private static final Field SENSOR = SCHEMA.field("host");
   private static final Field DNS_TYPE = SCHEMA.field("dns.type");
   private static final Field QUERIES = SCHEMA.field("dns.queries.rrname", "dns.rrname");
   private static final Field ANSWERS = SCHEMA.field("dns.answers.rdata", "dns.rdata");
@@ -34,17 +38,27 @@ final class Suricata implements Log {
 
   @Override
   public Event event(Values record) throws Unreadable {
-    var ends = new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION));
+    var ends =
+        new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION), record.one(SENSOR));
     return switch (record.one(KIND)) {
-      case "flow", "netflow" -> new Event.Connection(ends);
+      case "flow" -> flow(record, ends, record.one(DESTINATION_PORT));
+      case "netflow" ->
+          flow(
+              record, ends, Kinds.lowerPort(record.one(SOURCE_PORT), record.one(DESTINATION_PORT)));
+      case "alert" -> new Event.Alert(ends);
       case "dns" -> dns(record, ends);
-      case "tls", "quic" -> new Event.Visit(ends, record.one(TLS_NAME));
-      case "http" -> new Event.Visit(ends, record.one(HTTP_HOST));
+      case "tls", "quic" -> new Event.Visit(ends, Kinds.TLS, record.one(TLS_NAME));
+      case "http" -> new Event.Visit(ends, Kinds.HTTP, record.one(HTTP_HOST));
       case "krb5" -> kerberos(record, ends);
       case "smb" -> smb(record, ends);
       case "" -> throw new Unreadable("event_type is missing, so this is not a Suricata record");
       default -> new Event.Other();
     };
+  }
+
+  private static Event flow(Values record, Ends ends, String serverPort) {
+    return new Event.Connection(
+        ends.startedAt(record.one(START)), record.one(PROTOCOL), serverPort);
   }
 
   private static Event dns(Values record, Ends ends) {

@@ -10,6 +10,9 @@ final class Zeek implements Log {
   private static final Field TIME = SCHEMA.field("ts");
   private static final Field CLIENT = SCHEMA.field("id.orig_h", "id_orig_h");
   private static final Field SERVER = SCHEMA.field("id.resp_h", "id_resp_h");
+  private static final Field SERVER_PORT = SCHEMA.field("id.resp_p", "id_resp_p");
+  private static final Field PROTOCOL = SCHEMA.field("proto");
+  private static final Field SENSOR = SCHEMA.field("_system_name", "_node_name");
   private static final Field QUERY = SCHEMA.field("query");
   private static final Field ANSWERS = SCHEMA.field("answers");
   private static final Field TLS_NAME = SCHEMA.field("server_name");
@@ -39,13 +42,14 @@ final class Zeek implements Log {
     if (!record.has(TIME) && !record.has(PATH)) {
       throw new Unreadable("ts is missing, so this is not a Zeek record");
     }
-    var ends = new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER));
+    var ends =
+        new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER), record.one(SENSOR));
     boolean succeeded = record.has(SUCCESS, "true") || record.has(SUCCESS, "T");
     return switch (record.has(PATH) ? record.one(PATH) : pathByShape(record)) {
-      case "conn" -> new Event.Connection(ends);
+      case "conn" -> new Event.Connection(ends, record.one(PROTOCOL), record.one(SERVER_PORT));
       case "dns" -> new Event.Question(ends, record.all(QUERY), record.all(ANSWERS));
-      case "ssl", "quic" -> new Event.Visit(ends, record.one(TLS_NAME));
-      case "http" -> new Event.Visit(ends, record.one(HTTP_HOST));
+      case "ssl", "quic" -> new Event.Visit(ends, Kinds.TLS, record.one(TLS_NAME));
+      case "http" -> new Event.Visit(ends, Kinds.HTTP, record.one(HTTP_HOST));
       case "kerberos" -> new Event.Logon(ends, record.one(PRINCIPAL), "", succeeded);
       case "ntlm" -> new Event.Logon(ends, record.one(USER), record.one(REALM), succeeded);
       default -> new Event.Other();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * of what follows the six columns that all share. A dash is a column of no interest.
  */
 enum ZeekLayout {
-  CONN("conn", "PROTO(ANY){4}\t(S[0-3FH]|SHR|REJ|RST[OR]|RSTOS0|RSTRH|OTH)(\t.*)?", "-"),
+  CONN("conn", "PROTO(ANY){4}\t(S[0-3FH]|SHR|REJ|RST[OR]|RSTOS0|RSTRH|OTH)(\t.*)?", "proto"),
   DNS(
       "dns",
       "PROTO(ANY){9}(FLAG){4}(ANY){3}FLAG(\t.*)?",
@@ -35,7 +35,7 @@ enum ZeekLayout {
                 .replace("PROTO", "\t(tcp|udp|icmp|unknown_transport)")
                 .replace("FLAG", "\t[TF]")
                 .replace("ANY", "\t[^\t]*+"));
-    this.columns = List.of(("ts - id.orig_h - id.resp_h - " + columns).split(" "));
+    this.columns = List.of(("ts - id.orig_h - id.resp_h id.resp_p " + columns).split(" "));
   }
 
   static @Nullable ZeekLayout of(String row) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/links}: queues each body for the parser's thread, and saves its batch. */
 final class Ingest implements AutoCloseable {
-  static final List<String> PARAMETERS = List.of("format", "on_error", "tag", "sensor", "extra");
+  static final List<String> PARAMETERS =
+      List.of("format", "on_error", "tag", "sensor", "default_sensor", "extra");
 
   /** The queue only estimates. After such a wait, a clear 429 beats a 503 that leaves doubt. */
   private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(1_500);
@@ -111,7 +112,8 @@ final class Ingest implements AutoCloseable {
     return new Reading(
         format == null ? Format.LINKS : Format.named(format),
         query.isOn("on_error", "skip", "fail"),
-        Objects.requireNonNullElse(call.producer(), ""),
+        Objects.requireNonNullElse(
+            query.optional("default_sensor"), Objects.requireNonNullElse(call.producer(), "")),
         query.optional("sensor"),
         query.all("tag"),
         Set.copyOf(query.all("extra")),
@@ -207,7 +209,12 @@ final class Ingest implements AutoCloseable {
                           && refusal.code() == Code.BACKPRESSURE))
           .thenApply(
               watermark ->
-                  new Receipt(watermark, body.links(), body.skipped(), body.firstProblems()));
+                  new Receipt(
+                      watermark,
+                      body.links(),
+                      body.skipped(),
+                      body.firstProblems(),
+                      body.warnings()));
     }
   }
 }

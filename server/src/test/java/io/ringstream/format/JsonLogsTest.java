@@ -103,25 +103,24 @@ class JsonLogsTest {
     return Stream.of(
         zeek("'_path':'weird','conn_state':'SF'"),
         zeek("'host':'the-shipper','uri':'sip:ann','call_id':'1'"),
-        suricata("alert", "'http':{'hostname':'a.example'}"),
+        suricata("fileinfo", "'http':{'hostname':'a.example'}"),
         suricata("krb5", "'krb5':{'msg_type':'KRB_AS_REQ','cname':'ann'}"),
         ocsf(1001, "'activity_id':1"),
         ocsf(3002, "'activity_id':2,'status_id':1,'user':{'name':'ann'}"),
-        ecs("'event.kind':'alert'"),
         ecs("'event':{'category':'authentication','type':['end'],'outcome':'success'}"));
   }
 
   @ParameterizedTest
   @MethodSource("connections")
   void aConnectionJoinsItsTwoHosts(Sample sample) {
-    assertGives(sample, CLIENT_SERVER);
+    assertGives(sample, CLIENT_SERVER, "connection");
     assertThat(pairs(withExtras(sample))).containsExactly(CLIENT_SERVER);
   }
 
   @ParameterizedTest
   @MethodSource("questions")
   void aQuestionJoinsTheClientToTheNameAndNeverToTheResolver(Sample sample) {
-    assertGives(sample, CLIENT_NAME);
+    assertGives(sample, CLIENT_NAME, "dns");
     assertThat(pairs(withExtras(sample)))
         .containsExactly(CLIENT_NAME, "domain:a.example host:192.0.2.7");
   }
@@ -129,7 +128,8 @@ class JsonLogsTest {
   @ParameterizedTest
   @MethodSource("visits")
   void aVisitJoinsTheClientToTheServersName(Sample sample) {
-    assertGives(sample, CLIENT_NAME);
+    assertGives(
+        sample, CLIENT_NAME, sample.text().matches(".*(sni|server_name).*") ? "tls" : "http");
     assertThat(pairs(withExtras(sample)))
         .containsExactly(CLIENT_NAME, "domain:a.example host:10.0.0.2", CLIENT_SERVER);
   }
@@ -137,7 +137,7 @@ class JsonLogsTest {
   @ParameterizedTest
   @MethodSource("logons")
   void aLogonJoinsTheAccountToTheClient(Sample sample) {
-    assertGives(sample, ACCOUNT_CLIENT);
+    assertGives(sample, ACCOUNT_CLIENT, "logon");
     assertThat(pairs(withExtras(sample)))
         .containsExactly(ACCOUNT_CLIENT, "account:ann@corp host:10.0.0.2", CLIENT_SERVER);
   }
@@ -164,6 +164,70 @@ class JsonLogsTest {
   @MethodSource("others")
   void otherRecordsAreCounted(Sample sample) {
     assertThat(withExtras(sample).skipped()).isEqualTo(Map.of("other_kind", 1L));
+  }
+
+  /** Each was logged a day after it began, by the sensor tap-1. */
+  static Stream<Sample> sshFlows() {
+    String start = "'2025-12-31T00:00:00+0000'";
+    return Stream.of(
+        new Sample(
+            ZEEK,
+            "{'ts':1767139200,'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','id.resp_p':22,'proto':'tcp','conn_state':'SF','_system_name':'tap-1'}"),
+        suricata(
+            "flow",
+            "'src_port':20,'dest_port':22,'proto':'TCP','host':'tap-1','flow':{'start':"
+                + start
+                + "}"),
+        suricata(
+            "netflow",
+            "'src_port':22,'dest_port':10000,'proto':'TCP','host':'tap-1','netflow':{'start':"
+                + start
+                + "}"),
+        ocsf(
+            4001,
+            "'dst_endpoint.port':22,'connection_info':{'protocol_num':6},'device':{'hostname':'tap-1'},'start_time':1767139200000"),
+        ecs(
+            "'destination.port':22,'network.transport':'tcp','observer.name':'tap-1','agent.name':'shipper','event.start':"
+                + start));
+  }
+
+  @ParameterizedTest
+  @MethodSource("sshFlows")
+  void aConnectionHasItsStartItsServiceAndItsSensor(Sample sample) {
+    Instant start = Instant.parse("2025-12-31T00:00:00Z");
+
+    assertThat(links(read(as(sample.format()), json(sample.text()))))
+        .containsExactly(
+            new Link("host:10.0.0.1", "host:10.0.0.2", start, "tap-1", List.of(), "tcp/22"));
+  }
+
+  @Test
+  void anAlertJoinsItsHostsAtItsOwnTimeAndNotItsFlows() {
+    String start = "'start':'2025-12-31T00:00:00Z'";
+    assertGives(
+        suricata("alert", "'http':{'hostname':'a.example'},'flow':{" + start + "}"),
+        CLIENT_SERVER,
+        "alert");
+    assertGives(ecs("'event':{'kind':'alert'," + start + "}"), CLIENT_SERVER, "alert");
+  }
+
+  @Test
+  void anOddProtocolPortOrSensorCostsNoRecordItsLink() {
+    assertGives(suricata("flow", "'proto':'IPv6-ICMP','dest_port':3"), CLIENT_SERVER, "icmp");
+    assertGives(suricata("flow", "'proto':'UDP','dest_port':'x'"), CLIENT_SERVER, "udp");
+    String tooLong = "x".repeat(200);
+    assertGives(
+        suricata("flow", "'proto':'%s','host':'%s'".formatted(tooLong, tooLong)),
+        CLIENT_SERVER,
+        "connection");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "*\\\\x00\\\\x00", "*\\u0000"})
+  void theWildcardOfNetBiosIsNoName(String query) {
+    Body body = read(as(ZEEK), json(zeek("'query':'" + query + "'").text()));
+
+    assertThat(body.skipped()).isEqualTo(Map.of("no_name", 1L));
   }
 
   @Test
@@ -226,10 +290,11 @@ class JsonLogsTest {
         .containsExactly("host:10.0.0.1 domain:b.example", CLIENT_NAME);
   }
 
-  private static void assertGives(Sample sample, String pair) {
+  private static void assertGives(Sample sample, String pair, String kind) {
+    String sensor = sample.text().contains("the-sensor") ? "the-sensor" : "probe";
     String[] names = pair.split(" ");
     assertThat(links(read(as(sample.format()), json(sample.text()))))
-        .containsExactly(new Link(names[0], names[1], THEN, "probe", List.of()));
+        .containsExactly(new Link(names[0], names[1], THEN, sensor, List.of(), kind));
     assertThat(Format.recognise(json(sample.text()).getBytes(UTF_8))).contains(sample.format());
   }
 

@@ -117,6 +117,33 @@ class TextFormatsTest {
   }
 
   @Test
+  void csvHeadersOfOtherToolsAreNoLinks() {
+    for (String header :
+        List.of(
+            "src_ip,dest_ip",
+            "id.orig_h,id.resp_h",
+            "Source IP,Destination IP",
+            "srcaddr,dstaddr",
+            "source.ip,destination.ip",
+            "from,to")) {
+      assertThat(links(read(as(Format.CSV), header + "\na,b\n")))
+          .as(header)
+          .containsExactly(new Link("a", "b", NOW, "probe", List.of()));
+    }
+    assertThat(
+            links(read(as(Format.CSV), "ts,dest_port,proto,dest_ip,src_ip,src\n7,22,TCP,b,x,a\n")))
+        .containsExactly(
+            new Link("a", "b", Instant.ofEpochSecond(7), "probe", List.of(), "tcp/22"));
+  }
+
+  @Test
+  void aZeekConnectionWithoutItsHeaderHasItsKind() {
+    String row = "7.0\tCabc\t10.0.0.1\t1032\t10.0.0.2\t22\ttcp\tssh\t0.4\t601\t383\tSF\n";
+
+    assertThat(links(read(as(Format.ZEEK), row))).extracting(Link::kind).containsExactly("tcp/22");
+  }
+
+  @Test
   void csvThatRepeatsItsHeaderMakesNoLinkOfIt() {
     assertThat(links(read(as(Format.CSV), "src,dst\na,b\nsrc,dst\nc,d\n")))
         .extracting(Link::src)

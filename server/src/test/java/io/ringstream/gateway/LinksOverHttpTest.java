@@ -10,6 +10,7 @@ import io.ringstream.fair.Sender;
 import io.ringstream.gateway.Wire.Response;
 import io.ringstream.link.Batch;
 import io.ringstream.link.Chunk;
+import io.ringstream.link.Chunks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -109,6 +110,27 @@ class LinksOverHttpTest extends GatewayFixture {
     assertThat(link.kind()).isEqualTo("tcp/22");
     assertThat(link.sender()).isEqualTo(batch.sender().token()).isNotEmpty();
     assertThat(link.received()).isBetween(before, Instant.now());
+  }
+
+  @Test
+  void aTimeInSecondsIsSavedAndWarnedOf() throws IOException {
+    String link = "{\"src\":\"a\",\"dst\":\"b\",\"time\":%s}\n";
+
+    Response inSeconds = wire.call(POST, link.formatted("1767225600") + LINK);
+    Response inMillis = wire.call(POST, link.formatted("1767225600000"));
+
+    assertThat(inSeconds.json().path("links").asInt()).isEqualTo(2);
+    assertThat(inSeconds.json().at("/warnings/0").asText()).contains("look like seconds");
+    assertThat(inMillis.json().has("warnings")).isFalse();
+  }
+
+  @Test
+  void theDefaultSensorIsOnlyForLinksThatNameNone() throws IOException {
+    wire.call(POST + "?format=csv&default_sensor=flows.csv", "a,b\na,b,7,tap\n");
+
+    assertThat(Chunks.linksOf(cluster.batches.getFirst().chunks().getFirst()))
+        .extracting(Link::sensor)
+        .containsExactly("flows.csv", "tap");
   }
 
   @Test

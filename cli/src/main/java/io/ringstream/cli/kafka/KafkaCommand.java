@@ -78,7 +78,8 @@ public final class KafkaCommand implements Callable<Integer> {
   }
 
   private void consume(Ringstream cluster, Totals totals) throws IOException {
-    BodyOptions options = labels.options(format, true);
+    BodyOptions options =
+        labels.options(format, true).withDefaultSensor("kafka:" + String.join(",", topics));
     var sorter = new Sorter(reading(options));
     try (var producer = kafka.producer();
         var consumer = kafka.consumer()) {

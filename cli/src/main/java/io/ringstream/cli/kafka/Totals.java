@@ -5,7 +5,9 @@ import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What this process has delivered, and what holds it up. Any thread may call it. */
@@ -14,6 +16,7 @@ final class Totals {
 
   private final Terminal terminal;
   private final Map<String, Long> skipped = new TreeMap<>();
+  private final Set<String> warned = new HashSet<>();
   private long messages;
   private long deadLetters;
   private long links;
@@ -36,6 +39,7 @@ final class Totals {
 
   synchronized void saved(Receipt receipt) {
     links += receipt.links();
+    receipt.warnings().stream().filter(warned::add).forEach(terminal::note);
     receipt.skipped().forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
   }
 

@@ -38,6 +38,11 @@ record Input(Path path, boolean named) {
     return inputs;
   }
 
+  /** The sensor of links that name none. The file's name tells an analyst where they came from. */
+  String sensor() {
+    return path.equals(STANDARD_INPUT) ? "stdin" : String.valueOf(path.getFileName());
+  }
+
   /** Undoes gzip or zstd, which are known by their first bytes. */
   static InputStream decompressed(InputStream raw) throws IOException {
     var in = new BufferedInputStream(raw, BUFFER_BYTES);

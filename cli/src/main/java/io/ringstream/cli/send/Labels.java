@@ -13,7 +13,11 @@ public final class Labels {
   @Option(names = "--tag", paramLabel = "TAG", description = "For every link. May be repeated.")
   private List<String> tags = new ArrayList<>();
 
-  @Option(names = "--sensor", paramLabel = "NAME", description = "For every link.")
+  @Option(
+      names = "--sensor",
+      paramLabel = "NAME",
+      description =
+          "For every link. Otherwise a link that names none gets the name of its file or topic.")
   private @Nullable String sensor;
 
   @Option(

@@ -157,5 +157,6 @@ public final class SendCommand implements Callable<Integer> {
                         + reason.replace('_', ' ')
                         + "."));
     report.problems().forEach(terminal::note);
+    report.warnings().forEach(terminal::note);
   }
 }

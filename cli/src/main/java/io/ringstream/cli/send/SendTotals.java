@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What became of all that was sent. Any thread may call it. */
@@ -20,6 +21,7 @@ final class SendTotals {
   private final long startNanos = System.nanoTime();
   private final Map<String, Long> skipped = new TreeMap<>();
   private final List<String> problems = new ArrayList<>();
+  private final Set<String> warnings = new TreeSet<>();
   private final List<String> errors = new ArrayList<>();
   private long links;
   private long watermark;
@@ -28,6 +30,7 @@ final class SendTotals {
 
   /**
    * @param problems the first few records that were skipped as unreadable
+   * @param warnings what looks like a mistake in links that were saved
    * @param errors why sending stopped, and which lines are not saved; it is empty if all are
    */
   record Report(
@@ -36,12 +39,14 @@ final class SendTotals {
       double seconds,
       Map<String, Long> skipped,
       List<String> problems,
+      List<String> warnings,
       List<String> errors) {}
 
   synchronized void saved(Input input, Excerpt excerpt, Receipt receipt) {
     links += receipt.links();
     watermark = Math.max(watermark, receipt.watermark());
     holdUp = null;
+    warnings.addAll(receipt.warnings());
     receipt.skipped().forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
     for (Receipt.Problem problem : receipt.problems()) {
       addProblem(at(input, excerpt.lineInInput(problem.line())) + problem.detail());
@@ -101,6 +106,7 @@ final class SendTotals {
         Math.round(1000 * seconds()) / 1000.0,
         new TreeMap<>(skipped),
         List.copyOf(problems),
+        List.copyOf(warnings),
         List.copyOf(errors));
   }
 

@@ -95,7 +95,7 @@ final class Uploader implements AutoCloseable {
   }
 
   private void split(Input input, InputStream in, byte[] head, Format format) throws IOException {
-    BodyOptions reading = options.apply(format);
+    BodyOptions reading = options.apply(format).withDefaultSensor(input.sensor());
     var splitter =
         new Splitter(format, head, EXCERPT_BYTES, excerpt -> post(input, excerpt, reading));
     var trickle = everyTick(splitter::flush);

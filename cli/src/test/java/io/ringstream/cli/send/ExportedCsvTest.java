@@ -34,7 +34,7 @@ class ExportedCsvTest {
     List<Link> links =
         List.of(
             new Link("a", "b", TIME, "tap", List.of()),
-            new Link("dst", "src", TIME, "tap", List.of("dns", "vpn")),
+            new Link("dst", "src", TIME, "tap", List.of("dns", "vpn"), "=tcp/22"),
             new Link("+44 20", "'=1", TIME, "@tap;-1", List.of("a;=b", "c,\"d\"\\", "é;'")),
             new Link("o'neil", "'", TIME, "tap", List.of("[\"x\"]")));
 
