@@ -79,7 +79,9 @@ class ClientTest(unittest.TestCase):
         path = self.client.path(link["src"], link["dst"], allow_stale=False)
 
         stored = {**link, "time": "2026-01-01T12:00:00Z", "sensor": "s 1", "tags": ["x", "y"]}
-        self.assertEqual(path["links"], [stored])
+        received = path["links"][0].pop("received")
+        self.assertRegex(received, r"^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ$")
+        self.assertEqual(path["links"], [{**stored, "kind": "", "sender": "admin"}])
 
     def test_a_compressed_log_is_saved_and_its_bad_rows_are_counted(self):
         receipt = self.client.send_body(gzip.compress(b"one two\nalone\n"), "edges")

@@ -49,6 +49,18 @@ class CommandsIT {
   }
 
   @Test
+  void linksFromAFileAreSeenByThatFileAndTimesInSecondsAreWarnedOf(@TempDir Path folder)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("flows.json"),
+            "{\"src\":\"f1\",\"dst\":\"f2\",\"time\":1767225600,\"kind\":\"tcp/22\"}\n");
+
+    assertThat(ok("ringstream send '" + file + "' 2>&1")).contains("look like seconds");
+    assertThat(ok("ringstream path f1 f2")).contains("tcp/22  seen by flows.json  sent by admin");
+  }
+
+  @Test
   void aNameWithoutItsPrefixIsNoAllClear() {
     ok("printf 'host:10.77.0.1 domain:x.test\\n' | ringstream send --format edges");
 
