@@ -3,6 +3,7 @@ package prototype;
 import static prototype.SortedRun.VALUE_LONGS;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -11,14 +12,12 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Design H: every entity has a home in a hash-partitioned table, which gives it a fixed label. Only
  * links between different labels, and counts of new members, reach the ring of labels.
- *
- * <p>Hints are cached by label at the feeders, so that no record on disk is ever rewritten.
  */
 final class DesignH implements Design {
   private final Rpc rpc;
   private final TableService tables;
   private final Workload workload;
-  private final RecordCache hints;
+  private final Hints hints;
   private final int builderNode;
   private final Executor workers = Executors.newCachedThreadPool();
   private final AtomicLong labelsInUse = new AtomicLong();
@@ -28,11 +27,10 @@ final class DesignH implements Design {
     this.rpc = rpc;
     this.tables = tables;
     this.workload = new Workload(options);
-    this.hints = new RecordCache(options.nodeBytes(options.setCacheShare()), false);
+    this.hints = new Hints(rpc, options, tables);
     this.builderNode = 1 % rpc.nodes;
     new Homes(rpc, tables);
     rpc.on(Rpc.Kind.FEED, workers, this::feed);
-    rpc.on(Rpc.Kind.HINTS, workers, this::learn);
     if (rpc.self == builderNode) {
       var builder = new LabelBuilder(rpc, options.number("entities"));
       rpc.on(Rpc.Kind.RING, Executors.newSingleThreadExecutor(), builder::pass);
@@ -75,7 +73,7 @@ final class DesignH implements Design {
     Bundle questions = Bundle.ofEntities(Arrays.copyOfRange(body, 3, body.length));
     TableService.Result known = tables.lookUp(bundle.labels(), bundle.labelCount());
     long[] values = known.values();
-    followHints(values);
+    hints.apply(body[0], bundle, values);
     long[] proposals = propose(bundle, values);
     boolean[] won = claim(body[0], bundle, known, proposals, questions);
     Longs out = summarize(bundle, values, proposals, won);
@@ -165,26 +163,10 @@ final class DesignH implements Design {
         }
       }
     }
-    int used = java.util.Objects.checkIndex(index.count, 1 << 16);
+    int used = Objects.checkIndex(index.count, 1 << 16);
     return new Bundle(
             Arrays.copyOf(index.labels, 2 * used), Arrays.copyOf(counts, used), links.toArray())
         .writeTo(new Longs())
         .add(smallest, 0, used);
-  }
-
-  private synchronized void followHints(long[] values) {
-    for (int at = 0; at < values.length; at += VALUE_LONGS) {
-      boolean moved = values[at + 2] != 0;
-      while (moved) {
-        moved = hints.get(values[at], values[at + 1], values, at);
-      }
-    }
-  }
-
-  private synchronized long[] learn(long[] records) {
-    for (int at = 0; at < records.length; at += SortedRun.RECORD_LONGS) {
-      hints.put(records[at], records[at + 1], records, at + 2);
-    }
-    return Rpc.EMPTY;
   }
 }

@@ -1,10 +1,8 @@
 package prototype;
 
 import java.io.PrintWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -107,21 +105,29 @@ final class EvidenceTrial {
     return result;
   }
 
-  /** Unfolds the newest set, and then the older sets in it. Returns a count and a checksum. */
+  /**
+   * Unfolds the group's sets from the newest stage to the oldest, with one request for each stage.
+   * Returns the members' count and checksum.
+   */
   private long[] members(long entity, long limit) {
     Bundle group = directory.resolve(Bundle.ofEntities(new long[] {entity}), stages);
-    Deque<long[]> sets = new ArrayDeque<>();
-    sets.add(new long[] {SetInfo.stage(group.infos()[0]), group.labels()[1]});
+    note("group-size", SetInfo.size(group.infos()[0]));
+    var setsByStage = new TreeMap<Integer, Longs>();
+    setsByStage.put(SetInfo.stage(group.infos()[0]), new Longs().add(group.labels()[1]));
     long[] result = new long[2];
-    while (!sets.isEmpty() && result[0] < limit) {
-      long[] set = sets.remove();
-      long[] blocks = askStage((int) set[0], Rpc.Kind.MEMBERS, set[0], set[1], limit - result[0]);
+    while (!setsByStage.isEmpty() && result[0] < limit) {
+      Map.Entry<Integer, Longs> sets = setsByStage.pollLastEntry();
+      var request =
+          new Longs().add(sets.getKey(), limit - result[0]).add(sets.getValue().toArray());
+      long[] blocks = askStage(sets.getKey(), Rpc.Kind.MEMBERS, request.toArray());
       for (int at = 0; at < blocks.length; at += SortedRun.VALUE_LONGS) {
         if (blocks[at + 2] == 0) {
           result[0]++;
           result[1] += blocks[at];
         } else {
-          sets.add(new long[] {SetInfo.stage(blocks[at + 2]), blocks[at + 1]});
+          setsByStage
+              .computeIfAbsent(SetInfo.stage(blocks[at + 2]), _ -> new Longs())
+              .add(blocks[at + 1]);
         }
       }
     }
@@ -183,14 +189,12 @@ final class EvidenceTrial {
   }
 
   private List<Hop> climb(int stage, Label block) {
+    long[] way = askStage(stage, Rpc.Kind.WAY_TO_ROOT, stage, block.low);
     List<Hop> hops = new ArrayList<>();
-    for (Label at = block; ; at = hops.getLast().to) {
-      long[] next = askStage(stage, Rpc.Kind.TREE_LINK, stage, at.low);
-      if (next[2] == 0) {
-        return hops;
-      }
-      hops.add(new Hop(next[2] - 1, new Label(next[0], next[1])));
+    for (int at = 0; at < way.length; at += SortedRun.VALUE_LONGS) {
+      hops.add(new Hop(way[at + 2] - 1, new Label(way[at], way[at + 1])));
     }
+    return hops;
   }
 
   private List<Step> steps(long entity) {

@@ -20,6 +20,7 @@ final class LabelBuilder {
   private final Rpc rpc;
   private final UnionFind labels;
   private long[] smallestMember = new long[1_024];
+  private long round;
   private long entities;
   private long joins;
   private long largest;
@@ -35,10 +36,9 @@ final class LabelBuilder {
     var in = LongBuffer.wrap(message);
     for (int node = 0; node < rpc.nodes; node++) {
       long[] hints = join(Bundle.read(in), in);
-      if (hints.length > 0) {
-        rpc.tell(node, Rpc.Kind.HINTS, hints);
-      }
+      rpc.tell(node, Rpc.Kind.HINTS, new Longs().add(round).add(hints).toArray());
     }
+    round++;
     Bundle questions = Bundle.read(in);
     var reply = new Longs().add(labels.count()).add(entities, labels.count() - joins).add(largest);
     for (int block : labels.findAll(questions.labels(), questions.labelCount())) {

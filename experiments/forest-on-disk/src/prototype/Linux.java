@@ -9,6 +9,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 
 /** The system calls of x86-64 Linux for direct and asynchronous I/O, which the JDK lacks. */
@@ -65,7 +66,7 @@ final class Linux {
   }
 
   static long tryCall(long number, long... arguments) {
-    long[] a = java.util.Arrays.copyOf(arguments, 6);
+    long[] a = Arrays.copyOf(arguments, 6);
     try {
       return (long) SYSCALL.invokeExact(number, a[0], a[1], a[2], a[3], a[4], a[5]);
     } catch (Throwable failure) {

@@ -11,7 +11,7 @@ final class Options {
       """
       design=R workload=sprawl links=6M nodes=4 turns=1 pin=-1 port=14000 dir=/var/tmp
       bytes-per-entity=6 stage-blocks=0 bundle=8 window=4 depth=64 merge=4 filter-bits=12
-      cache=probation set-cache=8 shortcuts=yes share-reads=no rate=29k paced-seconds=4 slow-millis=0 evidence=no
+      cache=probation set-cache=8 shortcuts=yes hints=disk share-reads=no rate=29k paced-seconds=4 slow-millis=0 evidence=no
       index=0 hosts=localhost entities=0 answers=answers
       """;
 

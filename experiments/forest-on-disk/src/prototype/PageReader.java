@@ -3,6 +3,7 @@ package prototype;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
+import java.util.stream.IntStream;
 
 /** Keeps several direct reads in flight from one thread, with Linux's native asynchronous I/O. */
 final class PageReader {
@@ -36,7 +37,7 @@ final class PageReader {
   /** Each read is a pair: the first page, and the number of pages. */
   void read(long descriptor, Longs reads, Sink sink) {
     int total = reads.size / 2;
-    int[] freeSlots = java.util.stream.IntStream.range(0, depth).toArray();
+    int[] freeSlots = IntStream.range(0, depth).toArray();
     int free = depth;
     for (int next = 0; next < total || free < depth; ) {
       int submitted = 0;

@@ -43,7 +43,7 @@ final class Rpc {
     HINTS,
     RETIRE,
     FREE,
-    TREE_LINK,
+    WAY_TO_ROOT,
     MEMBERS,
     STAGE_SETS,
     SLICE_GROUPS,

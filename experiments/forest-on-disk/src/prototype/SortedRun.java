@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An immutable file of records, sorted by the low half of their labels. Memory holds a blocked
@@ -97,7 +98,7 @@ final class SortedRun {
   }
 
   /** Passes on the newest record of each label, in order. The runs are given oldest first. */
-  static void merge(List<SortedRun> runs, java.util.function.Consumer<long[]> sink) {
+  static void merge(List<SortedRun> runs, Consumer<long[]> sink) {
     Cursor[] cursors =
         runs.stream().map(run -> run.seek(Long.MIN_VALUE, STREAM_PAGES)).toArray(Cursor[]::new);
     while (true) {

@@ -4,6 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -26,7 +27,7 @@ final class Stage {
   final long[] totals;
 
   private final DataOutputStream journal;
-  private final java.nio.ByteBuffer record = java.nio.ByteBuffer.allocate(JOURNAL_RECORD_BYTES);
+  private final ByteBuffer record = ByteBuffer.allocate(JOURNAL_RECORD_BYTES);
   private final long maxLinks;
   private long linksEntered;
   private boolean sealed;

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -25,6 +27,8 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class StageImages {
+  private static final long SEEK_COST_IN_RECORDS = 2_000;
+
   private record Image(SortedRun tree, SortedRun members, SortedRun sets) {}
 
   private final Path folder;
@@ -33,8 +37,8 @@ final class StageImages {
   StageImages(Rpc rpc, Path folder) {
     this.folder = folder;
     Executor thread = Executors.newSingleThreadExecutor();
-    rpc.on(Rpc.Kind.TREE_LINK, thread, body -> values(image(body).tree, body[1], 0, 1));
-    rpc.on(Rpc.Kind.MEMBERS, thread, body -> values(image(body).members, body[1], 3, body[2]));
+    rpc.on(Rpc.Kind.WAY_TO_ROOT, thread, body -> wayToRoot(image(body).tree, body[1]));
+    rpc.on(Rpc.Kind.MEMBERS, thread, body -> blocksOf(image(body).members, body));
     rpc.on(Rpc.Kind.STAGE_SETS, thread, body -> setsOf(image(body).sets, body[1]));
   }
 
@@ -65,7 +69,7 @@ final class StageImages {
     var writer = new SortedRun.Writer(folder.resolve(name + "-" + stage.number), chosen.length, 0);
     Arrays.stream(chosen)
         .boxed()
-        .sorted(java.util.Comparator.comparingLong(low::applyAsLong))
+        .sorted(Comparator.comparingLong(low::applyAsLong))
         .forEach(
             block -> {
               long[] v = value.apply(block);
@@ -94,22 +98,45 @@ final class StageImages {
     return images.get((int) request[0]);
   }
 
-  /** Returns the values of the first records that have the label. */
-  private static long[] values(SortedRun run, long low, int morePagesPerRead, long limit) {
-    var values = new Longs();
-    try (SortedRun.Cursor cursor = run.seek(low, 2 + morePagesPerRead)) {
-      for (long n = 0; n < limit && cursor.valid && cursor.record[1] == low; n++) {
-        values.add(cursor.record, 2, SortedRun.VALUE_LONGS);
-        cursor.advance();
+  /** Returns the tree's values from a block up to its root. */
+  private static long[] wayToRoot(SortedRun tree, long low) {
+    var way = new Longs();
+    for (long at = low; ; at = way.values[way.size - 2]) {
+      try (SortedRun.Cursor cursor = tree.seek(at, 2)) {
+        if (cursor.record[4] == 0) {
+          return way.toArray();
+        }
+        way.add(cursor.record, 2, SortedRun.VALUE_LONGS);
       }
     }
-    return values.toArray();
+  }
+
+  /** The request is a stage, a limit on the blocks, and the low halves of some sets' labels. */
+  private static long[] blocksOf(SortedRun members, long[] request) {
+    long[] sets = Arrays.stream(request).skip(2).sorted().toArray();
+    boolean readThrough = sets.length * SEEK_COST_IN_RECORDS > members.count();
+    var blocks = new Longs();
+    long count = 0;
+    for (int next = 0; next < sets.length && count < request[1]; ) {
+      try (SortedRun.Cursor cursor = members.seek(sets[next], readThrough ? 64 : 4)) {
+        do {
+          long set = sets[next++];
+          for (; cursor.valid && cursor.record[1] <= set && count < request[1]; cursor.advance()) {
+            if (cursor.record[1] == set) {
+              blocks.add(cursor.record, 2, SortedRun.VALUE_LONGS);
+              count++;
+            }
+          }
+        } while (readThrough && next < sets.length);
+      }
+    }
+    return blocks.toArray();
   }
 
   private static long[] setsOf(SortedRun sets, long minSize) {
     var found = new Longs();
     SortedRun.merge(
-        java.util.List.of(sets),
+        List.of(sets),
         record -> {
           if (record[4] >= minSize) {
             found.add(record[0], record[1]);
