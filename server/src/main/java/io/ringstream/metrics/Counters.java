@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** One node's counters. No label may come from a client, and that is what bounds their number. */
 public final class Counters {
   private final Map<Series, AtomicLong> counts = new ConcurrentHashMap<>();
+
+  private final Map<Metric, LongSupplier> gauges = new ConcurrentHashMap<>();
 
   private record Series(Metric metric, List<Object> labels) {}
 
@@ -17,7 +20,13 @@ public final class Counters {
         .addAndGet(amount);
   }
 
+  /** {@code value} is asked at each scrape, on any thread. */
+  public void gauge(Metric metric, LongSupplier value) {
+    gauges.put(metric, value);
+  }
+
   void writeTo(Exposition page) {
+    gauges.forEach((metric, value) -> page.put(metric, value.getAsLong()));
     counts.forEach(
         (series, count) -> page.put(series.metric(), count.get(), series.labels().toArray()));
   }

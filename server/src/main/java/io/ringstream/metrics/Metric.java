@@ -15,6 +15,7 @@ public enum Metric {
   PEER_DETOURS_TOTAL(
       "Requests that this node has sent through a third, to get round a broken link."),
   LINKS_ENTERED_TOTAL("Links that this node's heads have put into a ring, after thinning."),
+  INDEX_LAG_LINKS("Links in this node's replicas that are not indexed, which questions must scan."),
   IN_TOUCH("1 if this node hears from control. If not, it leaves out all metrics below."),
   DISK_FILL_RATIO("The share of this node's disk, or of its disk-limit, that is used."),
   DISK_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),

@@ -17,6 +17,7 @@ import io.ringstream.control.WatchService;
 import io.ringstream.cut.OrderDesk;
 import io.ringstream.cut.PolicyRunner;
 import io.ringstream.forest.Label;
+import io.ringstream.metrics.Metric;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loops;
 import io.ringstream.plan.Briefing;
@@ -80,6 +81,7 @@ public final class Node implements Cluster {
             new WatchEnvironment(new RingGroupLookup(main, briefing), world.webhooks(), random));
     this.shards =
         new Shards(config, incarnation, world.peers(), loops, world.logs(), briefing, control);
+    world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     this.ring =
         new Ring(
             config,

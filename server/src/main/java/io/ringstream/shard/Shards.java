@@ -109,6 +109,14 @@ public final class Shards {
     return all;
   }
 
+  /** Any thread may call. */
+  public long unindexedLinks() {
+    return copies.values().stream()
+        .flatMap(copy -> copy.seat.taken().stream())
+        .mapToLong(taken -> taken.machine().index().unindexed(taken.machine().store().end()))
+        .sum();
+  }
+
   /** No copy here holds a link that the first so many of the plan's orders dropped. */
   public int purgedThrough(Plan plan) {
     return arrangedVersion != plan.version()

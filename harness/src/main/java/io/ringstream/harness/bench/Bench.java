@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code bin/bench}. */
 @Command(
     name = "bin/bench",
-    subcommands = Investigation.class,
+    subcommands = {Investigation.class, IndexBench.class},
     sortOptions = false,
     usageHelpWidth = 100,
     description = {

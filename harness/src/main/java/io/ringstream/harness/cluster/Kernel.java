@@ -39,6 +39,28 @@ public final class Kernel {
                     Integer.parseInt(range.replaceAll(".*-", ""))));
   }
 
+  /** The time on a core of the process's threads that have that name. */
+  public static long threadCpuNanos(long pid, String name) {
+    long nanos = 0;
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      for (Path thread : threads.toList()) {
+        try {
+          String stat = Files.readString(thread.resolve("stat"));
+          if (stat.contains("(" + name + ")")) {
+            // User and system time, in hundredths of a second.
+            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            nanos += 10_000_000 * (Long.parseLong(fields[11]) + Long.parseLong(fields[12]));
+          }
+        } catch (IOException _) {
+          // That thread has ended meanwhile.
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return nanos;
+  }
+
   /** Sockets included. */
   public static long openFiles(long pid) {
     try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
