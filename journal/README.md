@@ -15,6 +15,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 **Failures**
 
 - [A member that comes back with an old disk](old-disks.md)
+- [Stored names are pinned, and unknown ones are refused](stored-names.md)
 - [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
 - [A cut that the stream has outrun](outrun-cut.md)
 - [The seconds after a loss](after-a-loss.md), and [which copy the head asks](sources.md)

@@ -19,11 +19,13 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /**
- * Java's names are the format of logs, snapshots and the plan. These tests make every change to
- * them visible. {@code bin/pin-names} adds new names to the list.
+ * Java's names are the format of logs, snapshots, the plan and messages. These tests make every
+ * change to them visible. {@code bin/pin-names} adds new names to the list.
  */
 class PinnedNamesTest {
   private static final Path STORED = Path.of("src/test/resources/stored-names.txt");
+  private static final Path WIRE = Path.of("src/test/resources/wire-names.txt");
+  private static final boolean NEW_PROTOCOL = Boolean.getBoolean("ringstream.newProtocol");
   private static final boolean PIN = Boolean.getBoolean("ringstream.pin");
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -53,6 +55,28 @@ class PinnedNamesTest {
 
     assertThat(storedSchema().lines().stream().filter(line -> !pinned.contains(line)))
         .as("new stored names. Run bin/pin-names, and commit %s", STORED)
+        .isEmpty();
+  }
+
+  @Test
+  void noNameLeavesTheProtocolUnnoticed() throws IOException {
+    var schema = new Schema(List.of(Hello.class, Failure.class));
+    PRODUCT.stream()
+        .filter(type -> type.isRecord() && type.isAssignableTo(Request.class))
+        .map(JavaClass::reflect)
+        .forEach(schema::addRequest);
+    var pinned = new TreeSet<String>(NEW_PROTOCOL ? List.of() : Files.readAllLines(WIRE));
+    if (PIN) {
+      pinned.addAll(schema.lines());
+      Files.write(WIRE, pinned);
+    }
+
+    assertThat(pinned).isNotEmpty();
+    assertThat(pinned.stream().filter(line -> !schema.reads(line)))
+        .as(
+            "names in messages that are gone or have another type. Keep them as Wire describes. Or"
+                + " make sure that Hello.PROTOCOL is higher than in the last release, and run"
+                + " bin/pin-names -Dringstream.newProtocol")
         .isEmpty();
   }
 

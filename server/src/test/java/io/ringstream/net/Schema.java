@@ -28,6 +28,13 @@ final class Schema {
     roots.forEach(this::visit);
   }
 
+  /** Adds a request's name, its fields and those of its reply. */
+  void addRequest(Class<?> request) {
+    JavaType reply = MAPPER.constructType(request).findTypeParameters(Request.class)[0];
+    labels.add("Request");
+    lines.add("Request named " + Wire.nameOf(request) + " " + visit(request) + " " + visit(reply));
+  }
+
   SortedSet<String> lines() {
     return lines;
   }
