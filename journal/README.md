@@ -38,5 +38,6 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Reading what sensors send](formats.md), [sending files](sending-files.md), [Kafka and the shippers](shippers.md)
 - [The shape of the graph](shape.md) and [the console](console.md)
 - [Recording who sent each link, and when](link-provenance.md), and [a minimum age for aging](minimum-age.md)
+- [Watches, alerts and webhooks](watches.md)
 - [Tokens and the audit log](tokens.md), [TLS](tls.md) and [metrics](metrics.md)
 - [Starting and stopping nodes](launcher.md), and [changing the members, and backups](growing.md)

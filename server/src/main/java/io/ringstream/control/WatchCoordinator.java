@@ -337,13 +337,15 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private <R> CompletableFuture<R> read(Function<WatchState, R> answer) {
-    return decide(_ -> {}, answer);
+    return hasEnded() ? ended() : rounds.read(state -> answer.apply(state.watches()));
   }
 
   private <R> CompletableFuture<R> decide(
       Consumer<Draft> decision, Function<WatchState, R> answer) {
-    return hasEnded()
-        ? failedFuture(PeerFailure.unknown("control's leader changed"))
-        : rounds.petition(decision, state -> answer.apply(state.watches()));
+    return hasEnded() ? ended() : rounds.petition(decision, state -> answer.apply(state.watches()));
+  }
+
+  private static <R> CompletableFuture<R> ended() {
+    return failedFuture(PeerFailure.unknown("control's leader changed"));
   }
 }
