@@ -35,6 +35,8 @@ import io.ringstream.control.ControlMessages.SetHold;
 import io.ringstream.control.ControlMessages.SetPolicy;
 import io.ringstream.control.ControlMessages.SetToken;
 import io.ringstream.control.ControlMessages.Withdraw;
+import io.ringstream.control.FailureDetector.AskIncarnation;
+import io.ringstream.control.FailureDetector.Incarnation;
 import io.ringstream.forest.Label;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Futures;
@@ -66,6 +68,7 @@ public final class ControlSeat {
   private static final long CHECK_EVERY_MILLIS = 200;
 
   private final NodeConfig config;
+  private final long startedMillis;
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final ControlClient client;
@@ -81,6 +84,7 @@ public final class ControlSeat {
 
   public ControlSeat(
       NodeConfig config,
+      long incarnation,
       Endpoint endpoint,
       Loop upkeep,
       ReplicatedLog.Factory logs,
@@ -91,6 +95,7 @@ public final class ControlSeat {
       WatchEnvironment watches) {
     this.calendar = calendar;
     this.config = config;
+    this.startedMillis = endpoint.loop().nowMillis();
     this.endpoint = endpoint;
     this.briefing = briefing;
     this.client = client;
@@ -104,6 +109,11 @@ public final class ControlSeat {
             logs,
             upkeep,
             ControlMachine::new);
+    endpoint
+        .peers()
+        .serve(
+            AskIncarnation.class,
+            _ -> CompletableFuture.completedFuture(new Incarnation(incarnation)));
     endpoint.answer(AskPlan.class, this::hearsay);
     endpoint.serve(Heartbeat.class, request -> reign().heartbeat(request));
     endpoint.serve(Reached.class, request -> reign().reached(request));
@@ -301,7 +311,13 @@ public final class ControlSeat {
     if (reign == null && leading.isPresent()) {
       reign =
           new Reign(
-              endpoint, leading.get().log(), leading.get().machine(), config, calendar, watches);
+              endpoint,
+              leading.get().log(),
+              leading.get().machine(),
+              config,
+              startedMillis,
+              calendar,
+              watches);
     }
   }
 

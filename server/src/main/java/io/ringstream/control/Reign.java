@@ -66,6 +66,7 @@ final class Reign implements Rounds.Listener {
   private final InstantSource calendar;
   private final Rounds rounds;
   private final Roster roster;
+  private final FailureDetector detector;
   private final RingWatch watch;
   private final Throttle throttle;
   private final RingSteward ring;
@@ -93,6 +94,7 @@ final class Reign implements Rounds.Listener {
       ReplicatedLog<Boolean> log,
       ControlMachine machine,
       NodeConfig config,
+      long startedMillis,
       InstantSource calendar,
       WatchEnvironment watchEnvironment) {
     this.security = config.security();
@@ -101,7 +103,7 @@ final class Reign implements Rounds.Listener {
     this.self = endpoint.self();
     this.loop = endpoint.loop();
     this.throttle = new Throttle(shards);
-    this.roster = new Roster(loop::nowMillis);
+    this.roster = new Roster(loop::nowMillis, startedMillis);
     this.watch = new RingWatch(loop::nowMillis);
     this.ring = new RingSteward(roster, watch);
     this.copies = new CopySteward(roster, config.replaceAfter());
@@ -111,6 +113,7 @@ final class Reign implements Rounds.Listener {
     this.recovery = new ShardRecovery(roster);
     this.reported = new ArrayList<>(Collections.nCopies(shards, ShardProgress.NONE));
     this.rounds = new Rounds(log, machine, loop, Pace.controlMillis(shards), this);
+    this.detector = new FailureDetector(endpoint, roster, () -> rounds.state().plan().memberIds());
     this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
   }
 
@@ -120,6 +123,7 @@ final class Reign implements Rounds.Listener {
 
   void end() {
     rounds.end();
+    detector.stop();
   }
 
   WatchCoordinator watches() {

@@ -5,9 +5,11 @@ import io.ringstream.forest.Extent;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -15,12 +17,27 @@ import java.util.stream.IntStream;
 /** What control's leader has heard from the nodes. A new leader starts again from nothing. */
 final class Roster {
   static final long SILENCE_MILLIS = 2_000;
+
+  /** A process that answers but sends no heartbeat for so long is of no use either. */
+  static final long BUSY_MILLIS = 10_000;
+
+  /** After a power cut, the other nodes may take so much longer to start than this one. */
+  static final long START_UP_MILLIS = 8_000;
+
+  /**
+   * Any longer time between two ticks is this leader's own stall, in which it could hear nothing.
+   */
+  private static final long MAX_TICK_MILLIS = 300;
+
   private static final long SUSPICION_MILLIS = 5_000;
   private static final long SHORT_FOR_MILLIS = 12_000;
   private static final int MAX_ANNOUNCEMENTS = 4096;
 
   private final LongSupplier clock;
   private final long sinceMillis;
+  private final long startUpEndsMillis;
+  private final Map<Integer, Long> answeredAt = new HashMap<>();
+  private final Set<Integer> gone = new HashSet<>();
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Integer, Long> suspectedAt = new HashMap<>();
 
@@ -28,13 +45,22 @@ final class Roster {
 
   private final Map<Integer, Long> shortAt = new TreeMap<>();
 
+  private long lastTickMillis = Long.MAX_VALUE;
+  private long stalledMillis;
+
   /** {@code purgedThrough} is the most that this run of the node has claimed. */
   private record Heard(Vitals vitals, int purgedThrough, long atMillis) {}
 
   private record Announcement(Member node, long atMillis) {}
 
   Roster(LongSupplier clock) {
+    this(clock, clock.getAsLong() - START_UP_MILLIS);
+  }
+
+  /** {@code startedMillis} is when this node's process started. */
+  Roster(LongSupplier clock, long startedMillis) {
     this.clock = clock;
+    this.startUpEndsMillis = startedMillis + START_UP_MILLIS;
     this.sinceMillis = clock.getAsLong();
   }
 
@@ -45,7 +71,30 @@ final class Roster {
         last != null && last.vitals().incarnation() == vitals.incarnation()
             ? Math.max(last.purgedThrough(), vitals.purgedThrough())
             : vitals.purgedThrough();
-    heard.put(node, new Heard(vitals, purgedThrough, clock.getAsLong()));
+    heard.put(node, new Heard(vitals, purgedThrough, listeningMillis()));
+    gone.remove(node);
+  }
+
+  /** From the first call on, it must be called regularly. */
+  void tick() {
+    stalledMillis = clock.getAsLong() - listeningMillis();
+    lastTickMillis = clock.getAsLong();
+  }
+
+  /** Its process has answered. If that is a new one, the last heartbeat no longer holds. */
+  void answered(int node, long incarnation) {
+    if (lastVitals(node).filter(vitals -> vitals.incarnation() != incarnation).isPresent()) {
+      gone.add(node);
+    } else {
+      answeredAt.put(node, listeningMillis());
+    }
+  }
+
+  /** No process took a connection at its address. */
+  void refused(int node) {
+    if (!mayBeStarting(node)) {
+      gone.add(node);
+    }
   }
 
   /** Any node may say where it listens, member or not. */
@@ -96,12 +145,24 @@ final class Roster {
 
   long silentMillis(int node) {
     Heard last = heard.get(node);
-    return clock.getAsLong() - (last == null ? sinceMillis : last.atMillis());
+    return listeningMillis() - (last == null ? sinceMillis : last.atMillis());
+  }
+
+  boolean isLate(int node, long millis) {
+    return !heard.containsKey(node) || silentMillis(node) >= millis;
   }
 
   /** Neither this nor {@link #isUp} holds for a node that a new leader has yet to hear from. */
   boolean isDown(int node) {
-    return silentMillis(node) >= SILENCE_MILLIS;
+    long silentMillis = silentMillis(node);
+    if (silentMillis < SILENCE_MILLIS || mayBeStarting(node)) {
+      return gone.contains(node);
+    }
+    Long answered = answeredAt.get(node);
+    return gone.contains(node)
+        || answered == null
+        || listeningMillis() - answered >= SILENCE_MILLIS
+        || silentMillis >= BUSY_MILLIS;
   }
 
   boolean isUp(int node) {
@@ -174,5 +235,16 @@ final class Roster {
 
   boolean hasHeardFromAll(Plan plan) {
     return plan.workers().stream().allMatch(node -> isUp(node) || isDown(node));
+  }
+
+  private boolean mayBeStarting(int node) {
+    return !heard.containsKey(node) && clock.getAsLong() < startUpEndsMillis;
+  }
+
+  /** A clock that stands still while this leader does. */
+  private long listeningMillis() {
+    long now = clock.getAsLong();
+    return (now <= lastTickMillis ? now : Math.min(now, lastTickMillis + MAX_TICK_MILLIS))
+        - stalledMillis;
   }
 }

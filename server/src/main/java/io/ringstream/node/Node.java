@@ -71,6 +71,7 @@ public final class Node implements Cluster {
     this.seat =
         new ControlSeat(
             config,
+            incarnation,
             main,
             loops.upkeep(),
             world.logs(),

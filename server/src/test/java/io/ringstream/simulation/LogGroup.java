@@ -263,6 +263,12 @@ final class LogGroup {
   }
 
   private void receive(LogMember<?> follower, int end, int committedThen) {
+    if (follower.disk().sharedWith(log) < follower.disk().snapshotAt) {
+      world.violated(
+          "node " + follower.node() + " follows group " + id + " with a snapshot of other entries",
+          null);
+      return;
+    }
     if (follower.disk().sharedWith(log) < leader.disk().trimmed) {
       world.happened(Event.SNAPSHOT_JUMP, "of node " + follower.node() + " in group " + id);
       follower.install(leader.disk());

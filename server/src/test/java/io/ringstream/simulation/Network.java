@@ -68,6 +68,10 @@ final class Network {
     world.after(micros, () -> barriers.remove(barrier));
   }
 
+  void unblock(Barrier barrier) {
+    barriers.remove(barrier);
+  }
+
   /** For so long, some of a node's requests are held up by about that much, and overtaken. */
   void detour(int from, long meanMicros, long micros) {
     detourMicros.put(from, meanMicros);

@@ -75,7 +75,7 @@ final class Simulation {
   private void run() {
     world.note(0, () -> fleet.shape().toString());
     fleet.hosts().forEach(host -> world.after(world.around(100 * MILLI), host::start));
-    new Storm(world, fleet).start();
+    new Storm(world, fleet, sensors).start();
     sensors.start();
     analysts.start();
     investigators.start();

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,8 @@ final class Storm {
 
   private final World world;
   private final Fleet fleet;
+  private final Sensors sensors;
+  private final List<Network.Barrier> untilNewEpoch = new ArrayList<>();
   private final List<Consumer<Host>> faults = new ArrayList<>();
   private final Event delicate;
   private int aimedLeft = 8;
@@ -40,7 +43,8 @@ final class Storm {
   private long mendedAfterMicros;
 
   /** Each run has only some kinds of fault, so that the others do not always get in their way. */
-  Storm(World world, Fleet fleet) {
+  Storm(World world, Fleet fleet, Sensors sensors) {
+    this.sensors = sensors;
     this.world = world;
     this.fleet = fleet;
     this.delicate = world.oneOf(DELICATE);
@@ -80,6 +84,10 @@ final class Storm {
 
   /** Chance alone would seldom land a fault in the few milliseconds that a delicate step takes. */
   private void aim(Event event) {
+    if (event == Event.NEW_EPOCH) {
+      untilNewEpoch.forEach(fleet.network()::unblock);
+      untilNewEpoch.clear();
+    }
     if (event == delicate && aimedLeft > 0 && world.chance(0.4)) {
       aimedLeft--;
       world.after(
@@ -156,10 +164,15 @@ final class Storm {
             ? List.of(laggard)
             : others.stream().filter(id -> id != forgetful.id()).toList(),
         aloneMicros);
+    IntStream.range(0, 4 * nodes).forEach(_ -> sensors.sendNext());
     world.after(
         aloneMicros,
         () -> {
-          cutOff(leader, others, awayMicros);
+          List<Network.Barrier> barriers = cutOff(leader, others, awayMicros);
+          if (world.chance(0.5)) {
+            // Its last report then reaches control between the fence and the new leader's first.
+            untilNewEpoch.addAll(barriers);
+          }
           bringDown(forgetful, false, world.around(300 * MILLI));
           forgetful.disk().rollBack();
           if (world.chance(0.3)) {
@@ -168,9 +181,13 @@ final class Storm {
         });
   }
 
-  private void cutOff(Host host, List<Integer> from, long micros) {
-    fleet.network().block(new Network.Barrier(List.of(host.id()), from), micros);
-    fleet.network().block(new Network.Barrier(from, List.of(host.id())), micros);
+  private List<Network.Barrier> cutOff(Host host, List<Integer> from, long micros) {
+    List<Network.Barrier> barriers =
+        List.of(
+            new Network.Barrier(List.of(host.id()), from),
+            new Network.Barrier(from, List.of(host.id())));
+    barriers.forEach(barrier -> fleet.network().block(barrier, micros));
+    return barriers;
   }
 
   /** Until the scrub finds it, the cluster takes itself for whole; so no disk is lost after it. */
