@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -45,7 +46,13 @@ class BadNetworkIT {
         int stage = drill.find(role);
         Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
         List<Integer> hosts = Role.hosts(ring);
-        int next = hosts.get((hosts.lastIndexOf(stage) + 1) % hosts.size());
+        // One node may host two stages in a row, and there is no link between those to cut.
+        int next =
+            IntStream.range(1, hosts.size())
+                .map(step -> hosts.get((hosts.lastIndexOf(stage) + step) % hosts.size()))
+                .filter(host -> host != stage)
+                .findFirst()
+                .orElseThrow();
         drill.network.cut(
             (from, to) -> (from == stage && to == next) || (from == next && to == stage));
         drill.nodes.note("the link between nodes " + stage + " and " + next + " is cut");
