@@ -703,8 +703,9 @@ paths:
       description: |
         Every cut ordered later sees the tag, even if the tagging has not finished.
         The same request again returns the same tagging; another under that id gets 409.
-        A tagging is final, and is applied whenever links are read. So a cluster may have 500, or fewer
-        with costly predicates; one too many gets 409.
+        It reads all stored links once to count `matched`, and is final once it is done. It fails if it would
+        give a link more than 516 tags. Up to 500 taggings, or fewer with costly predicates, may be waiting for
+        some node to write them into its links; one too many gets 409.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -1353,7 +1354,8 @@ paths:
       tags: [access]
       summary: Who changed what, oldest first
       description: |
-        Orders, policies, tokens and membership. The newest 10,000 entries are kept.
+        Orders with their whole predicates, holds, policies, tokens, membership, backups, and requests
+        that got 403. Every entry is kept.
       parameters:
         - name: after
           in: query

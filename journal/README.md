@@ -40,4 +40,5 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Recording who sent each link, and when](link-provenance.md), and [a minimum age for aging](minimum-age.md)
 - [Watches, alerts and webhooks](watches.md)
 - [Tokens and the audit log](tokens.md), [TLS](tls.md) and [metrics](metrics.md)
+- [Holds and the limit of a cut](holds.md), and [where finished orders go](order-history.md)
 - [Starting and stopping nodes](launcher.md), and [changing the members, and backups](growing.md)

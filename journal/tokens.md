@@ -25,8 +25,8 @@ refused is remembered, and nobody counts as alone until the node is idle again.
 
 **The audit log** is worked out by comparing each plan with the next (`8061d31`). Calls to "record
 this" were the other option, and were not built; they can be forgotten, and a retried request would
-be recorded twice. It lives in control's state beside the plan, so a change of plan does not send it
-to every node.
+be recorded twice. Only backups and 403s, which change nothing, are recorded by a call. New entries live in control's state
+beside the plan, and then move to [every node's history](order-history.md).
 
 **Fuzzing.** The targets tamper with sound bytes and, for frames and segments, mend the checksums, as
 noise never gets past one. Three of seven readers failed on a fixed sample of 3,000 inputs, before

@@ -28,6 +28,10 @@ public record Link(
   public static final int MAX_KIND_BYTES = 64;
   public static final int MAX_SENDER_BYTES = 128;
   public static final int MAX_TAGS = 16;
+
+  /** A tagging fails if it would leave a link with more tags than this. */
+  public static final int MAX_TAGS_AFTER_TAGGINGS = 516;
+
   public static final int MAX_TAG_BYTES = 128;
 
   /** The years 1 to 9999, which both RFC 3339 and CEL can express. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Secrets;
@@ -109,6 +110,32 @@ class AccessIT {
             "admin policy.set",
             "admin policy.removed");
     assertThat(Script.run("audit", "--dir", cluster.dir()).output()).contains("src == 'nobody'");
+  }
+
+  @Test
+  void theAuditLogHasWholePredicatesRefusalsAndBackups() {
+    String secret = admin.tokens().create("mallory", Token.Role.ANALYST);
+    Endpoint node = cluster.client().nodes().getFirst();
+    String padded = "src == 'nobody'" + " ".repeat(20_000) + "|| sensor == 'hidden'";
+    send(node, secret, Request.put("/v1/cuts/padded", Map.of("drop", padded)));
+    for (int tries = 0; tries < 50; tries++) {
+      assertThat(send(node, secret, Request.delete("/v1/holds/retention")).status()).isEqualTo(403);
+    }
+    long watermark = admin.backups().begin().watermark();
+
+    List<AuditEntry> log =
+        Await.until(
+            "the 403 to be recorded",
+            () -> admin.audit(0),
+            all -> all.stream().anyMatch(entry -> entry.subject().equals("DELETE /v1/holds/{id}")));
+
+    assertThat(log)
+        .filteredOn(entry -> entry.by().equals("mallory"))
+        .extracting(entry -> entry.action() + " " + entry.detail())
+        .containsExactly("cut.ordered " + padded, "request.forbidden ");
+    assertThat(log)
+        .extracting(entry -> entry.by() + " " + entry.action() + " " + entry.subject())
+        .contains("admin backup.begun " + watermark);
   }
 
   @Test

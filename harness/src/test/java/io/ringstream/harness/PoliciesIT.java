@@ -33,6 +33,9 @@ class PoliciesIT {
     assertThat(policies(client.send(Request.get("/v1/policies")))).isEmpty();
     client.save(line("hub", "quiet", day(0), "tap") + line("hub", "first", day(0), "noisy"));
 
+    assertThat(client.send(Request.put("/v1/cuts/tidy~1", Map.of("drop", "false"))).status())
+        .as("taking the id of a policy's cut")
+        .isEqualTo(422);
     set(client, "tidy", new Policy.Schedule("sensor == 'noisy'", 2));
     awaitGone(client, "first");
     cluster.restart(0);
@@ -40,6 +43,7 @@ class PoliciesIT {
     awaitGone(client, "second");
 
     assertThat(client.connected("hub", "quiet")).isTrue();
+    assertThat(client.awaitCut("tidy~1", Client::hasEnded).orderedBy()).isEqualTo("policy tidy");
     assertThat(client.cuts()).filteredOn(cut -> Long.valueOf(1).equals(cut.dropped())).hasSize(2);
     assertThat(policies(client.send(Request.delete("/v1/policies/tidy")))).isEmpty();
   }

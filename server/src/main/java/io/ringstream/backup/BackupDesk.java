@@ -12,6 +12,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.control.ControlMessages.RecordAudit;
 import io.ringstream.cut.OrderDesk;
 import io.ringstream.fair.Sender;
 import io.ringstream.link.Batch;
@@ -46,8 +47,16 @@ public record BackupDesk(
   private static final String RESTORER = "(restore)";
 
   @Override
-  public CompletableFuture<Backup> begin() {
-    return control.call(new Read(), PATIENCE_MILLIS).thenApply(this::backupAt);
+  public CompletableFuture<Backup> begin(String by) {
+    return control
+        .call(new Read(), PATIENCE_MILLIS)
+        .thenCompose(
+            present ->
+                control
+                    .call(
+                        new RecordAudit(by, "backup.begun", Long.toString(present.watermark()), ""),
+                        PATIENCE_MILLIS)
+                    .thenApply(_ -> backupAt(present)));
   }
 
   @Override

@@ -4,10 +4,12 @@ import io.ringstream.config.StartFailure;
 import io.ringstream.consensus.LogFiles;
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
+import io.ringstream.disk.Durably;
 import io.ringstream.forest.Journal;
 import io.ringstream.net.Wire;
 import io.ringstream.node.Identity;
 import io.ringstream.plan.Briefing;
+import io.ringstream.plan.HistoryLog;
 import io.ringstream.plan.Plan;
 import io.ringstream.shard.ShardMachine;
 import io.ringstream.shard.index.RunFile;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * identity, plan, lock, probe
- * control/log/…                      a Raft log, its vote and its snapshot; the audit log is in these
+ * control/log/…                      a Raft log, its vote and its snapshot
+ * history/orders/…, history/audit/…  settled orders, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * shard-N/index/…                    the index of those segments
  * stages/G-S.journal                 stage S of generation G
@@ -82,6 +85,16 @@ public final class Inspection {
       String name = folder.getFileName().toString();
       if (name.matches(SHARD_PREFIX + "\\d{1,9}")) {
         checkShard(folder, Integer.parseInt(name.substring(SHARD_PREFIX.length())));
+      }
+    }
+    for (Path log : list(data.resolve("history"))) {
+      for (Path file : list(log)) {
+        if (!file.toString().endsWith(Durably.TEMPORARY_SUFFIX)) {
+          check(
+              file,
+              it -> CheckedFile.read(it, HistoryLog.MAGIC),
+              remedy(Plan.CONTROL_GROUP, "Start the node: it copies that file from another node."));
+        }
       }
     }
     for (Path journal : list(data.resolve("stages"))) {

@@ -1,10 +1,13 @@
 package io.ringstream.control;
 
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Order;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.config.Member;
+import io.ringstream.control.ControlMessages.RecordAudit;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.Plan;
@@ -24,13 +27,13 @@ import java.util.stream.Stream;
  * entry is committed with the change, and a request that is repeated is recorded once.
  */
 final class Audit {
-  /** The log lives in memory and in control's snapshots, so older entries are forgotten. */
-  static final int KEPT_ENTRIES = 10_000;
+  /** A page of the log ends once it has about this much text. */
+  static final int PAGE_BYTES = 1 << 20;
 
   /** The author of what nobody asked for. No token can have this name. */
   static final String CLUSTER = "(cluster)";
 
-  private static final int MAX_DETAIL_CHARS = 300;
+  private static final int MAX_EVENTS_IN_A_ROUND = 100;
 
   private final List<AuditEntry> entries = new ArrayList<>();
   private final long lastNumber;
@@ -41,12 +44,26 @@ final class Audit {
     this.lastNumber = earlier.isEmpty() ? 0 : earlier.getLast().number();
   }
 
-  static List<AuditEntry> extended(List<AuditEntry> log, List<AuditEntry> more) {
-    return more.isEmpty()
+  /** Of the archived entries, the last stays, because the next number follows from it. */
+  static List<AuditEntry> extended(List<AuditEntry> log, List<AuditEntry> more, long archived) {
+    return more.isEmpty() && (log.isEmpty() || log.getFirst().number() >= archived)
         ? log
         : Stream.concat(log.stream(), more.stream())
-            .skip(Math.max(0, log.size() + more.size() - KEPT_ENTRIES))
+            .filter(entry -> entry.number() >= archived)
             .toList();
+  }
+
+  /** The first entries above {@code after}. */
+  static List<AuditEntry> page(List<AuditEntry> log, long after, int limit) {
+    var page = new ArrayList<AuditEntry>();
+    long chars = 0;
+    for (AuditEntry entry : log) {
+      if (entry.number() > after && page.size() < limit && chars < PAGE_BYTES) {
+        page.add(entry);
+        chars += entry.detail().length();
+      }
+    }
+    return page;
   }
 
   List<AuditEntry> entries() {
@@ -70,6 +87,14 @@ final class Audit {
   /** For a change to what control keeps outside the plan. */
   void record(String by, String action, String subject, String detail) {
     attribute(by, () -> add(action, subject, detail));
+  }
+
+  /** It refuses before such events could fill a log entry. */
+  void record(RecordAudit event) {
+    if (entries.size() >= MAX_EVENTS_IN_A_ROUND) {
+      throw new Refusal(Code.BACKPRESSURE, "The audit log is busy. Send it again.");
+    }
+    add(event.action(), event.subject(), event.detail());
   }
 
   void note(Plan before, Plan after) {
@@ -180,12 +205,8 @@ final class Audit {
   }
 
   private void add(String action, String subject, String detail) {
-    String brief =
-        detail.codePointCount(0, detail.length()) <= MAX_DETAIL_CHARS
-            ? detail
-            : detail.substring(0, detail.offsetByCodePoints(0, MAX_DETAIL_CHARS)) + "…";
     entries.add(
-        new AuditEntry(lastNumber + entries.size() + 1, now, author, action, subject, brief));
+        new AuditEntry(lastNumber + entries.size() + 1, now, author, action, subject, detail));
   }
 
   private static String word(Enum<?> constant) {

@@ -28,7 +28,8 @@ public final class ControlMachine implements Machine<Boolean> {
       @Nullable Revision revision,
       ControlState.Ledger ledger,
       List<AuditEntry> recorded,
-      List<WatchChange> watchChanges) {
+      List<WatchChange> watchChanges,
+      long auditArchived) {
     /** An entry of version 0.1 has no changes to watches. */
     Round {
       watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
@@ -60,10 +61,12 @@ public final class ControlMachine implements Machine<Boolean> {
             next.round(),
             revision == null
                 ? requireNonNull(plan)
-                : revision.applyTo(plan == null ? List.of() : plan.orders()),
+                : revision.applyTo(plan == null ? List.of() : plan.orders()).orElseThrow(),
             next.ledger(),
-            Audit.extended(before == null ? List.of() : before.audit(), next.recorded()),
-            watches);
+            Audit.extended(
+                before == null ? List.of() : before.audit(), next.recorded(), next.auditArchived()),
+            watches,
+            next.auditArchived());
     return true;
   }
 

@@ -12,6 +12,8 @@ import io.ringstream.net.Request;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.History;
+import io.ringstream.plan.HistoryLog;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Revision;
@@ -121,16 +123,20 @@ public final class ControlMessages {
       implements Request<Done> {}
 
   /** For a cut, {@code holds} are the predicates that were compiled into its terms, by id. */
-  public record Place(Terms terms, Map<String, String> holds) implements Change<Orders> {}
-
-  public record Withdraw(Order.Kind kind, String id, String by, long atMillis)
+  public record Place(Terms terms, Map<String, String> holds, History.Lookup earlier)
       implements Change<Orders> {}
 
-  /** One order, or without an id the newest of that kind: all, until there are many thousands. */
-  public record Find(Order.Kind kind, @Nullable String id) implements Request<Orders> {}
+  public record Withdraw(
+      Order.Kind kind, String id, String by, long atMillis, History.Lookup earlier)
+      implements Change<Orders> {}
 
-  /** Orders, with how far the running one has got. */
-  public record Orders(List<Directive> orders, double progress, @Nullable Long secondsLeft) {}
+  /** One order, or without an id those of that kind that are not retired. */
+  public record Find(Order.Kind kind, @Nullable String id, History.Lookup earlier)
+      implements Request<Orders> {}
+
+  /** Orders, with how many are retired and how far the running one has got. */
+  public record Orders(
+      List<Directive> orders, int retired, double progress, @Nullable Long secondsLeft) {}
 
   public record SetPolicy(String id, Policy policy, String by, long atMillis)
       implements Change<Policies> {}
@@ -165,7 +171,28 @@ public final class ControlMessages {
 
   public record ReadAudit(long after, int limit) implements Request<AuditPage> {}
 
-  public record AuditPage(List<AuditEntry> entries) {}
+  /** The entries up to {@code archived} are only in the nodes' histories. */
+  public record AuditPage(List<AuditEntry> entries, long archived) {}
+
+  /** Something that changes nothing, but belongs in the audit log. A retry may record it twice. */
+  public record RecordAudit(String by, String action, String subject, String detail)
+      implements Request<Done> {}
+
+  /**
+   * From every node: it has the first so many orders and audit entries on disk, and asks for more.
+   */
+  public record PullHistory(int node, long orders, long audit) implements Request<HistoryPage> {}
+
+  /** To any node: the records that follow those in its history. */
+  public record CopyHistory(long orders, long audit) implements Request<HistoryPage> {}
+
+  /** If {@code needsPeer}, control no longer has some of the records that come next. */
+  public record HistoryPage(
+      List<HistoryLog.Entry> orders, List<HistoryLog.Entry> audit, boolean needsPeer) {
+    boolean isEmpty() {
+      return orders.isEmpty() && audit.isEmpty();
+    }
+  }
 
   /** A fresh read of the newest watermark. */
   public record Read() implements Request<Present> {}

@@ -25,9 +25,11 @@ import io.ringstream.control.ControlMessages.OfferToken;
 import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.control.ControlMessages.PullHistory;
 import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.Read;
 import io.ringstream.control.ControlMessages.ReadAudit;
+import io.ringstream.control.ControlMessages.RecordAudit;
 import io.ringstream.control.ControlMessages.Remove;
 import io.ringstream.control.ControlMessages.RemovePolicy;
 import io.ringstream.control.ControlMessages.RevokeToken;
@@ -168,6 +170,8 @@ public final class ControlSeat {
         revoke -> reign().tokens(revoke.by(), draft -> TokenSteward.revoke(draft, revoke)));
     endpoint.serve(ListTokens.class, _ -> reign().tokens(Audit.CLUSTER, _ -> {}));
     WatchCoordinator.serve(endpoint, () -> reign().watches());
+    endpoint.serve(RecordAudit.class, request -> reign().record(request));
+    endpoint.answer(PullHistory.class, request -> reign().history(request));
     endpoint.serve(ReadAudit.class, request -> reign().audit(request));
     endpoint.serve(Read.class, _ -> reign().read());
     endpoint.serve(
@@ -288,7 +292,8 @@ public final class ControlSeat {
                     Revision.of(plan, 0),
                     ControlState.Ledger.empty(plan.shards().size()),
                     List.of(),
-                    List.of())))
+                    List.of(),
+                    0)))
         .thenAccept(
             counted -> {
               if (counted) {

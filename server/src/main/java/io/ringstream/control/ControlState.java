@@ -17,14 +17,24 @@ import java.util.stream.LongStream;
  * All that control has committed.
  *
  * @param round how many rounds led to it
- * @param audit oldest first. It is no part of the plan, so only control's members hold it.
+ * @param audit the newest entries, oldest first. It is no part of the plan.
+ * @param auditArchived the nodes have the entries up to this one in their histories
  * @param watches with their alerts. They are no part of the plan either.
  */
 record ControlState(
-    long round, Plan plan, Ledger ledger, List<AuditEntry> audit, WatchState watches) {
+    long round,
+    Plan plan,
+    Ledger ledger,
+    List<AuditEntry> audit,
+    WatchState watches,
+    long auditArchived) {
   /** A snapshot of version 0.1 has no watches. */
   ControlState {
     watches = Objects.requireNonNullElse(watches, WatchState.EMPTY);
+  }
+
+  ControlState(long round, Plan plan, Ledger ledger, List<AuditEntry> audit, WatchState watches) {
+    this(round, plan, ledger, audit, watches, 0);
   }
 
   /**

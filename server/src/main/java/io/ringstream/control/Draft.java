@@ -29,11 +29,13 @@ final class Draft {
   private WatchState watches;
   private Plan plan;
   private long watermark;
+  private long auditArchived;
   private boolean changed;
 
   Draft(ControlState before) {
     this.before = before;
     this.plan = before.plan();
+    this.auditArchived = before.auditArchived();
     this.watches = before.watches();
     this.audit = new Audit(before.audit());
     this.watermark = before.ledger().watermark();
@@ -49,6 +51,14 @@ final class Draft {
 
   Audit audit() {
     return audit;
+  }
+
+  /** The nodes have the audit log up to that entry on disk. */
+  void forgetAudit(long through) {
+    if (through > auditArchived) {
+      auditArchived = through;
+      changed = true;
+    }
   }
 
   void revise(Plan next) {
@@ -157,7 +167,8 @@ final class Draft {
         plan == before.plan() ? null : revision(plan),
         ledger(),
         audit.entries(),
-        watchChanges);
+        watchChanges,
+        auditArchived);
   }
 
   private ControlState.Ledger ledger() {

@@ -1,6 +1,7 @@
 package io.ringstream.control;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
@@ -14,6 +15,7 @@ import io.ringstream.plan.Directive.Failed;
 import io.ringstream.plan.Directive.Queued;
 import io.ringstream.plan.Directive.Running;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.History;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.StandingHold;
@@ -42,12 +44,13 @@ final class OrderSteward {
 
   private static final int MAX_POLICIES = 16;
 
-  // Taggings are applied at every read, for good. Together they may cost what one cut may.
+  // Taggings are applied at every read until all copies have written them into their links.
+  // Together they may cost what one cut may.
   private static final int MAX_TAGGINGS = 500;
   private static final long MAX_TAGGING_STEPS = 10_000;
 
-  // Orders stay in every node's memory. Once they take this much, only short ones are added.
-  private static final long AMPLE_HISTORY_BYTES = 16 << 20;
+  // No order is retired while a member is down. Past this size, only short ones are added.
+  private static final long AMPLE_HISTORY_BYTES = 4 << 20;
   private static final int SHORT_TERMS_BYTES = 4 << 10;
 
   private static final long MAX_LIST_BYTES = 4 << 20;
@@ -56,6 +59,7 @@ final class OrderSteward {
   private final RingWatch watch;
   private final OrderQuotas quotas;
   private final OrderWeights weights = new OrderWeights();
+  private int purgedEverywhere;
 
   OrderSteward(Roster roster, RingWatch watch, LongSupplier nowMillis) {
     this.quotas = new OrderQuotas(nowMillis);
@@ -63,11 +67,19 @@ final class OrderSteward {
     this.watch = watch;
   }
 
-  /** The newest order with that id; for a mute, that may be its lifting. */
-  static Optional<Directive> find(Plan plan, Order.Kind kind, String id) {
-    return list(plan, kind).reversed().stream()
-        .filter(order -> order.terms().id().equals(id))
-        .findFirst();
+  /**
+   * The newest order with that id; for a mute, that may be its lifting. {@code earlier} is what the
+   * asking node has found among the retired orders.
+   */
+  static Optional<Directive> find(Plan plan, Order.Kind kind, String id, History.Lookup earlier) {
+    Optional<Directive> recent =
+        list(plan, kind).reversed().stream()
+            .filter(order -> order.terms().id().equals(id))
+            .findFirst();
+    if (recent.isEmpty() && earlier.through() < plan.retiredOrders()) {
+      throw Refusal.unavailable(History.INCOMPLETE);
+    }
+    return recent.or(() -> Optional.ofNullable(earlier.newest()));
   }
 
   /** As many of the newest as one reply should hold, oldest first. */
@@ -76,8 +88,14 @@ final class OrderSteward {
         .reversed();
   }
 
+  /** How many of the first orders every member has purged, as far as this leader has seen. */
+  int purgedEverywhere() {
+    return purgedEverywhere;
+  }
+
+  /** The orders of that kind that are not retired. */
   private static List<Directive> list(Plan plan, Order.Kind kind) {
-    return plan.orders().stream()
+    return plan.orders(plan.retiredOrders(), plan.placedOrders()).stream()
         .filter(
             order ->
                 order.kind() == kind
@@ -92,7 +110,7 @@ final class OrderSteward {
 
   void place(Draft draft, ControlMessages.Place request) {
     Terms terms = request.terms();
-    Directive known = find(draft.plan(), terms.kind(), terms.id()).orElse(null);
+    Directive known = find(draft.plan(), terms.kind(), terms.id(), request.earlier()).orElse(null);
     if (known == null || (known.kind() == Order.Kind.UNMUTE && known.state() instanceof Done)) {
       requireCurrentHolds(draft.plan(), request);
       enqueueWithinQuota(draft, terms);
@@ -107,7 +125,7 @@ final class OrderSteward {
 
   void withdraw(Draft draft, ControlMessages.Withdraw request) {
     Directive order =
-        find(draft.plan(), request.kind(), request.id())
+        find(draft.plan(), request.kind(), request.id(), request.earlier())
             .orElseThrow(() -> unknown(request.kind(), request.id()));
     Terms terms = order.terms();
     boolean inForce =
@@ -275,6 +293,7 @@ final class OrderSteward {
   private void requireRoomForTagging(Plan plan, Terms terms) {
     LongSummaryStatistics steps =
         list(plan, Order.Kind.TAGGING).stream()
+            .filter(order -> order.number() > purgedEverywhere)
             .filter(order -> order.counts() || !order.hasEnded())
             .mapToLong(weights::stepsPerLink)
             .summaryStatistics();
@@ -282,7 +301,7 @@ final class OrderSteward {
         || 2 * LinkPredicate.stepsPerLink(terms.formula()) > MAX_TAGGING_STEPS - steps.getSum()) {
       throw new Refusal(
           Code.CONFLICT,
-          "With this one, the taggings would be too many, or cost too much for each link. Use a simpler predicate, or have the sensors give the tag.");
+          "With this one, the taggings that some node has yet to write into its links would be too many, or cost too much for each link. Wait for them, or use a simpler predicate.");
     }
   }
 
@@ -293,7 +312,7 @@ final class OrderSteward {
             < plan.orders().size()) {
       throw new Refusal(
           Code.CONFLICT,
-          "Past orders take so much memory that only short predicates are still accepted.");
+          "The mutes in force, and the orders that some node has yet to purge, take so much memory that only short predicates are accepted.");
     }
   }
 
@@ -331,16 +350,20 @@ final class OrderSteward {
 
   private static boolean exceedsItsLimit(Directive order, OrderCounts counts) {
     Long limit = order.terms().maxDropped();
-    return limit != null && counts.dropped() > limit;
+    return counts.untaggable() > 0 || (limit != null && counts.dropped() > limit);
   }
 
-  private static void failOverLimit(Draft draft, Directive cut) {
+  private static void failOverLimit(Draft draft, Directive order) {
     String reason =
-        String.format(
-            Locale.ROOT,
-            "It would drop more than its max_dropped of %,d links. Nothing was changed.",
-            cut.terms().maxDropped());
-    end(draft, cut, new Failed(reason));
+        order.kind() == Order.Kind.TAGGING
+            ? "It would give a link more than "
+                + Link.MAX_TAGS_AFTER_TAGGINGS
+                + " tags. Nothing was changed."
+            : String.format(
+                Locale.ROOT,
+                "It would drop more than its max_dropped of %,d links. Nothing was changed.",
+                order.terms().maxDropped());
+    end(draft, order, new Failed(reason));
   }
 
   static void end(Draft draft, Directive order, Directive.State outcome) {
@@ -363,6 +386,8 @@ final class OrderSteward {
                         .orElse(0))
             .min()
             .orElse(0);
+    purgedEverywhere = Math.max(purgedEverywhere, purgedThrough);
+    weights.forget(plan.retiredOrders());
     for (Directive order : plan.orders(plan.settledOrders(), purgedThrough)) {
       if (order.awaitsPurge() && order.state() instanceof Done done) {
         draft.revise(draft.plan().with(order.in(done.asPurged())));

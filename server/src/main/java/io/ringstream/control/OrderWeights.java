@@ -12,11 +12,21 @@ import java.util.Map;
 final class OrderWeights {
   private final Map<Integer, Integer> settledBytes = new HashMap<>();
   private final Map<Integer, Long> stepsPerLink = new HashMap<>();
+  private int forgotten;
 
   int bytes(Directive order) {
     return order.isSettled()
         ? settledBytes.computeIfAbsent(order.number(), _ -> order.bytes())
         : order.bytes();
+  }
+
+  /** Retired orders are not weighed again, except for the few that the plan keeps. */
+  void forget(int retired) {
+    if (retired > forgotten) {
+      forgotten = retired;
+      settledBytes.keySet().removeIf(number -> number <= retired);
+      stepsPerLink.keySet().removeIf(number -> number <= retired);
+    }
   }
 
   long stepsPerLink(Directive order) {

@@ -17,6 +17,7 @@ import io.ringstream.control.ControlMessages.Extend;
 import io.ringstream.control.ControlMessages.Extended;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Heartbeat;
+import io.ringstream.control.ControlMessages.HistoryPage;
 import io.ringstream.control.ControlMessages.HoldList;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Lost;
@@ -27,8 +28,10 @@ import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Policies;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Present;
+import io.ringstream.control.ControlMessages.PullHistory;
 import io.ringstream.control.ControlMessages.Reached;
 import io.ringstream.control.ControlMessages.ReadAudit;
+import io.ringstream.control.ControlMessages.RecordAudit;
 import io.ringstream.control.ControlMessages.Role;
 import io.ringstream.control.ControlMessages.Withdraw;
 import io.ringstream.net.Endpoint;
@@ -36,6 +39,7 @@ import io.ringstream.net.Loop;
 import io.ringstream.net.Request.Done;
 import io.ringstream.plan.Directive;
 import io.ringstream.plan.Generation;
+import io.ringstream.plan.History;
 import io.ringstream.plan.Keyring;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Revision;
@@ -73,6 +77,7 @@ final class Reign implements Rounds.Listener {
   private final CopySteward copies;
   private final OrderSteward orders;
   private final MemberSteward members;
+  private final HistoryRetention retention;
   private final WatchCoordinator watches;
   private final SlowNodes slowNodes;
   private final ShardRecovery recovery;
@@ -108,6 +113,7 @@ final class Reign implements Rounds.Listener {
     this.ring = new RingSteward(roster, watch);
     this.copies = new CopySteward(roster, config.replaceAfter());
     this.orders = new OrderSteward(roster, watch, loop::nowMillis);
+    this.retention = new HistoryRetention(roster::isUp);
     this.members = new MemberSteward(roster);
     this.slowNodes = new SlowNodes(roster, loop::nowMillis);
     this.recovery = new ShardRecovery(roster);
@@ -236,17 +242,17 @@ final class Reign implements Rounds.Listener {
   CompletableFuture<Orders> place(Place request) {
     return rounds.petition(
         by(request.terms().by(), draft -> orders.place(draft, request)),
-        state -> find(state, request.terms().kind(), request.terms().id()));
+        state -> find(state, request.terms().kind(), request.terms().id(), request.earlier()));
   }
 
   CompletableFuture<Orders> withdraw(Withdraw request) {
     return rounds.petition(
         by(request.by(), draft -> orders.withdraw(draft, request)),
-        state -> find(state, request.kind(), request.id()));
+        state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
   CompletableFuture<Orders> find(Find request) {
-    return rounds.read(state -> find(state, request.kind(), request.id()));
+    return rounds.read(state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
   CompletableFuture<Policies> policies(String author, Consumer<Draft> change) {
@@ -270,10 +276,16 @@ final class Reign implements Rounds.Listener {
     return rounds.read(
         state ->
             new AuditPage(
-                state.audit().stream()
-                    .filter(entry -> entry.number() > request.after())
-                    .limit(request.limit())
-                    .toList()));
+                Audit.page(state.audit(), request.after(), request.limit()),
+                state.auditArchived()));
+  }
+
+  CompletableFuture<Done> record(RecordAudit event) {
+    return rounds.petition(by(event.by(), draft -> draft.audit().record(event)), _ -> Done.DONE);
+  }
+
+  HistoryPage history(PullHistory request) {
+    return retention.pull(rounds.state(), request);
   }
 
   CompletableFuture<Present> read() {
@@ -307,6 +319,7 @@ final class Reign implements Rounds.Listener {
       nextTendMillis = loop.nowMillis() + TEND_EVERY_MILLIS;
       orders.tend(draft, scope -> watches.maySwitch(draft, scope));
       slowNodes.tend(draft);
+      retention.tend(draft, orders.purgedEverywhere());
       ring.tend(draft);
       copies.tend(draft);
       recovery.reconcile(draft);
@@ -337,22 +350,26 @@ final class Reign implements Rounds.Listener {
     return draft -> draft.audit().attribute(author, () -> decision.accept(draft));
   }
 
-  private Orders find(ControlState state, Order.Kind kind, @Nullable String id) {
+  private Orders find(
+      ControlState state, Order.Kind kind, @Nullable String id, History.Lookup earlier) {
     Plan plan = state.plan();
     List<Directive> found =
         id == null
             ? orders.newest(plan, kind)
             : List.of(
-                OrderSteward.find(plan, kind, id)
+                OrderSteward.find(plan, kind, id, earlier)
                     .orElseThrow(() -> OrderSteward.unknown(kind, id)));
     Generation building = plan.building();
     if (building == null) {
-      return new Orders(found, 0, null);
+      return new Orders(found, plan.retiredOrders(), 0, null);
     }
     long saved = state.ledger().saved();
     long fed = watch.progress(building).orElse(state.checkpoint(building)).fed();
     return new Orders(
-        found, Math.min(1, fed / (double) Math.max(1, saved)), watch.secondsLeft(building, saved));
+        found,
+        plan.retiredOrders(),
+        Math.min(1, fed / (double) Math.max(1, saved)),
+        watch.secondsLeft(building, saved));
   }
 
   private <R> CompletableFuture<R> hold(

@@ -32,6 +32,7 @@ import io.ringstream.net.Request;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.History;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.StandingHold;
@@ -49,6 +50,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,7 @@ public final class OrderDesk implements Cluster.Orders {
   private final Loop compiler;
   private final Briefing briefing;
   private final ControlClient control;
+  private final OrderHistoryReader history;
   private final InstantSource calendar;
 
   /** {@code compiler} is a loop that may be held up: the first predicate takes a second or so. */
@@ -76,6 +79,7 @@ public final class OrderDesk implements Cluster.Orders {
     this.compiler = compiler;
     this.briefing = briefing;
     this.control = control;
+    this.history = new OrderHistoryReader(briefing.history(), compiler);
     this.calendar = calendar;
   }
 
@@ -111,7 +115,12 @@ public final class OrderDesk implements Cluster.Orders {
                   ? StandingHold.predicates(briefing.plan().holds())
                   : Map.of();
           return compileHolds(holds, terms.atMillis())
-              .thenCompose(held -> one(new Place(terms.sparing(held.orElse(null)), holds)));
+              .thenCompose(
+                  held ->
+                      one(
+                          terms.kind(),
+                          terms.id(),
+                          earlier -> new Place(terms.sparing(held.orElse(null)), holds, earlier)));
         });
   }
 
@@ -185,17 +194,23 @@ public final class OrderDesk implements Cluster.Orders {
 
   @Override
   public CompletableFuture<Order> find(Order.Kind kind, String id) {
-    return one(new Find(kind, id));
+    return onceMoreIfBehind(() -> one(kind, id, earlier -> new Find(kind, id, earlier)));
   }
 
   @Override
   public CompletableFuture<List<Order>> list(Order.Kind kind) {
-    return all(new Find(kind, null));
+    return control
+        .call(new Find(kind, null, History.Lookup.NOTHING), PATIENCE_MILLIS)
+        .thenCompose(
+            reply ->
+                history
+                    .withRetired(kind, reply)
+                    .thenApply(all -> all.stream().map(order -> describe(order, reply)).toList()));
   }
 
   @Override
   public CompletableFuture<Order> withdraw(Order.Kind kind, String id, String by) {
-    return one(new Withdraw(kind, id, by, calendar.millis()));
+    return one(kind, id, earlier -> new Withdraw(kind, id, by, calendar.millis(), earlier));
   }
 
   @Override
@@ -294,14 +309,12 @@ public final class OrderDesk implements Cluster.Orders {
             });
   }
 
-  private CompletableFuture<Order> one(Request<Orders> request) {
-    return all(request).thenApply(List::getFirst);
-  }
-
-  private CompletableFuture<List<Order>> all(Request<Orders> request) {
-    return control
-        .call(request, PATIENCE_MILLIS)
-        .thenApply(reply -> reply.orders().stream().map(order -> describe(order, reply)).toList());
+  private CompletableFuture<Order> one(
+      Order.Kind kind, String id, Function<History.Lookup, Request<Orders>> request) {
+    return history
+        .lookUp(kind, id)
+        .thenCompose(earlier -> control.call(request.apply(earlier), PATIENCE_MILLIS))
+        .thenApply(reply -> describe(reply.orders().getFirst(), reply));
   }
 
   private static Holds describe(HoldList list, List<String> cancelled) {

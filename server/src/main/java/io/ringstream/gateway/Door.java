@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** Lets a request in, or not, by its token. Nothing of its body has been read yet. */
@@ -25,6 +26,7 @@ final class Door {
   static final int MAX_WAITING = 16;
 
   private final Cluster.Tokens tokens;
+  private final BiConsumer<String, Route> forbidden;
   private final Semaphore places = new Semaphore(MAX_WAITING);
 
   /** There is no place to wait, though the token was good when control was last heard. */
@@ -40,7 +42,9 @@ final class Door {
     }
   }
 
-  Door(Cluster.Tokens tokens) {
+  /** {@code forbidden} hears of each token that is refused a route for its role. */
+  Door(Cluster.Tokens tokens, BiConsumer<String, Route> forbidden) {
+    this.forbidden = forbidden;
     this.tokens = tokens;
   }
 
@@ -48,14 +52,15 @@ final class Door {
    * The token's name. It is there at once, unless control must be asked. It may throw a refusal, or
    * {@link Crowded}.
    */
-  CompletableFuture<String> admit(Permission needed, List<String> authorization) {
+  CompletableFuture<String> admit(Route route, List<String> authorization) {
+    Permission needed = route.permission();
     if (needed == Permission.OPEN) {
       return completedFuture(ANYONE);
     }
     String sha256 = Secrets.sha256(secret(authorization));
     Optional<Token> known = tokens.recognise(sha256, needed.isForHealth());
     if (known.isPresent()) {
-      return completedFuture(permitted(known.get(), needed));
+      return completedFuture(permitted(known.get(), route));
     }
     if (!places.tryAcquire()) {
       throw tokens.recognise(sha256, true).isEmpty()
@@ -65,7 +70,7 @@ final class Door {
     return tokens
         .confirm(sha256)
         .whenComplete((_, _) -> places.release())
-        .thenApply(token -> permitted(token.orElseThrow(Door::unknown), needed));
+        .thenApply(token -> permitted(token.orElseThrow(Door::unknown), route));
   }
 
   static Refusal cannotCheck() {
@@ -85,8 +90,9 @@ final class Door {
     return secret;
   }
 
-  private static String permitted(Token token, Permission needed) {
-    if (!needed.isHeldBy(token.role())) {
+  private String permitted(Token token, Route route) {
+    if (!route.permission().isHeldBy(token.role())) {
+      forbidden.accept(token.name(), route);
       throw new Refusal(
           Code.FORBIDDEN,
           "The token %s has the role %s, which may not do this."

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.net.PeerFailure;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -62,7 +63,7 @@ final class Exchange {
     try {
       Route route = routes.find(request.method(), request.path());
       CompletableFuture<String> token =
-          door.admit(route.permission(), request.headers().getAll(HttpHeaders.AUTHORIZATION));
+          door.admit(route, request.headers().getAll(HttpHeaders.AUTHORIZATION));
       if (token.isDone()) {
         enter(route, token, admission);
       } else {
@@ -216,6 +217,11 @@ final class Exchange {
     outcome.whenCompleteAsync(
         (value, failure) -> {
           deadline.cancel(false);
+          if (failure != null
+              && PeerFailure.cause(failure) instanceof Refusal refusal
+              && refusal.code() == Code.FORBIDDEN) {
+            watching.forbidden(call.caller(), call.route());
+          }
           Reply reply = failure == null ? answer(call, value) : problem(failure);
           write(reply).onComplete(_ -> call.claim().close());
         },

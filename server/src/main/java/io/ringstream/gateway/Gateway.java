@@ -50,10 +50,10 @@ public final class Gateway implements AutoCloseable {
   private Gateway(Cluster cluster, Limits limits, @Nullable Tls tls, Counters counters) {
     ParseQueue<Ingest.Job> parseQueue = new ParseQueue<>();
     this.limits = limits;
-    this.door = new Door(cluster.tokens());
     this.admission = new Admission(limits, parseQueue);
     this.ingest = new Ingest(cluster, parseQueue);
     this.watching = new Watching(cluster, counters);
+    this.door = new Door(cluster.tokens(), watching::forbidden);
     this.routes = new Routes(cluster, ingest, watching);
     this.connections = new Connections(limits.connections(), tls, precedence::crowded);
     this.vertx =

@@ -104,7 +104,14 @@ final class Routes {
     add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
-    add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.backups().begin());
+    add(
+        GET,
+        "/v1/backup",
+        ADMINISTER,
+        200,
+        LIGHT,
+        NONE,
+        call -> cluster.backups().begin(call.caller()));
     add(
         GET,
         "/v1/backup/shards/{id}",

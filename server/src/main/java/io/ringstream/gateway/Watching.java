@@ -79,6 +79,10 @@ final class Watching {
     }
   }
 
+  void forbidden(String token, Route route) {
+    cluster.auditForbidden(token, route.method() + " " + route.path());
+  }
+
   void refused(Code code) {
     counters.add(Metric.REFUSALS_TOTAL, 1, code);
   }

@@ -86,6 +86,11 @@ public record Chunk(
     return with(List.copyOf(sets), column, receivedMillis);
   }
 
+  /** The same links, with each set of tags replaced by the one at its index. */
+  public Chunk withTagSets(List<List<String>> sets) {
+    return with(sets, tagSet, receivedMillis);
+  }
+
   static long toWholeSecond(long millis) {
     return millis - Math.floorMod(millis, 1000);
   }

@@ -6,11 +6,11 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.backup.BackupDesk;
 import io.ringstream.config.NodeConfig;
+import io.ringstream.control.AuditService;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.AskStatus;
-import io.ringstream.control.ControlMessages.AuditPage;
-import io.ringstream.control.ControlMessages.ReadAudit;
 import io.ringstream.control.ControlSeat;
+import io.ringstream.control.HistoryFollower;
 import io.ringstream.control.MemberDesk;
 import io.ringstream.control.Vitals;
 import io.ringstream.control.WatchService;
@@ -56,6 +56,7 @@ public final class Node implements Cluster {
   private final LinkQueryService linkQueries;
   private final OrderDesk desk;
   private final TokenDesk tokens;
+  private final AuditService audit;
   private final Probes probes;
   private String lastAdvice = "";
 
@@ -113,6 +114,9 @@ public final class Node implements Cluster {
     briefing.watch(loops.main(), this::advise);
     this.tokens = new TokenDesk(config, loops.main(), briefing, control, world.calendar());
     this.probes = new Probes(world.machine(), world.peers(), briefing);
+    this.audit = new AuditService(loops.main(), loops.scan(), briefing.history(), control);
+    new HistoryFollower(
+        new Endpoint(world.peers(), loops.upkeep()), briefing, control, config.scrubEvery());
     control.startHeartbeats(this::vitals);
   }
 
@@ -165,9 +169,12 @@ public final class Node implements Cluster {
 
   @Override
   public CompletableFuture<List<AuditEntry>> audit(long after, int limit) {
-    return control
-        .call(new ReadAudit(after, limit), STATUS_PATIENCE_MILLIS)
-        .thenApply(AuditPage::entries);
+    return audit.read(after, limit);
+  }
+
+  @Override
+  public void auditForbidden(String token, String request) {
+    audit.recordForbidden(token, request);
   }
 
   @Override

@@ -25,19 +25,21 @@ public final class Briefing {
   public static final int MAGIC = 0x5253504c; // RSPL
 
   private final Path file;
+  private final History history;
   private final List<Consumer<Plan>> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable Plan plan;
   private volatile Set<Integer> ready = Set.of();
 
-  /** The first orders, which will never change. Instalments bring them ahead of the plan. */
+  /** The orders that will never change. Instalments bring them ahead of the plan. */
   private volatile List<Directive> settled = List.of();
 
   public Briefing(Path file) {
     this.file = file;
+    this.history = new History(file.resolveSibling("history"));
     if (Files.exists(file)) {
       try {
         Plan saved = Wire.decodeStored(CheckedFile.read(file, MAGIC), Plan.class);
-        noteSettled(saved);
+        settled = settledIn(saved);
         plan = saved;
       } catch (DamagedFile damage) {
         LOG.warn("{}; control will send the plan again", damage.getMessage());
@@ -72,9 +74,15 @@ public final class Briefing {
     return atLeast(0);
   }
 
+  /** The settled orders, among them those that the plan no longer has, and the audit log. */
+  public History history() {
+    return history;
+  }
+
   /** How many orders a revision for this node may leave out. */
   public int settledOrders() {
-    return settled.size();
+    List<Directive> known = settled;
+    return known.isEmpty() ? 0 : known.getLast().number();
   }
 
   /** The members that were up and caught up, when control last said. */
@@ -103,11 +111,18 @@ public final class Briefing {
   /** Only one thread may call this. */
   public void adopt(Revision revision) {
     Plan known = plan;
-    if (revision.partial()) {
-      noteSettled(revision.applyTo(settled));
-    } else if (known == null || revision.plan().version() > known.version()) {
-      Plan next = revision.applyTo(settled);
-      noteSettled(next);
+    if (known != null && revision.plan().version() <= known.version()) {
+      return;
+    }
+    Plan next = revision.applyTo(settled).orElse(null);
+    if (next == null) {
+      // Instalments of a newer plan have come between. The next request starts from this node's
+      // own.
+      settled = known == null ? List.of() : settledIn(known);
+    } else if (revision.partial()) {
+      settled = next.orders().getLast().number() > settledOrders() ? next.orders() : settled;
+    } else {
+      settled = settledIn(next);
       CheckedFile.write(file, MAGIC, Wire.encode(next));
       plan = next;
       listeners.forEach(listener -> listener.accept(next));
@@ -131,9 +146,7 @@ public final class Briefing {
     ready = members;
   }
 
-  private void noteSettled(Plan seen) {
-    if (seen.settledOrders() > settled.size()) {
-      settled = List.copyOf(seen.orders().subList(0, seen.settledOrders()));
-    }
+  private static List<Directive> settledIn(Plan plan) {
+    return plan.orders(0, plan.settledOrders());
   }
 }

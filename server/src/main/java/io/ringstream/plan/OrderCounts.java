@@ -9,14 +9,15 @@ import java.util.List;
  *
  * @param matched the links in the order's scope that its predicate is true of
  * @param held those of them that a cut spares because of a hold
+ * @param untaggable those of them that have too many tags for a tagging to add another
  */
-public record OrderCounts(long matched, long held) {
-  public static final OrderCounts NONE = new OrderCounts(0, 0);
+public record OrderCounts(long matched, long held, long untaggable) {
+  public static final OrderCounts NONE = new OrderCounts(0, 0, 0);
 
   /** Version 0.1 had no holds, and stored only the number of dropped links. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static OrderCounts ofDropped(long dropped) {
-    return new OrderCounts(dropped, 0);
+    return new OrderCounts(dropped, 0, 0);
   }
 
   public static OrderCounts sum(List<OrderCounts> parts) {
@@ -24,7 +25,8 @@ public record OrderCounts(long matched, long held) {
   }
 
   public OrderCounts plus(OrderCounts other) {
-    return new OrderCounts(matched + other.matched, held + other.held);
+    return new OrderCounts(
+        matched + other.matched, held + other.held, untaggable + other.untaggable);
   }
 
   /** The links that the order removes, if it is a cut. */

@@ -1,18 +1,19 @@
 package io.ringstream.plan;
 
-import io.ringstream.api.Code;
 import io.ringstream.api.Order;
-import io.ringstream.api.Refusal;
 import io.ringstream.config.Member;
 import io.ringstream.forest.Label;
+import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Stored;
 import io.ringstream.predicate.LinkPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -203,7 +204,7 @@ public record Plan(
   /**
    * How many of the first orders had ended by that watermark, which this plan must have seen.
    *
-   * @throws Refusal if a retired order took effect after that watermark
+   * @throws PeerFailure if a retired order took effect after that watermark; see {@link #cutAfter}
    */
   public int ordersInEffectAt(long watermark) {
     int count =
@@ -213,9 +214,7 @@ public record Plan(
                     || (order.state() instanceof Directive.Done done
                         && done.watermark() > watermark));
     if (count < retiredOrders) {
-      throw new Refusal(
-          Code.CURSOR_EXPIRED,
-          "Too many orders have taken effect since watermark " + watermark + ": start again.");
+      throw PeerFailure.declined("too many orders have taken effect since watermark " + watermark);
     }
     return count;
   }
@@ -230,13 +229,14 @@ public record Plan(
 
   /**
    * The first cut that took effect after that watermark. A copy purges only cuts that its plan has
-   * as done, so whoever has read links for that watermark asks this afterwards.
+   * as done, so whoever has read links for that watermark asks this afterwards. A retired order of
+   * any kind counts as a cut, because links can no longer be read as they were before it.
    */
   public Optional<Directive> cutAfter(long watermark) {
     return orders.stream()
         .filter(
             order ->
-                order.kind() == Order.Kind.CUT
+                (order.kind() == Order.Kind.CUT || order.number() <= retiredOrders)
                     && order.state() instanceof Directive.Done done
                     && done.watermark() > watermark)
         .findFirst();
@@ -269,6 +269,35 @@ public record Plan(
       }
     }
     return List.copyOf(inForce.values());
+  }
+
+  /** How far the shard had got at the scope of the last retired order that took effect. */
+  public long retiredEnd(int shard) {
+    return lastDone(retiredOrders).map(order -> order.positions()[shard]).orElse(0L);
+  }
+
+  /**
+   * Without the first so many orders, except those that are still needed: the mutes in force, the
+   * last order that took effect, the last purged cut, and each policy's latest cuts.
+   */
+  public Plan retiring(int through) {
+    var needed = new HashSet<Integer>(Set.of(lastPurgedCut()));
+    mutes(through).forEach(mute -> needed.add(mute.number()));
+    lastDone(through).ifPresent(order -> needed.add(order.number()));
+    for (String name : policies.keySet()) {
+      cutsOfPolicy(name).reversed().stream()
+          .limit(StandingPolicy.REMEMBERED_CUTS)
+          .forEach(cut -> needed.add(cut.number()));
+    }
+    return withOrders(
+        orders.stream()
+            .filter(order -> order.number() > through || needed.contains(order.number()))
+            .toList(),
+        through);
+  }
+
+  private Optional<Directive> lastDone(int through) {
+    return orders(0, through).reversed().stream().filter(Directive::counts).findFirst();
   }
 
   /** Whether the order leaves the groups as they are: a tagging, unless a mute depends on tags. */
@@ -373,6 +402,10 @@ public record Plan(
   }
 
   public Plan withOrders(List<Directive> all) {
+    return withOrders(all, retiredOrders);
+  }
+
+  private Plan withOrders(List<Directive> all, int retired) {
     return new Plan(
         version,
         key,
@@ -384,7 +417,7 @@ public record Plan(
         serving,
         building,
         List.copyOf(all),
-        retiredOrders,
+        retired,
         holds,
         policies,
         keyring,
@@ -403,7 +436,7 @@ public record Plan(
     return withOrders(all);
   }
 
-  /** All that the policy of that name, or an earlier one, has ordered. */
+  /** The latest cuts that the policy of that name, or an earlier one, has ordered. */
   public List<Directive> cutsOfPolicy(String name) {
     String author = StandingPolicy.author(name);
     return orders.stream().filter(order -> order.terms().by().equals(author)).toList();

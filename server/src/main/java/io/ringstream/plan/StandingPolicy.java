@@ -12,6 +12,9 @@ public record StandingPolicy(Policy policy, String by, long sinceMillis, int ord
   /** Each try of aging keeps less than the last, so it gives up before it has eaten everything. */
   private static final int MAX_FAILURES = 4;
 
+  /** The plan keeps so many of its latest cuts. */
+  static final int REMEMBERED_CUTS = 4;
+
   /** In whose name the policy of that name orders its cuts. */
   public static String author(String name) {
     return "policy " + name;

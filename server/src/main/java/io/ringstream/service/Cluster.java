@@ -48,6 +48,9 @@ public interface Cluster {
   /** The first entries of the audit log that have a number above {@code after}. */
   CompletableFuture<List<AuditEntry>> audit(long after, int limit);
 
+  /** Records in the audit log, in the background, that a token got 403 for that route. */
+  void auditForbidden(String token, String request);
+
   /** Never fails: a node that is out of touch says so. */
   CompletableFuture<Status> status();
 
@@ -216,7 +219,8 @@ public interface Cluster {
 
   /** Hands out the stored links at one watermark, and takes them in again. */
   interface Backups {
-    CompletableFuture<Backup> begin();
+    /** The audit log records it first. */
+    CompletableFuture<Backup> begin(String by);
 
     CompletableFuture<Backup.Page> page(
         int shard, long from, long to, long watermark, long planVersion);

@@ -12,9 +12,9 @@ import io.ringstream.store.LinkStore;
 import io.ringstream.store.MissingLinks;
 import io.ringstream.store.Segment;
 import io.ringstream.store.Span;
+import io.ringstream.store.StoredChunk;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Looks after one copy of a shard, a small step at a time: it fills gaps from the other copies,
- * purges what cuts have dropped, repacks small chunks, and scrubs for damage.
+ * purges what cuts have dropped and writes in what taggings have added, repacks small chunks, and
+ * scrubs for damage.
  */
 final class Caretaker {
   private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
@@ -49,7 +50,7 @@ final class Caretaker {
   private long nextScrubMillis;
   private int lender;
 
-  /** The purge of the cuts among the first {@code through} orders. */
+  /** The purge of the cuts and taggings among the first {@code through} orders. */
   private static final class Purge {
     final int through;
     final Rules rules;
@@ -138,29 +139,35 @@ final class Caretaker {
       return;
     }
     // The lender may not have purged as far as this copy says it has.
-    var rules = new Rules(plan, shard, plan.endedOrders(), 0);
-    var span = new Span(gap.from(), Math.min(gap.to(), lent.chunks().getLast().to()));
-    store.fill(
-        span,
-        lent.chunks().stream()
-            .map(
-                chunk -> {
-                  BitSet dropped = rules.droppedFrom(chunk);
-                  return dropped.isEmpty() ? chunk : chunk.without(dropped);
-                })
-            .toList());
+    List<StoredChunk> chunks = lent.chunks();
+    for (int purged = lent.purgedThrough(); purged < plan.endedOrders(); ) {
+      Rules rules = Rules.toPurge(plan, briefing.history(), shard, purged).orElse(null);
+      if (rules == null) {
+        lender++;
+        rest();
+        return;
+      }
+      chunks = chunks.stream().flatMap(chunk -> rules.purged(chunk).stream()).toList();
+      purged = rules.ordersThrough();
+    }
+    var span = new Span(gap.from(), Math.min(gap.to(), chunks.getLast().to()));
+    store.fill(span, chunks);
     step();
   }
 
   private void purge(Plan plan) {
     if (purge == null) {
       purge =
-          new Purge(
-              plan.endedOrders(),
-              new Rules(plan, shard, plan.endedOrders(), machine.purgedThrough()));
+          Rules.toPurge(plan, briefing.history(), shard, machine.purgedThrough())
+              .map(rules -> new Purge(rules.ordersThrough(), rules))
+              .orElse(null);
+    }
+    if (purge == null) {
+      rest();
+      return;
     }
     Purge now = purge;
-    long end = now.rules.cutsEnd();
+    long end = now.rules.end();
     if (store.end() < end) {
       rest();
     } else if (end > 0 && (!now.logErased || store.closedEnd() < end)) {
@@ -184,7 +191,7 @@ final class Caretaker {
       rest();
     } else {
       // Only a cut is a reason to delete what may be the last of the shard's links.
-      if (end > 0) {
+      if (now.rules.cutsEnd() > 0) {
         Durably.deleteTree(folder.resolve(Seat.ASIDE));
       }
       machine.notePurged(now.through);
@@ -201,12 +208,12 @@ final class Caretaker {
                 segment ->
                     segment.span().to() > now.purgedTo
                         && segment.span().from() < end
-                        && now.rules.mayDropFrom(segment))
+                        && now.rules.mayChange(segment))
             .findFirst();
     next.ifPresent(
         segment -> {
           try {
-            store.rewrite(segment, now.rules::droppedFrom);
+            store.replaceChunks(segment, now.rules::purged);
             now.purgedTo = segment.span().to();
           } catch (MissingLinks _) {
             LOG.warn(

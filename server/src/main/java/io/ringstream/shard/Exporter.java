@@ -1,6 +1,7 @@
 package io.ringstream.shard;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.link.Sheaf;
 import io.ringstream.net.Loop;
@@ -20,6 +21,7 @@ record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies)
 
   Exported export(Export request) {
     Plan plan = briefing.atLeast(request.planVersion());
+    requireNoLaterCut(request.watermark());
     ShardMachine copy = copies.apply(request.shard());
     var rules =
         new Rules(
@@ -45,7 +47,9 @@ record Exporter(Loop clock, Briefing briefing, IntFunction<ShardMachine> copies)
     if (cut != null) {
       throw new Refusal(
           Code.CONFLICT,
-          "The cut " + cut.terms().id() + " has overtaken this backup: make it again.");
+          (cut.kind() == Order.Kind.CUT ? "The cut " : "A long series of orders, up to ")
+              + cut.terms().id()
+              + " has overtaken this backup: make it again.");
     }
   }
 }

@@ -161,12 +161,11 @@ final class Feeder {
 
   private Lent lend(Borrow request) {
     briefing.inEpoch(request.shard(), request.epoch());
+    ShardMachine copy = copies.apply(request.shard());
+    int purgedThrough = copy.purgedThrough();
     List<StoredChunk> chunks =
-        read(
-            copies.apply(request.shard()).store(),
-            new Span(request.from(), request.to()),
-            LEND_LINKS);
-    return new Lent(chunks, briefing.plan().version());
+        read(copy.store(), new Span(request.from(), request.to()), LEND_LINKS);
+    return new Lent(chunks, briefing.plan().version(), purgedThrough);
   }
 
   private Rules rules(Plan plan, int shard, int ordersThrough, ShardMachine copy) {

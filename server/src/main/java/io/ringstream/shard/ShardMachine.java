@@ -86,7 +86,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
     return stampedThrough;
   }
 
-  /** The store holds nothing that the first so many orders dropped. Ask before reading from it. */
+  /** The first so many orders have been applied to the stored bytes. Ask before reading from it. */
   int purgedThrough() {
     return purgedThrough;
   }
@@ -95,7 +95,7 @@ public final class ShardMachine implements Machine<List<Outcome>> {
     CheckedFile.write(
         folder.resolve("purged"),
         PURGED_MAGIC,
-        ByteBuffer.allocate(Integer.BYTES).putInt(through).array());
+        ByteBuffer.allocate(Long.BYTES).putLong(through).array());
     purgedThrough = through;
   }
 
@@ -272,9 +272,9 @@ public final class ShardMachine implements Machine<List<Outcome>> {
   private int readPurged() {
     Path file = folder.resolve("purged");
     try {
-      return Files.exists(file)
-          ? ByteBuffer.wrap(CheckedFile.read(file, PURGED_MAGIC)).getInt()
-          : 0;
+      byte[] bytes = Files.exists(file) ? CheckedFile.read(file, PURGED_MAGIC) : new byte[0];
+      // Version 0.1 wrote four bytes, and its purges left out the taggings.
+      return bytes.length == Long.BYTES ? (int) ByteBuffer.wrap(bytes).getLong() : 0;
     } catch (DamagedFile _) {
       return 0; // Purging again is harmless.
     }

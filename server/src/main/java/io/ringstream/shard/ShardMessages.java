@@ -165,6 +165,9 @@ public final class ShardMessages {
     }
   }
 
-  /** The chunks may lack what cuts in that version of the plan have dropped. */
-  record Lent(List<StoredChunk> chunks, long planVersion) {}
+  /**
+   * The chunks may lack what cuts in that version of the plan have dropped. They have been through
+   * at least the first {@code purgedThrough} orders.
+   */
+  record Lent(List<StoredChunk> chunks, long planVersion, int purgedThrough) {}
 }

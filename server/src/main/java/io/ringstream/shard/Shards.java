@@ -103,8 +103,7 @@ public final class Shards {
                         .taken()
                         .map(
                             taken ->
-                                Vitals.Copy.of(
-                                    shard, taken.log(), taken.machine().store().gaps().isEmpty()))
+                                Vitals.Copy.of(shard, taken.log(), canServeAll(taken.machine())))
                         .orElse(Vitals.Copy.closed(shard))));
     return all;
   }
@@ -115,6 +114,11 @@ public final class Shards {
         .flatMap(copy -> copy.seat.taken().stream())
         .mapToLong(taken -> taken.machine().index().unindexed(taken.machine().store().end()))
         .sum();
+  }
+
+  /** Reads apply only the orders in the plan, so a copy must have purged the retired ones. */
+  private boolean canServeAll(ShardMachine copy) {
+    return copy.store().gaps().isEmpty() && copy.purgedThrough() >= briefing.plan().retiredOrders();
   }
 
   /** No copy here holds a link that the first so many of the plan's orders dropped. */

@@ -181,7 +181,12 @@ public final class LinkStore implements AutoCloseable {
    * @throws MissingLinks if the segment is damaged, or has been merged since it was listed
    */
   public boolean rewrite(Segment segment, Function<StoredChunk, BitSet> rowsToDrop) {
-    return upkeep.rewrite(segment.span(), rowsToDrop);
+    return replaceChunks(segment, chunk -> List.of(chunk.without(rowsToDrop.apply(chunk))));
+  }
+
+  /** Like {@link #rewrite}, for any change that keeps each chunk's span. */
+  public boolean replaceChunks(Segment segment, Function<StoredChunk, List<StoredChunk>> change) {
+    return upkeep.rewrite(segment.span(), change);
   }
 
   /** Repacks one segment of small chunks, or merges a run of tiny ones. False if none is due. */

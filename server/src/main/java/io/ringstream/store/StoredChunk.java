@@ -1,8 +1,13 @@
 package io.ringstream.store;
 
+import io.ringstream.link.Chunk;
 import io.ringstream.link.ChunkBuilder;
 import io.ringstream.link.PackedChunk;
+import io.ringstream.link.Sheaf;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * All the surviving links with positions in [from, to). Plain data, which nodes send to each other.
@@ -54,6 +59,26 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
   /** The same span without some rows, and without the names and tags that only they used. */
   public StoredChunk without(BitSet rows) {
     return rows.isEmpty() ? this : select(span(), rows);
+  }
+
+  /**
+   * The same span with only some rows, which are taken from {@code links}: this chunk's own, with
+   * other tags. More tags may need more chunks.
+   */
+  public List<StoredChunk> rewrittenAs(Chunk links, BitSet rows) {
+    long[] positions = positions();
+    long[] kept = rows.stream().mapToLong(row -> positions[row]).toArray();
+    var sheaf = new Sheaf();
+    rows.stream().forEach(row -> sheaf.add(links, row));
+    var chunks = new ArrayList<StoredChunk>();
+    int first = 0;
+    for (PackedChunk packed : sheaf.finish()) {
+      int end = first + packed.links();
+      var span = new Span(first == 0 ? from : kept[first], end == kept.length ? to : kept[end]);
+      chunks.add(of(span, Arrays.copyOfRange(kept, first, end), packed));
+      first = end;
+    }
+    return chunks.isEmpty() ? List.of(vacant(span())) : chunks;
   }
 
   /** The part that lies in {@code span}, which must overlap this chunk. */

@@ -1,7 +1,6 @@
 package io.ringstream.store;
 
 import io.ringstream.disk.DamagedFile;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,11 +35,11 @@ final class Upkeep {
     }
   }
 
-  boolean rewrite(Span span, Function<StoredChunk, BitSet> rowsToDrop) {
+  boolean rewrite(Span span, Function<StoredChunk, List<StoredChunk>> change) {
     if (!tiling.at(span.from()).span().equals(span)) {
       throw new MissingLinks(span.from());
     }
-    try (var purge = new Purge(span.from(), rowsToDrop)) {
+    try (var purge = new Purge(span.from(), change)) {
       forEachChunk(span, purge::add);
       return purge.finish();
     }
@@ -143,25 +142,25 @@ final class Upkeep {
     }
   }
 
-  /** Asks about each chunk once, and starts a replacement only at the first row to drop. */
+  /** Asks about each chunk once, and starts a replacement only at the first that changes. */
   private final class Purge implements AutoCloseable {
     private final long from;
-    private final Function<StoredChunk, BitSet> rowsToDrop;
+    private final Function<StoredChunk, List<StoredChunk>> change;
     private @Nullable Replacement replacement;
 
-    Purge(long from, Function<StoredChunk, BitSet> rowsToDrop) {
+    Purge(long from, Function<StoredChunk, List<StoredChunk>> change) {
       this.from = from;
-      this.rowsToDrop = rowsToDrop;
+      this.change = change;
     }
 
     void add(StoredChunk chunk) {
-      BitSet rows = chunk.links() == 0 ? new BitSet() : rowsToDrop.apply(chunk);
-      if (replacement == null && !rows.isEmpty()) {
+      List<StoredChunk> changed = chunk.links() == 0 ? List.of(chunk) : change.apply(chunk);
+      if (replacement == null && !changed.equals(List.of(chunk))) {
         replacement = new Replacement(from);
         forEachChunk(new Span(from, chunk.from()), replacement::add);
       }
       if (replacement != null) {
-        replacement.add(chunk.without(rows));
+        changed.forEach(replacement::add);
       }
     }
 

@@ -11,6 +11,7 @@ import io.ringstream.api.Token;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.SetHold;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.History;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
@@ -66,11 +67,15 @@ class OrderLimitsTest {
   @Test
   void aHoldCancelsTheRunningAndTheQueuedCutsOnceAndNoOtherOrder() {
     cuts("ann", 2);
-    steward.place(draft, new Place(terms(Order.Kind.MUTE, "ann", "mute"), Map.of()));
+    steward.place(
+        draft, new Place(terms(Order.Kind.MUTE, "ann", "mute"), Map.of(), History.Lookup.NOTHING));
     steward.tend(draft, _ -> true);
 
     hold("true");
-    steward.place(draft, new Place(terms(Order.Kind.CUT, "ann", "after"), Map.of("case", "true")));
+    steward.place(
+        draft,
+        new Place(
+            terms(Order.Kind.CUT, "ann", "after"), Map.of("case", "true"), History.Lookup.NOTHING));
     hold("true");
 
     assertThat(draft.plan().building()).isNull();
@@ -93,7 +98,11 @@ class OrderLimitsTest {
         Code.BACKPRESSURE,
         () ->
             IntStream.range(0, 30)
-                .forEach(n -> steward.place(draft, new Place(Plans.largeCut(n), Map.of()))));
+                .forEach(
+                    n ->
+                        steward.place(
+                            draft,
+                            new Place(Plans.largeCut(n), Map.of(), History.Lookup.NOTHING))));
 
     hold("true // " + "x".repeat(100_000));
 
@@ -109,7 +118,8 @@ class OrderLimitsTest {
   }
 
   private void cut(String by, String id) {
-    steward.place(draft, new Place(terms(Order.Kind.CUT, by, id), Map.of()));
+    steward.place(
+        draft, new Place(terms(Order.Kind.CUT, by, id), Map.of(), History.Lookup.NOTHING));
   }
 
   private static Terms terms(Order.Kind kind, String by, String id) {

@@ -10,6 +10,7 @@ import io.ringstream.consensus.EntryId;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.History;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
@@ -103,6 +104,6 @@ class OrderStewardTest {
   }
 
   private void place(Terms terms) {
-    steward.place(draft, new ControlMessages.Place(terms, Map.of()));
+    steward.place(draft, new ControlMessages.Place(terms, Map.of(), History.Lookup.NOTHING));
   }
 }

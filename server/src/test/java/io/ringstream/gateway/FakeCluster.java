@@ -54,6 +54,8 @@ final class FakeCluster
       Stream.of(Token.Role.values())
           .collect(Collectors.toMap(role -> role, _ -> Secrets.generate()));
 
+  final List<String> forbidden = new CopyOnWriteArrayList<>();
+
   /** If set, the node knows no token by itself, and control answers once this completes. */
   volatile CompletableFuture<Void> confirmation;
 
@@ -401,6 +403,11 @@ final class FakeCluster
         limit);
   }
 
+  @Override
+  public void auditForbidden(String token, String request) {
+    forbidden.add(token + " " + request);
+  }
+
   private static Optional<Token> accepting(String sha256) {
     return SECRETS.keySet().stream()
         .map(FakeCluster::token)
@@ -481,7 +488,7 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Backup> begin() {
+  public CompletableFuture<Backup> begin(String by) {
     return answer(
         new Backup(
             WATERMARK,

@@ -10,6 +10,7 @@ import io.ringstream.net.PeerFailure;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,12 +46,16 @@ class RolesTest extends GatewayFixture {
     for (Route route : gateway.routes().all()) {
       for (Role role : ALL) {
         cluster.calls.clear();
+        cluster.forbidden.clear();
         int status = call(route, FakeCluster.SECRETS.get(role)).status();
         if (entitled(route).contains(role)) {
           assertThat(status).as("%s as %s", route, role).isNotIn(401, 403);
         } else {
           assertThat(status).as("%s as %s", route, role).isEqualTo(403);
           assertThat(cluster.calls).isEmpty();
+          assertThat(cluster.forbidden)
+              .containsExactly(
+                  role.name().toLowerCase(Locale.ROOT) + " " + route.method() + " " + route.path());
         }
       }
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class OrderCountsTest {
   @Test
   void countsSurviveEncoding() {
-    var counts = new OrderCounts(7, 2);
+    var counts = new OrderCounts(7, 2, 1);
 
     assertThat(Wire.decode(Wire.encode(counts), OrderCounts.class)).isEqualTo(counts);
   }

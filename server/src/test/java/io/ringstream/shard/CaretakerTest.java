@@ -64,7 +64,10 @@ class CaretakerTest {
   @ParameterizedTest
   @EnumSource(names = {"TAGGING", "MUTE"})
   void whatWasSetAsideOutlastsAnOrderThatDeletesNothing(Order.Kind kind) {
-    purgeAfter(kind, FED_LINKS);
+    machine.store().skip();
+    machine.store().commit();
+
+    purgeAfter(kind, 1);
 
     assertThat(folder.resolve(Seat.ASIDE)).isNotEmptyDirectory();
   }

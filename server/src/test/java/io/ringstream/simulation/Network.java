@@ -139,6 +139,7 @@ final class Network {
       case "Extend" -> world.happened(Event.SEAL, from);
       case "Lost" -> world.happened(Event.FOREST_REBUILT, from);
       case "Overflowed" -> world.happened(Event.RING_FULL, from);
+      case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
       case "Recover" -> world.happened(Event.JOURNAL_RECOVERED, from);
       case "Borrow" -> world.happened(Event.SEGMENT_BORROWED, from);
       default -> {}

@@ -118,7 +118,7 @@ final class Oracle {
     List<Link> matched =
         survivors(order.scope(), earlier).stream().filter(criterion.matches()).toList();
     return new OrderCounts(
-        matched.size(), matched.stream().filter(link -> isHeld(order, link)).count());
+        matched.size(), matched.stream().filter(link -> isHeld(order, link)).count(), 0);
   }
 
   private boolean isHeld(Order order, Link link) {

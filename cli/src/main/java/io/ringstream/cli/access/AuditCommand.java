@@ -50,6 +50,9 @@ public final class AuditCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
+  /**
+   * A long run of spaces could push the end of a predicate out of sight. The JSON has it as it was.
+   */
   private static List<List<String>> rows(List<AuditEntry> entries) {
     return Stream.concat(
             Stream.of(List.of("#", "TIME", "BY", "ACTION", "SUBJECT", "DETAIL")),
@@ -62,7 +65,7 @@ public final class AuditCommand implements Callable<Integer> {
                             entry.by(),
                             entry.action(),
                             entry.subject(),
-                            entry.detail())))
+                            entry.detail().replaceAll(" {4,}", " … "))))
         .toList();
   }
 }

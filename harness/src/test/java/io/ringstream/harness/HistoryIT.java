@@ -1,0 +1,111 @@
+package io.ringstream.harness;
+
+import static io.ringstream.harness.Handmade.line;
+import static io.ringstream.harness.workload.Workload.day;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Order;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Orders that have left the plan, and are only in the nodes' histories. */
+@Tag("long")
+class HistoryIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final NameHunt DOOMED = new NameHunt("doomed-name");
+  private static final String UNTAGGED = "!('keep' in tags)";
+
+  @Test
+  void anOldDiskAndAnEmptyOneLearnOfRetiredOrdersFromTheirPeers() throws IOException {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
+    Client client = cluster.client();
+    client.save(line("evidence", "a", day(1), "case") + line("doomed-name", "b", day(1), "tap"));
+    // This cut closes the segments, so that the old disk's links need no log to come back.
+    client.orderCut("nothing", "false");
+    client.awaitCut("nothing", Order::purged);
+    Path old = cluster.data(2).resolveSibling("old");
+    cluster.kill(2);
+    for (Path file : Folders.files(cluster.data(2)).keySet()) {
+      Path copy = old.resolve(cluster.data(2).relativize(file));
+      Files.createDirectories(copy.getParent());
+      Files.copy(file, copy);
+    }
+    cluster.restart(2);
+
+    client.send(
+        Request.put("/v1/taggings/case", Map.of("tag", "keep", "where", "sensor == 'case'")));
+    client.orderCut("week-1", UNTAGGED);
+    Order cut = client.awaitCut("week-1", Order::purged);
+    client.orderCut("week-2", "false");
+    for (int node = 0; node < 3; node++) {
+      Path plan = cluster.data(node).resolve("plan");
+      Await.until("the cut to leave the plan", () -> text(plan), text -> !text.contains("week-1"));
+    }
+    cluster.kill(2);
+    Folders.delete(cluster.data(2));
+    Files.move(old, cluster.data(2));
+    assertThat(DOOMED.filesUnder(cluster.data(2))).isNotEmpty();
+    cluster.restart(2);
+    client.awaitWhole();
+    cluster.kill(1);
+    cluster.wipe(1);
+    cluster.restart(1);
+    client.awaitWhole();
+
+    assertThat(DOOMED.filesUnder(cluster.dir())).isEmpty();
+    cluster.kill(0);
+    for (int node = 1; node < 3; node++) {
+      var one = new Client(List.of(cluster.endpoint(node)));
+      assertThat(one.cut("week-1")).isEqualTo(cut);
+      assertThat(one.orderCut("week-1", UNTAGGED)).isEqualTo(cut);
+      assertThat(one.send(Request.put("/v1/cuts/week-1", Map.of("drop", "true"))).status())
+          .isEqualTo(409);
+      assertThat(one.cuts()).extracting(Order::id).containsExactly("nothing", "week-1", "week-2");
+      assertThat(one.send(Request.get("/v1/audit")).body()).contains("\"number\":1,", UNTAGGED);
+    }
+    client.orderCut("week-3", UNTAGGED);
+    assertThat(client.awaitCut("week-3", Client::hasEnded).dropped()).isZero();
+    assertThat(client.summary().links()).isOne();
+  }
+
+  @Test
+  void costlyTaggingsStopCountingOnceTheyAreWrittenIntoTheLinks() {
+    Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
+    client.save(line("a", "b"));
+
+    // Fewer than twenty of these may be applied at every read together.
+    for (int number = 0; number < 22; number++) {
+      Map<String, String> body = Map.of("tag", "t" + number, "where", "!src.matches('.{500}')");
+      Request tagging = Request.put("/v1/taggings/t" + number, body);
+      Await.until("room for the tagging", () -> client.send(tagging), Reply::isSuccess);
+    }
+
+    Request path = Request.get("/v1/path").with("a", "a").with("b", "b");
+    Await.until(
+        "all tags", () -> client.send(path).json().at("/links/0/tags"), tags -> tags.size() == 22);
+  }
+
+  private static String text(Path file) {
+    try {
+      return Files.readString(file, ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
