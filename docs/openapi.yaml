@@ -905,7 +905,7 @@ paths:
       description: |
         `working` adds a node that waits, accepts the address that a member now gives for itself, and
         ends its draining. It gets 503 until a new node has been in touch. `draining` moves all that
-        a member holds elsewhere, and gets 409 if the forest or three copies would not fit.
+        a member holds elsewhere, and gets 409 if three copies would not fit.
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
       requestBody:
@@ -2024,7 +2024,7 @@ components:
         every_seconds: {type: integer, minimum: 1, maximum: 315360000}
     Aging:
       description: |
-        When the forest or a disk is fuller than `threshold`, drops the oldest links so that about
+        When a disk is fuller than `threshold`, drops the oldest links so that about
         the share `keep` is left. Links with any of `except_tags` stay. If a cut fails because what is
         left would not fit, the next keeps that share of it again. After four such failures the policy
         orders nothing more, and the status warns of it, until it is changed, or removed and set again.
@@ -2152,17 +2152,29 @@ components:
     Generation:
       description: One forest, either the one that answers or the next, which an order is building.
       type: object
-      required: [id, serving, layout, state, watermark, fill, stages]
+      required: [id, serving, layout, state, watermark, head, stages, directory]
       properties:
         id: {type: integer}
         serving: {type: boolean}
         layout: {type: integer, description: "Grows each time the ring is repaired."}
-        state: {enum: [running, recovering, full]}
+        state: {enum: [running, recovering]}
         watermark: {$ref: "#/components/schemas/Watermark"}
-        fill: {type: number}
+        head: {type: [integer, "null"], description: "The node that feeds the ring."}
         stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
+        directory: {$ref: "#/components/schemas/Directory"}
+    Directory:
+      description: The part of a forest that is on disk.
+      type: object
+      required: [retired_stages, entities_on_disk, entities_in_memory, bytes, partitions, replicas_missing]
+      properties:
+        retired_stages: {type: integer}
+        entities_on_disk: {type: integer, description: "Those that the retired stages introduced."}
+        entities_in_memory: {type: integer, description: "All others."}
+        bytes: {type: integer, description: "Of all replicas together."}
+        partitions: {type: integer}
+        replicas_missing: {type: integer, description: "Replicas that are down, or lack a retired stage."}
     Stage:
-      description: The first is the head, and the one that is not sealed is the builder.
+      description: A stage in memory. The one that is not sealed is the builder.
       type: object
       required: [index, host, keepers, sealed, blocks, capacity]
       properties:
@@ -2202,7 +2214,6 @@ components:
             - rate_limited
             - unavailable
             - ring_behind
-            - ring_full
         detail: {type: string, description: "What is wrong and what to do, for people."}
         field: {type: string, description: "The parameter, header or body field at fault."}
         line: {type: integer, description: "In the body or the predicate, from 1."}

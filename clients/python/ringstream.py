@@ -256,9 +256,7 @@ class _Nodes:
                 return reply
             refusal = Refusal(status, reply)
             pause = retry_after + random.uniform(0, backoff)
-            # A full ring waits for an operator, who had better hear of it at once.
-            passes = refusal.is_temporary and refusal.code != "ring_full"
-            if not passes or time.monotonic() + pause >= deadline:
+            if not refusal.is_temporary or time.monotonic() + pause >= deadline:
                 raise refusal
             time.sleep(pause)
             backoff = min(2 * backoff, 1)

@@ -85,35 +85,14 @@ tests:
             exp_annotations: {summary: "The ring has been recovering for long, and refuses questions."}
   - interval: 1m
     input_series:
-      - {series: 'ringstream_ring_state{job="ringstream",instance="a",state="full"}', values: '0x5 1x20'}
+      - {series: 'ringstream_forest_replicas_missing{job="ringstream",instance="a"}', values: '0x5 6x30'}
     alert_rule_test:
-      - {eval_time: 5m, alertname: RingstreamRingFull}
-      - eval_time: 6m
-        alertname: RingstreamRingFull
-        exp_alerts:
-          - exp_labels: {job: ringstream, severity: critical}
-            exp_annotations: {summary: "The ring is full, and refuses fresh questions."}
-  - interval: 1m
-    input_series:
-      - {series: 'ringstream_ring_fill_ratio{job="ringstream",instance="a"}', values: '0.5x5 0.85x20'}
-    alert_rule_test:
-      - {eval_time: 15m, alertname: RingstreamRingFilling}
-      - eval_time: 17m
-        alertname: RingstreamRingFilling
+      - {eval_time: 20m, alertname: RingstreamForestReplicasMissing}
+      - eval_time: 22m
+        alertname: RingstreamForestReplicasMissing
         exp_alerts:
           - exp_labels: {job: ringstream, severity: warning}
-            exp_annotations: {summary: "The ring is over 80% full, or will be full within a day."}
-  - interval: 1m
-    input_series:
-      - {series: 'ringstream_ring_fill_ratio{job="ringstream",instance="a"}', values: '0.6x30'}
-      - {series: 'ringstream_ring_until_full_seconds{job="ringstream",instance="a"}', values: '900000x5 3600x20'}
-    alert_rule_test:
-      - {eval_time: 15m, alertname: RingstreamRingFilling}
-      - eval_time: 17m
-        alertname: RingstreamRingFilling
-        exp_alerts:
-          - exp_labels: {job: ringstream, severity: warning}
-            exp_annotations: {summary: "The ring is over 80% full, or will be full within a day."}
+            exp_annotations: {summary: "Part of the forest has fewer than three replicas."}
   - interval: 1m
     input_series:
       - {series: 'ringstream_disk_fill_ratio{job="ringstream",instance="a"}', values: '0.6x5 0.9x20'}

@@ -43,15 +43,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The ring has been recovering for long, and refuses questions."}
-      - alert: RingstreamRingFull
-        expr: max by (job) (ringstream_ring_state{state="full"}) == 1
-        labels: {severity: critical}
-        annotations: {summary: "The ring is full, and refuses fresh questions."}
-      - alert: RingstreamRingFilling
-        expr: max by (job) (ringstream_ring_fill_ratio > 0.8 or (ringstream_ring_fill_ratio > 0.3 and ringstream_ring_until_full_seconds < 86400))
-        for: 10m
+      - alert: RingstreamForestReplicasMissing
+        expr: max by (job) (ringstream_forest_replicas_missing) > 0
+        for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The ring is over 80% full, or will be full within a day."}
+        annotations: {summary: "Part of the forest has fewer than three replicas."}
       - alert: RingstreamDiskFilling
         expr: ringstream_disk_fill_ratio > 0.85 or (ringstream_disk_fill_ratio > 0.5 and ringstream_disk_until_full_seconds < 86400)
         for: 10m

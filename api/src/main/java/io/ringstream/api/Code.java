@@ -27,8 +27,7 @@ public enum Code {
   /** No sure answer now: an election, a partition or a node that is starting. */
   UNAVAILABLE(503),
   /** The ring has not reached the watermark that the question needs. */
-  RING_BEHIND(503),
-  RING_FULL(503);
+  RING_BEHIND(503);
 
   private final int status;
 

@@ -83,7 +83,8 @@ public record Status(
    *
    * @param layout grows each time the ring is repaired
    * @param watermark the last that has been all the way round
-   * @param fill the share of its room that is used
+   * @param head the node that feeds the ring; {@code null} until the generation is laid out
+   * @param stages those that are in memory
    */
   public record Generation(
       long id,
@@ -91,16 +92,32 @@ public record Status(
       long layout,
       RingState state,
       long watermark,
-      double fill,
-      List<Stage> stages) {}
+      @Nullable Integer head,
+      List<Stage> stages,
+      Directory directory) {}
+
+  /**
+   * The part of a forest that is on disk.
+   *
+   * @param entitiesOnDisk those that the retired stages introduced
+   * @param entitiesInMemory all others
+   * @param bytes of all replicas together
+   * @param replicasMissing replicas of partitions that are down, or lack a retired stage
+   */
+  public record Directory(
+      int retiredStages,
+      long entitiesOnDisk,
+      long entitiesInMemory,
+      long bytes,
+      int partitions,
+      int replicasMissing) {}
 
   public enum RingState {
     RUNNING,
-    RECOVERING,
-    FULL
+    RECOVERING
   }
 
-  /** The first stage is the head, and the one that is not sealed is the builder. */
+  /** The stage that is not sealed is the builder. Retired stages count in {@code index}. */
   public record Stage(
       int index, int host, List<Integer> keepers, boolean sealed, long blocks, long capacity) {}
 }

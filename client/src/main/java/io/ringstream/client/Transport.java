@@ -2,7 +2,6 @@ package io.ringstream.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
@@ -74,7 +73,7 @@ final class Transport implements AutoCloseable {
             Duration pause =
                 retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(backoffMillis));
             Duration spent = pause.plusNanos(System.nanoTime() - startNanos);
-            if (!passesByItself(refusal.code())
+            if (!refusal.code().isTemporary()
                 || rotation.trustsNone()
                 || spent.compareTo(patience) >= 0) {
               throw hasHadDoubt ? refusal.afterDoubt() : refusal;
@@ -120,11 +119,6 @@ final class Transport implements AutoCloseable {
   static CancellationException cancelled() {
     Thread.currentThread().interrupt();
     return new CancellationException("Interrupted.");
-  }
-
-  /** A full ring waits for an operator, who had better hear of it at once. */
-  private static boolean passesByItself(Code code) {
-    return code.isTemporary() && code != Code.RING_FULL;
   }
 
   private <T> Outcome<T> attempt(Request request, Class<T> type) throws InterruptedException {

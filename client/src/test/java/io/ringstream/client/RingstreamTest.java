@@ -121,14 +121,14 @@ class RingstreamTest {
   @Test
   void lastingRefusalIsThrownAtOnceAndSaysWhere() throws IOException {
     var bad = Reply.problem(422, "{'code':'invalid_predicate','detail':'No.','column':4}");
-    try (var node = replying(bad, Reply.problem(503, "{'code':'ring_full'}"));
+    try (var node = replying(bad, Reply.problem(403, "{'code':'forbidden'}"));
         var cluster = Ringstream.connect(List.of(node.url()))) {
       Refusal refusal = catchThrowableOfType(Refusal.class, () -> cluster.dryRun("1 +"));
       assertThat(refusal.code()).isEqualTo(Code.INVALID_PREDICATE);
       assertThat(refusal.detail()).isEqualTo("No.");
       assertThat(refusal.where()).isEqualTo(Map.of("column", 4));
       assertThat(catchThrowableOfType(Refusal.class, cluster::summary).code())
-          .isEqualTo(Code.RING_FULL);
+          .isEqualTo(Code.FORBIDDEN);
       assertThat(node.heard).hasSize(2);
     }
   }

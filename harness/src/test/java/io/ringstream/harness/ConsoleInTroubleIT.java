@@ -5,17 +5,17 @@ import static io.ringstream.harness.Handmade.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Order;
-import io.ringstream.api.Status;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
-import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the console shows while a cut runs, the ring fills and nodes die. One story. */
+/** What the console shows while a cut runs, the disks fill and nodes die. One story. */
 @Tag("long")
 class ConsoleInTroubleIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -34,7 +34,7 @@ class ConsoleInTroubleIT {
   @Test
   void showsEachTroubleAndWhatCanBeDone(@TempDir Path downloads) {
     Browser.requireInstalled();
-    cluster = clusters.start(Ring.withTinyStages(3));
+    cluster = clusters.start(Ring.withTinyStages(3).withSetting("disk-limit=96m"));
     client = cluster.client();
     try (var opened = new Browser(downloads)) {
       browser = opened;
@@ -43,7 +43,7 @@ class ConsoleInTroubleIT {
 
       showsTheStagesAndTheRate();
       showsBothGenerationsUntilACutIsCancelled();
-      explainsAFullRingAndOffersAStaleAnswer();
+      explainsAFullDiskAndStillAnswers();
       namesANodeThatIsDown();
       saysSoWhenItsOwnNodeIsSilent();
       assertThat(browser.errors()).isEmpty();
@@ -52,14 +52,13 @@ class ConsoleInTroubleIT {
 
   private void showsTheStagesAndTheRate() {
     browser.await(".figure", "links/s");
-    while (Ring.serving(client.status()).stages().size() < 2) {
+    while (Ring.retiredStages(client.status()) < 4) {
       saveMore();
       client.summary();
     }
     browser.await(".figure", figures -> figures.getFirst().matches("(?s)Rate\\s+[1-9].*"));
-    var stages = browser.await("[aria-label$=answering] tbody tr", rows -> rows.size() == 2);
-    assertThat(stages.get(0)).contains("head, sealed");
-    assertThat(stages.get(1)).contains("builder");
+    var stages = browser.await("[aria-label$=answering] tbody tr", rows -> rows.size() == 1);
+    assertThat(stages.getFirst()).contains("builder");
   }
 
   private void showsBothGenerationsUntilACutIsCancelled() {
@@ -75,19 +74,14 @@ class ConsoleInTroubleIT {
     browser.await("h2", "Next generation");
   }
 
-  private void explainsAFullRingAndOffersAStaleAnswer() {
-    while (sent < 3 * Ring.TINY_STAGE) {
-      saveMore();
-    }
-    Await.until(
-        "a full ring", client::status, seen -> Ring.serving(seen).state() == Status.RingState.FULL);
-    browser.await(".warning", "The ring is full");
-    browser.await("#pulse", "stale");
+  private void explainsAFullDiskAndStillAnswers() {
+    Path ballast = cluster.data(1).resolve("ballast");
+    Io.run(() -> Files.write(ballast, new byte[96 << 20]));
+    browser.await(".warning", "The disk of node 1 is full");
 
     browser.run("location.hash = '#/look?a=hub'");
-    browser.await(".refusal", "The ring is full");
-    browser.click(".refusal button:nth-child(2)");
-    browser.await("[aria-label^='Group of'] .stamp", "stale");
+    browser.await("[aria-label^='Group of'] .stamp", "fresh");
+    Io.run(() -> Files.delete(ballast));
   }
 
   private void namesANodeThatIsDown() {

@@ -37,16 +37,22 @@ class DeletionIT {
       client.save(doomed(batch, 4_000) + line("spared-name", "host:" + batch, day(30), "tap"));
     }
     client.save(doomed(20, 1));
-    Await.until("a seal", client::status, status -> Ring.sealedStages(status) > 0);
+    Await.until("a retired stage", client::status, status -> Ring.retiredStages(status) > 0);
     for (int node = 0; node < 3; node++) {
       assertThat(DOOMED.filesUnder(cluster.data(node))).as("before the cut").isNotEmpty();
     }
+    long generation = Ring.serving(client.status()).id();
+    assertThat(filesOfGeneration(cluster, generation))
+        .anyMatch(file -> file.endsWith(".run"))
+        .anyMatch(file -> file.endsWith(".stage"))
+        .anyMatch(file -> file.endsWith(".journal"));
     long bytesBefore = cluster.diskBytes("");
 
     client.orderCut("old", "time < timestamp('" + day(7) + "')");
     Order cut = client.awaitCut("old", Order::purged);
 
     assertThat(DOOMED.filesUnder(cluster.dir())).as("once purged").isEmpty();
+    assertThat(filesOfGeneration(cluster, generation)).as("of the old forest").isEmpty();
     assertThat(SPARED.filesUnder(cluster.dir())).isNotEmpty();
     assertThat(cut.dropped()).isEqualTo(80_001);
     assertThat(cluster.diskBytes("")).isLessThan(bytesBefore / 2);
@@ -114,6 +120,15 @@ class DeletionIT {
 
     assertThat(DOOMED.filesUnder(cluster.dir())).isEmpty();
     assertThat(segmentsHolding(SPARED, cluster)).isEqualTo(before);
+  }
+
+  /** The forest has no names, but it has fingerprints of them. */
+  private static List<String> filesOfGeneration(LocalCluster cluster, long id) {
+    return cluster.files("").keySet().stream()
+        .map(Path::toString)
+        .filter(
+            file -> file.contains("/forest/" + id + "/") || file.contains("/stages/" + id + "-"))
+        .toList();
   }
 
   private static void purgeOldLinks(Client client, String id) {

@@ -4,6 +4,7 @@ import static io.ringstream.harness.Promises.assertDone;
 import static io.ringstream.harness.Promises.assertKept;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Freshness;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.config.ConfigFile;
@@ -63,23 +64,34 @@ class GrowingIT {
   }
 
   @Test
-  void newNodeGivesAFullRingRoomAndCannotThenBeDrained() {
+  void theForestSpreadsToANewNodeAndLeavesItAgainWithoutARebuild() {
     LocalCluster cluster = clusters.start(Ring.withTinyStages(3));
     assertRefused(nodes(cluster, "drain", 2), "too few nodes for three copies");
     try (var recorder = new Recorder(cluster.client(), Traffic.SCAN.of(62, 160_000))) {
       recorder.hireAnalysts(2);
-      recorder.sendUpTo(0.95, Pace.of(100_000).withoutProbes());
-      Await.until(
-          "a full ring",
-          cluster.client()::status,
-          status -> status.generations().stream().anyMatch(GrowingIT::isFull));
-      recorder.sendUpTo(1, Pace.of(1_000).withoutProbes());
+      recorder.sendUpTo(0.75, Pace.of(100_000).withoutProbes());
+      Status before =
+          Await.until(
+              "five retired stages", cluster.client()::status, it -> Ring.retiredStages(it) >= 5);
+      int partitions = Ring.serving(before).directory().partitions();
+      recorder.sendUpTo(1, PACE.withoutProbes());
 
       int added = cluster.add();
 
-      assertKept(recorder);
       awaitWork(cluster.client(), added);
-      assertRefused(nodes(cluster, "drain", added), "the forest would not fit");
+      Await.until(
+          "an even share of the replicas on every node",
+          () -> IntStream.range(0, 4).mapToObj(node -> partitionsOn(cluster, node)).toList(),
+          counts -> counts.stream().allMatch(count -> Math.abs(count - 3 * partitions / 4.0) < 1));
+      recorder.audit(Freshness.FRESH);
+
+      nodes(cluster, "drain", 0).requireSuccess();
+      Await.until("the drained node's forest to go", () -> partitionsOn(cluster, 0), n -> n == 0);
+      assertThat(partitionsOn(cluster, added)).isEqualTo(partitions);
+      assertKept(recorder);
+      assertThat(cluster.client().status().generations())
+          .extracting(Status.Generation::id)
+          .containsExactly(Ring.serving(before).id());
     }
   }
 
@@ -191,8 +203,12 @@ class GrowingIT {
     return cluster.dir().resolve("node-" + node).resolve("node.conf");
   }
 
-  private static boolean isFull(Status.Generation generation) {
-    return generation.state() == Status.RingState.FULL;
+  private static long partitionsOn(LocalCluster cluster, int node) {
+    return cluster.files(".run").keySet().stream()
+        .filter(file -> file.startsWith(cluster.data(node).resolve("forest")))
+        .map(Path::getParent)
+        .distinct()
+        .count();
   }
 
   private static void awaitThreeCopies(Client client) {

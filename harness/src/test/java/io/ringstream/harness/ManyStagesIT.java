@@ -50,7 +50,7 @@ class ManyStagesIT {
       recorder.sendUpTo(0.75, pace);
       recorder.awaitSent(0.75);
       recorder.audit(Freshness.FRESH);
-      Await.until("two seals", client::status, status -> Ring.sealedStages(status) >= 2);
+      Await.until("two retired stages", client::status, status -> Ring.retiredStages(status) >= 2);
 
       recorder.sendUpTo(1, pace);
       recorder.awaitSent(0.77);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
@@ -49,19 +50,20 @@ class PoliciesIT {
   }
 
   @Test
-  void agingDropsTheOldestLinksOfAFillingForestAndSparesTaggedOnes() {
-    Client client = clusters.start(Ring.withTinyStages(3)).client();
+  void agingDropsTheOldestLinksOfAFillingDiskAndSparesTaggedOnes() {
+    Client client = clusters.start(Ring.withTinyStages(3).withSetting("disk-limit=96m")).client();
     client.save(line("hub", "evidence", day(0), "tap", "incident-7"));
+    set(client, "aging", new Policy.Aging(0.85, 0.4, List.of("incident-7"), 0L));
     int links = 0;
-    while (Ring.serving(client.status()).fill() < 0.85) {
+    while (Ring.retiredStages(client.status()) < 5 || diskFill(client.status()) < 0.55) {
       int first = links;
       client.save(Handmade.lines(BATCH_LINKS, i -> nth(first + i)));
       links += BATCH_LINKS;
       assertThat(client.summary().links()).isEqualTo(links + 1);
     }
-    assertThat(client.cuts()).as("cuts before any policy is set").isEmpty();
+    assertThat(client.cuts()).as("cuts while only the memory is outgrown").isEmpty();
 
-    set(client, "aging", new Policy.Aging(0.8, 0.4, List.of("incident-7"), 0L));
+    set(client, "aging", new Policy.Aging(0.4, 0.4, List.of("incident-7"), 0L));
     awaitGone(client, "host:0");
 
     Order cut = client.cuts().getFirst();
@@ -95,6 +97,10 @@ class PoliciesIT {
         "the warning to go",
         client::status,
         status -> status.warnings().stream().noneMatch(text -> text.contains("minimum age")));
+  }
+
+  private static double diskFill(Status status) {
+    return status.nodes().stream().mapToDouble(Status.Node::diskFill).max().orElseThrow();
   }
 
   private static void awaitWarning(Client client, String part) {

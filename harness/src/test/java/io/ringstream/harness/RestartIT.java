@@ -31,7 +31,8 @@ class RestartIT {
       cluster.startAll();
       recorder.awaitSent(0.75);
       recorder.audit(Freshness.FRESH);
-      Await.until("a seal", cluster.client()::status, status -> Ring.sealedStages(status) > 0);
+      Await.until(
+          "a retired stage", cluster.client()::status, status -> Ring.retiredStages(status) > 0);
 
       recorder.sendUpTo(1, Pace.of(20_000));
       recorder.awaitSent(0.8);

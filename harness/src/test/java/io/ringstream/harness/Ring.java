@@ -6,11 +6,11 @@ import io.ringstream.harness.cluster.ClusterSpec;
 /** Small rings, and what the status says of them. */
 public final class Ring {
   /** About how many entities a stage of {@link #withTinyStages} holds. */
-  public static final int TINY_STAGE = 70_000;
+  public static final int TINY_STAGE = 16_900;
 
   private Ring() {}
 
-  /** A ring that is full at one stage fewer than it has nodes. */
+  /** A cluster with the least forest memory, so that stages seal and retire early. */
   public static ClusterSpec withTinyStages(int nodes) {
     return ClusterSpec.ofNodes(nodes).withForestMemory("4m");
   }
@@ -22,7 +22,11 @@ public final class Ring {
         .orElseThrow(() -> new AssertionError("No generation serves: " + status));
   }
 
-  public static long sealedStages(Status status) {
-    return serving(status).stages().stream().filter(Status.Stage::sealed).count();
+  public static int retiredStages(Status status) {
+    return serving(status).directory().retiredStages();
+  }
+
+  public static Status.Stage builder(Status status) {
+    return serving(status).stages().getLast();
   }
 }

@@ -24,9 +24,9 @@ class RingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   @Test
-  void answersAreExactAcrossASealAndThroughEveryKindOfOrder() {
+  void answersAreExactAcrossRetiredStagesAndThroughEveryKindOfOrder() {
     Client client = clusters.start(Ring.withTinyStages(3)).client();
-    Workload workload = Traffic.TANGLE.of(11, 2 * Ring.TINY_STAGE);
+    Workload workload = Traffic.TANGLE.of(11, 140_000);
     Instruction hold = Instruction.tagging("hold", Tag.LEGAL_HOLD, Rule.seenBy(1));
     Instruction cut = Instruction.cut("old", Rule.oldAndInnocent(9).and(Rule.unheld()));
     Instruction mute =
@@ -37,7 +37,7 @@ class RingIT {
       recorder.sendUpTo(0.8, Pace.of(15_000));
       recorder.awaitSent(0.8);
       recorder.audit(Freshness.FRESH);
-      Await.until("a seal", client::status, status -> Ring.sealedStages(status) > 0);
+      Await.until("a retired stage", client::status, status -> Ring.retiredStages(status) > 0);
 
       recorder.sendUpTo(1, Pace.of(4_000));
       recorder.order(hold);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * The graph begins as pairs, which fill the first stage. A hub then joins most of them, in later
+ * The graph begins as pairs, which fill the first stages. A hub then joins most of them, in later
  * stages, and a second hub a few.
  */
 @Tag("long")
@@ -46,10 +46,10 @@ class ShapeIT {
       send(client, spokes("giant", 0, IN_GIANT));
       send(client, spokes("second", IN_GIANT, IN_GIANT + IN_SECOND));
       assertShapeAsSent(client);
-      Await.until("a seal", client::status, status -> Ring.sealedStages(status) > 0);
+      Await.until("a retired stage", client::status, status -> Ring.retiredStages(status) > 0);
 
       Answer.Groups beforeLoss = client.smallGroups(SMALL, 10);
-      cluster.kill(Ring.serving(client.status()).stages().getLast().host());
+      cluster.kill(Ring.builder(client.status()).host());
       assertShapeAsSent(client);
       assertExpired(client, beforeLoss);
 

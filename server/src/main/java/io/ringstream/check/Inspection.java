@@ -2,10 +2,14 @@ package io.ringstream.check;
 
 import io.ringstream.config.StartFailure;
 import io.ringstream.consensus.LogFiles;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.disk.CheckedFile;
 import io.ringstream.disk.DamagedFile;
 import io.ringstream.disk.Durably;
+import io.ringstream.forest.DamagedPage;
+import io.ringstream.forest.ForestFileId;
 import io.ringstream.forest.Journal;
+import io.ringstream.forest.PagedFile;
 import io.ringstream.net.Wire;
 import io.ringstream.node.Identity;
 import io.ringstream.plan.Briefing;
@@ -22,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * history/orders/…, history/audit/…  settled orders, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * shard-N/index/…                    the index of those segments
- * stages/G-S.journal                 stage S of generation G
+ * stages/G-S.journal                 stage S of generation G, while it is in the ring
+ * forest/G/P/                        partition P of the directory of generation G
  * </pre>
  */
 public final class Inspection {
@@ -98,12 +104,51 @@ public final class Inspection {
       }
     }
     for (Path journal : list(data.resolve("stages"))) {
-      check(
-          journal,
-          Inspection::checkJournal,
-          "Start the node: the journal is copied again, or rebuilt from the links.");
+      // A node that starts deletes what it had exported.
+      if (Files.isRegularFile(journal)) {
+        check(
+            journal,
+            Inspection::checkJournal,
+            "Start the node: the journal is copied again, or rebuilt from the links.");
+      }
+    }
+    for (Path generation : numbered(new ForestFolders(data).forest())) {
+      for (Path partition : numbered(generation)) {
+        checkPartition(partition, numberOf(generation), (int) numberOf(partition));
+      }
     }
     return new Report(files, bytes, List.copyOf(damage));
+  }
+
+  private void checkPartition(Path folder, long generation, int partition) throws IOException {
+    for (Path path : list(folder)) {
+      Optional<ForestFileId> id =
+          ForestFileId.parse(generation, partition, path.getFileName().toString());
+      if (id.isPresent()) {
+        check(
+            path,
+            file -> checkPages(file, id.get()),
+            "Delete that file and start the node: it is copied again, or rebuilt from the links.");
+      }
+    }
+  }
+
+  private static void checkPages(Path path, ForestFileId id) throws DamagedFile {
+    try (var file = new PagedFile(path, id)) {
+      file.verify();
+    } catch (DamagedPage _) {
+      throw new DamagedFile(path, "a page is missing, or its checksum is wrong");
+    }
+  }
+
+  private static List<Path> numbered(Path folder) throws IOException {
+    return list(folder).stream()
+        .filter(path -> path.getFileName().toString().matches("\\d{1,9}"))
+        .toList();
+  }
+
+  private static long numberOf(Path folder) {
+    return Long.parseLong(folder.getFileName().toString());
   }
 
   private void checkShard(Path folder, int shard) throws IOException {

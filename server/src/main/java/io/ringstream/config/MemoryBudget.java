@@ -10,16 +10,19 @@ import java.util.List;
  * JVM        240    240   code, classes, stacks, native libraries, and slack
  * direct      64     64   socket and log buffers
  * heap       421    507   requests, queues, producers, parcels, questions, the index
- * sieves      32     64   one for each generation
- * forest     267   1173   two stages, so that there is always room for a second generation
+ * forest     299   1237   up to four stages, and two caches for each of two generations
  * </pre>
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final long MIB = 1 << 20;
   public static final long MIN_TOTAL_BYTES = 1024 * MIB;
   public static final long MIN_FOREST_BYTES = 4 * MIB;
-  public static final int STAGES_PER_NODE = 2;
-  private static final int SIEVE_SHARE = 64;
+  public static final int STAGES_PER_NODE = 4;
+
+  /** A stage of two million blocks loads in a third of a second, and retires in about two. */
+  private static final long MAX_STAGE_BYTES = 62 * MIB;
+
+  private static final long MAX_LABEL_CACHE_BYTES = 96 * MIB;
   private static final long JVM_BYTES = 240 * MIB;
   private static final long DIRECT_BYTES = 64 * MIB;
 
@@ -35,22 +38,23 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
       throw new StartFailure("The forest needs at least 4m: raise the forest-memory setting.");
     }
     long heapBytes = Math.min(288 * MIB + totalBytes / 12, 1024 * MIB) + QUERY_HEAP_BYTES;
-    long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes - 2 * (totalBytes / SIEVE_SHARE);
+    long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes;
     return new MemoryBudget(totalBytes, heapBytes, Math.min(rest, forestLimitBytes));
   }
 
-  /** For each of two sieves. A small forest has small ones: they would have little to remember. */
-  public long sieveBytes() {
-    return Math.min(totalBytes / SIEVE_SHARE, forestBytes / 2);
-  }
-
-  /** How many labels of its history a shard reads ahead, and looks up in the atlas at once. */
-  public int runLabels() {
-    return (int) Math.min(1 << 16, sieveBytes() / 512);
-  }
-
+  /** The stages may take half of the forest's memory. Most nodes host none or one. */
   public long stageBytes() {
-    return forestBytes / STAGES_PER_NODE;
+    return Math.min(MAX_STAGE_BYTES, forestBytes / 2 / STAGES_PER_NODE);
+  }
+
+  /** For each generation: the directory entries that this node's shards used lately. */
+  public long labelCacheBytes() {
+    return Math.min(MAX_LABEL_CACHE_BYTES, forestBytes / 16);
+  }
+
+  /** For each generation: the filters of this node's partitions, at two bytes an entity. */
+  public long filterCacheBytes() {
+    return (forestBytes - STAGES_PER_NODE * stageBytes()) / 2 - labelCacheBytes();
   }
 
   /** For request bodies and the batches made of them, from their first byte to their reply. */

@@ -115,7 +115,8 @@ public final class ControlClient {
                 inTouch = true;
                 briefedAtMillis = OptionalLong.of(sentMillis);
               }
-              beat(vitals);
+              // The next report is made after this loop has taken up the new plan.
+              endpoint.loop().execute(() -> beat(vitals));
             },
             _ -> {
               inTouch = false;

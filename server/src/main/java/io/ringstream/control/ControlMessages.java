@@ -107,20 +107,14 @@ public final class ControlMessages {
     SUPERSEDED
   }
 
-  /** From a builder that has sealed: open the stage after it. */
-  public record Extend(LayoutId layout, int stage) implements Request<Extended> {}
-
-  public record Extended(boolean hasRoom) {}
+  /** From a builder that has sealed: open the stage after it. It is refused until there is room. */
+  public record Extend(LayoutId layout, int stage) implements Request<Done> {}
 
   /** A parcel was lost, perhaps by the fault of {@code suspect}. */
   public record Broken(LayoutId layout, int suspect) implements Request<Done> {}
 
-  /** No copy of a stage is left. */
+  /** No usable copy of a stage is within reach of its host, so far. */
   public record Lost(LayoutId layout) implements Request<Done> {}
-
-  /** From a head whose ring has no more room: where it last stood at a watermark, and at all. */
-  public record Overflowed(LayoutId layout, Checkpoint lastExact, Checkpoint last)
-      implements Request<Done> {}
 
   /** For a cut, {@code holds} are the predicates that were compiled into its terms, by id. */
   public record Place(Terms terms, Map<String, String> holds, History.Lookup earlier)

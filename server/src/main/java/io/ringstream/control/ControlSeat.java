@@ -22,7 +22,6 @@ import io.ringstream.control.ControlMessages.ListPolicies;
 import io.ringstream.control.ControlMessages.ListTokens;
 import io.ringstream.control.ControlMessages.Lost;
 import io.ringstream.control.ControlMessages.OfferToken;
-import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.PullHistory;
@@ -123,7 +122,6 @@ public final class ControlSeat {
     endpoint.serve(Extend.class, request -> reign().extend(request));
     endpoint.serve(Broken.class, request -> reign().broken(request));
     endpoint.serve(Lost.class, request -> reign().lost(request));
-    endpoint.serve(Overflowed.class, request -> reign().overflowed(request));
     endpoint.serve(Place.class, request -> reign().place(request));
     endpoint.serve(Withdraw.class, request -> reign().withdraw(request));
     endpoint.serve(Find.class, request -> reign().find(request));

@@ -48,8 +48,8 @@ final class CopySteward {
 
   /**
    * The others delete their copies on this word, so it takes every member's, given under the
-   * present plan: a deposed leader may still name the members of long ago, and the target may be
-   * those again.
+   * present placements: a deposed leader may still name the members of long ago, and the target may
+   * be those again.
    */
   private boolean hasArrived(Plan plan, int group) {
     Set<Integer> target = Set.copyOf(plan.placement(group).target());
@@ -58,7 +58,7 @@ final class CopySteward {
             node ->
                 roster
                     .vitals(node)
-                    .filter(vitals -> vitals.planVersion() == plan.version())
+                    .filter(vitals -> roster.knowsPlacements(vitals, plan))
                     .flatMap(vitals -> vitals.copy(group))
                     .filter(copy -> copy.complete() && copy.members().equals(target))
                     .isPresent());

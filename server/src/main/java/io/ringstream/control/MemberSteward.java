@@ -111,10 +111,9 @@ final class MemberSteward {
           "Without node {} there would be too few nodes for three copies: add one first.", id);
     }
     for (Generation generation : without.generations()) {
-      if (generation.posts().size() > without.maxStages()) {
-        throw conflict(
-            "Without node {} the forest would not fit the ring: add a node or order a cut first.",
-            id);
+      if (generation.ring().stages().size() > without.maxStages()) {
+        throw Refusal.unavailable(
+            "The ring is too long just now to do without node " + id + ": ask again in a moment.");
       }
     }
     if (without.workers().stream()
@@ -128,9 +127,14 @@ final class MemberSteward {
   private static int holds(Plan plan, int id) {
     Stream<List<Integer>> logs =
         plan.groups().stream().map(group -> plan.placement(group).holders());
-    Stream<List<Integer>> journals =
-        plan.generations().stream().flatMap(ring -> ring.posts().stream()).map(Post::holders);
-    return (int) Stream.concat(logs, journals).filter(holders -> holders.contains(id)).count();
+    Stream<List<Integer>> forest =
+        plan.generations().stream()
+            .flatMap(
+                generation ->
+                    Stream.concat(
+                        generation.ring().posts().stream().map(Post::holders),
+                        generation.directory().partitions().stream()));
+    return (int) Stream.concat(logs, forest).filter(holders -> holders.contains(id)).count();
   }
 
   private static void requireMember(Plan plan, int id) {

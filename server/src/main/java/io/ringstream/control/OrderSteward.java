@@ -5,7 +5,6 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
-import io.ringstream.forest.Tally;
 import io.ringstream.net.Wire;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 
 /**
  * Takes orders, and sees them through one at a time: a new generation is built beside the serving
@@ -174,43 +172,6 @@ final class OrderSteward {
     }
   }
 
-  /**
-   * Whether an order whose generation has overflowed is a cut that fitted at its scope. A failure
-   * may have delayed it, whether or not control has noticed one, and must not fail it.
-   */
-  boolean isOwedEffect(Draft draft, Checkpoint last) {
-    Directive order = running(draft);
-    return order.kind() == Order.Kind.CUT && last.hasReached(order.positions());
-  }
-
-  /** What is yet to be fed arrived after the scope, so all of it is kept. */
-  void takeEffectThoughFull(Draft draft, Checkpoint last) {
-    long saved = LongStream.of(draft.positions()).sum();
-    takeEffect(draft, last.counts(), last.links() + saved - last.fed());
-  }
-
-  /** The building generation has no room for what the running order leaves. */
-  void overflowed(Draft draft, Checkpoint last) {
-    Plan plan = draft.plan();
-    long saved = LongStream.of(draft.positions()).sum();
-    double share = Math.max(1, last.fed()) / (double) Math.max(1, saved);
-    long room = roster.room(plan);
-    long needed =
-        Math.max(
-            room + 1, Math.round(last.stages().stream().mapToLong(Tally::blocks).sum() / share));
-    end(
-        draft,
-        running(draft),
-        new Failed(
-            String.format(
-                Locale.ROOT,
-                "What would be left does not fit the ring: it was full after %.0f%% of the links, with room for %,d entities,"
-                    + " and about %,d more would be needed. Nothing was changed. Drop more, or add nodes.",
-                100 * share,
-                room,
-                needed - room)));
-  }
-
   /** {@code maySwitch} has the last word, given the scope of an order that is ready. */
   void tend(Draft draft, LongPredicate maySwitch) {
     markPurged(draft);
@@ -218,7 +179,7 @@ final class OrderSteward {
     Directive next = plan.currentOrder().orElse(null);
     if (next != null) {
       Generation building = plan.building();
-      if (building == null) {
+      if (building == null || plan.isReplacingForest()) {
         start(draft, next);
       } else if (exceedsItsLimit(next, draft.checkpoint(building).counts())) {
         failOverLimit(draft, next);
@@ -319,8 +280,7 @@ final class OrderSteward {
   /** Even a tagging that changes no group gets a generation, which only counts what it matches. */
   private static void start(Draft draft, Directive order) {
     Plan plan = draft.plan();
-    var building = Generation.empty(order.number() + 1L, order.number(), plan.shards().size());
-    draft.revise(plan.with(order.in(new Running())).withGenerations(plan.serving(), building));
+    draft.revise(plan.with(order.in(new Running())).building(order.number()));
   }
 
   private static Directive running(Draft draft) {
@@ -381,7 +341,7 @@ final class OrderSteward {
                 node ->
                     roster
                         .vitals(node)
-                        .filter(vitals -> vitals.planVersion() == plan.version())
+                        .filter(vitals -> roster.knowsPlacements(vitals, plan))
                         .map(Vitals::purgedThrough)
                         .orElse(0))
             .min()

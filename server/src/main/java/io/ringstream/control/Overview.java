@@ -3,7 +3,9 @@ package io.ringstream.control;
 import io.ringstream.api.Status;
 import io.ringstream.config.Member;
 import io.ringstream.config.Security;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.plan.Checkpoint;
+import io.ringstream.plan.DirectoryLayout;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
@@ -16,8 +18,7 @@ import java.util.stream.Stream;
 /** Describes the cluster to an operator. Touches nothing. */
 record Overview(
     ControlState state, Roster roster, RingWatch watch, Throttle throttle, Security security) {
-  private static final double WARN_AT_FILL = 0.7;
-  private static final double WARN_AT_DISK_FILL = 0.9;
+  private static final double WARN_AT_DISK_FILL = 0.8;
 
   Status describe(int leader, ControlMessages.AskStatus asker, List<String> watchWarnings) {
     Plan plan = state.plan();
@@ -103,20 +104,8 @@ record Overview(
 
   private Status.Generation generation(Generation generation) {
     Checkpoint reached = reached(generation);
-    var stages = new ArrayList<Status.Stage>();
-    for (Post post : generation.posts()) {
-      int index = stages.size();
-      long blocks = index < reached.stages().size() ? reached.stages().get(index).blocks() : 0;
-      long capacity = roster.lastVitals(post.host()).map(Vitals::stageCapacity).orElse(0);
-      stages.add(
-          new Status.Stage(
-              index,
-              post.host(),
-              post.keepers(),
-              index < generation.posts().size() - 1,
-              blocks,
-              capacity));
-    }
+    List<Status.Stage> stages =
+        generation.ring().stageNumbers().mapToObj(i -> stage(generation, reached, i)).toList();
     boolean serving = generation.id() == state.plan().serving().id();
     boolean running =
         watch.progress(generation).isPresent()
@@ -127,22 +116,48 @@ record Overview(
         generation.id(),
         serving,
         generation.layout(),
-        generation.isFull()
-            ? Status.RingState.FULL
-            : running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
+        running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
         Math.max(0, Math.max(watch.stoodAt(generation), generation.base().watermark())),
-        generation.isFull() ? 1 : fill(stages),
-        stages);
+        generation.isLaidOut() ? generation.head() : null,
+        stages,
+        directory(generation, reached));
   }
 
-  /** 0 until a new leader has heard how much room there is, since policies cut by this figure. */
-  private double fill(List<Status.Stage> stages) {
-    Plan plan = state.plan();
-    if (plan.workers().stream().allMatch(node -> roster.lastVitals(node).isEmpty())) {
-      return 0;
+  private Status.Stage stage(Generation generation, Checkpoint reached, int index) {
+    Post post = generation.ring().post(index);
+    boolean isReported = index >= reached.firstStage() && index < reached.endStage();
+    return new Status.Stage(
+        index,
+        post.host(),
+        post.keepers(),
+        index + 1 < generation.ring().endStage(),
+        isReported ? reached.stages().get(index - reached.firstStage()).blocks() : 0,
+        roster.lastVitals(post.host()).map(Vitals::stageCapacity).orElse(0));
+  }
+
+  private Status.Directory directory(Generation generation, Checkpoint reached) {
+    DirectoryLayout directory = generation.directory();
+    long bytes = 0;
+    int missing = 0;
+    for (int partition = 0; partition < directory.partitions().size(); partition++) {
+      for (int node : directory.target(partition)) {
+        bytes +=
+            roster
+                .partition(node, generation.id(), partition)
+                .map(Vitals.Partition::bytes)
+                .orElse(0L);
+        missing += roster.isCurrent(node, generation, partition) ? 0 : 1;
+      }
     }
-    long blocks = stages.stream().mapToLong(Status.Stage::blocks).sum();
-    return Math.min(1, blocks / (double) roster.room(plan));
+    ForestTotals retired =
+        reached.startingAt(Math.min(directory.retired(), reached.endStage())).retired();
+    return new Status.Directory(
+        directory.retired(),
+        retired.entities(),
+        reached.totals().entities() - retired.entities(),
+        bytes,
+        directory.partitions().size(),
+        missing);
   }
 
   private Checkpoint reached(Generation generation) {
@@ -151,34 +166,27 @@ record Overview(
 
   private boolean hasAllCopies(Generation generation) {
     Checkpoint saved = state.checkpoint(generation);
-    return IntStream.range(0, generation.posts().size())
-        .allMatch(
-            stage -> {
-              List<Integer> holders = generation.posts().get(stage).holders();
-              return holders.size() >= Math.min(Plan.COPIES, state.plan().workers().size())
-                  && holders.stream()
-                      .allMatch(
-                          node ->
-                              roster.keeps(
-                                  node, generation.layoutId(), stage, saved.extent(stage)));
-            });
+    int copies = Math.min(Plan.COPIES, state.plan().workers().size());
+    return roster.hasAllReplicas(generation)
+        && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= copies)
+        && IntStream.range(generation.directory().retired(), generation.ring().endStage())
+            .allMatch(
+                stage -> {
+                  List<Integer> holders = generation.ring().post(stage).holders();
+                  return holders.size() >= copies
+                      && holders.stream()
+                          .allMatch(
+                              node ->
+                                  roster.keeps(
+                                      node, generation.layoutId(), stage, saved.extent(stage)));
+                });
   }
 
   private List<String> ringWarnings(Status.Generation ring) {
     var warnings = new ArrayList<String>();
-    if (state.plan().serving().isStranded()) {
+    if (state.plan().isReplacingForest()) {
       warnings.add(
-          "The ring is full, and filled while it was catching up. Links are still saved, but all questions are refused: order a cut, or add nodes.");
-    } else if (ring.state() == Status.RingState.FULL) {
-      warnings.add(
-          "The ring is full, and stands at watermark "
-              + ring.watermark()
-              + ". Links are still saved, but fresh questions are refused: order a cut, or add nodes.");
-    } else if (ring.fill() >= WARN_AT_FILL) {
-      warnings.add(
-          "The ring is "
-              + percent(ring.fill())
-              + " full: order a cut, or add nodes, before it fills.");
+          "Part of the forest is damaged or out of reach, so it is being built again from the links. Links are still saved. Answers are back sooner if the nodes that are down return.");
     }
     if (ring.state() == Status.RingState.RECOVERING) {
       warnings.add(

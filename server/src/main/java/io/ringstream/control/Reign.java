@@ -1,6 +1,7 @@
 package io.ringstream.control;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
@@ -14,7 +15,6 @@ import io.ringstream.control.ControlMessages.AuditPage;
 import io.ringstream.control.ControlMessages.Broken;
 import io.ringstream.control.ControlMessages.Covered;
 import io.ringstream.control.ControlMessages.Extend;
-import io.ringstream.control.ControlMessages.Extended;
 import io.ringstream.control.ControlMessages.Find;
 import io.ringstream.control.ControlMessages.Heartbeat;
 import io.ringstream.control.ControlMessages.HistoryPage;
@@ -23,7 +23,6 @@ import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Lost;
 import io.ringstream.control.ControlMessages.News;
 import io.ringstream.control.ControlMessages.Orders;
-import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Place;
 import io.ringstream.control.ControlMessages.Policies;
 import io.ringstream.control.ControlMessages.Poll;
@@ -74,6 +73,7 @@ final class Reign implements Rounds.Listener {
   private final RingWatch watch;
   private final Throttle throttle;
   private final RingSteward ring;
+  private final ForestRebuilder rebuilder;
   private final CopySteward copies;
   private final OrderSteward orders;
   private final MemberSteward members;
@@ -110,7 +110,10 @@ final class Reign implements Rounds.Listener {
     this.throttle = new Throttle(shards);
     this.roster = new Roster(loop::nowMillis, startedMillis);
     this.watch = new RingWatch(loop::nowMillis);
-    this.ring = new RingSteward(roster, watch);
+    var directory = new DirectoryReconciler(roster, config.replaceAfter());
+    this.ring = new RingSteward(roster, watch, directory);
+    this.rebuilder =
+        new ForestRebuilder(roster, watch, directory, loop::nowMillis, config.replaceAfter());
     this.copies = new CopySteward(roster, config.replaceAfter());
     this.orders = new OrderSteward(roster, watch, loop::nowMillis);
     this.retention = new HistoryRetention(roster::isUp);
@@ -202,16 +205,9 @@ final class Reign implements Rounds.Listener {
         : hold(state -> state.ledger().watermark() > poll.known(), answer);
   }
 
-  CompletableFuture<Extended> extend(Extend request) {
+  CompletableFuture<Done> extend(Extend request) {
     return rounds.petition(
-        draft -> ring.extend(draft, request.layout(), request.stage()),
-        state ->
-            new Extended(
-                state
-                    .plan()
-                    .generation(request.layout())
-                    .map(ring -> request.stage() < ring.posts().size())
-                    .orElse(true)));
+        draft -> ring.extend(draft, request.layout(), request.stage()), _ -> Done.DONE);
   }
 
   CompletableFuture<Done> broken(Broken report) {
@@ -220,23 +216,8 @@ final class Reign implements Rounds.Listener {
   }
 
   CompletableFuture<Done> lost(Lost report) {
-    return rounds.petition(draft -> ring.lost(draft, report.layout()), _ -> Done.DONE);
-  }
-
-  CompletableFuture<Done> overflowed(Overflowed report) {
-    return rounds.petition(
-        draft -> {
-          Generation generation = draft.plan().generation(report.layout()).orElse(null);
-          if (generation == draft.plan().serving()) {
-            ring.full(draft, generation, report.lastExact());
-          } else if (generation != null && orders.isOwedEffect(draft, report.last())) {
-            ring.full(draft, generation, draft.checkpoint(generation));
-            orders.takeEffectThoughFull(draft, report.last());
-          } else if (generation != null) {
-            orders.overflowed(draft, report.last());
-          }
-        },
-        _ -> Done.DONE);
+    watch.stuck(report.layout());
+    return completedFuture(Done.DONE);
   }
 
   CompletableFuture<Orders> place(Place request) {
@@ -320,6 +301,7 @@ final class Reign implements Rounds.Listener {
       orders.tend(draft, scope -> watches.maySwitch(draft, scope));
       slowNodes.tend(draft);
       retention.tend(draft, orders.purgedEverywhere());
+      rebuilder.reconcile(draft);
       ring.tend(draft);
       copies.tend(draft);
       recovery.reconcile(draft);
@@ -332,12 +314,13 @@ final class Reign implements Rounds.Listener {
 
   @Override
   public void committed(ControlState state) {
+    roster.committed(state.plan());
     watch.committed(state);
     watches.committed();
     Generation serving = state.plan().serving();
     watch
         .progress(serving)
-        .filter(_ -> !serving.isFull())
+        .filter(_ -> !rebuilder.isLost(serving))
         .ifPresentOrElse(
             progress ->
                 throttle.ringMoves(progress.fed(), state.ledger().saved(), loop.nowMillis()),
@@ -360,7 +343,7 @@ final class Reign implements Rounds.Listener {
                 OrderSteward.find(plan, kind, id, earlier)
                     .orElseThrow(() -> OrderSteward.unknown(kind, id)));
     Generation building = plan.building();
-    if (building == null) {
+    if (building == null || plan.isReplacingForest()) {
       return new Orders(found, plan.retiredOrders(), 0, null);
     }
     long saved = state.ledger().saved();

@@ -6,18 +6,23 @@ import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Post;
-import java.util.ArrayList;
+import io.ringstream.plan.RingLayout;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each generation's ring in one piece. There is a single remedy for everything: a new layout,
- * in which all stages start again from the last checkpoint, and the shards feed them from there.
+ * Keeps each generation's ring in one piece. There is a single remedy for every failure: a new
+ * layout, in which the stages in memory start again from the last checkpoint, and the shards feed
+ * them from there.
+ *
+ * <p>It also takes a stage through its life. The stage is opened when the one before it seals. It
+ * is final when a committed checkpoint has a stage after it, retired when the directory has it, and
+ * freed when no parcel needs it any more.
  */
 final class RingSteward {
   private static final Logger LOG = LoggerFactory.getLogger(RingSteward.class);
@@ -25,30 +30,28 @@ final class RingSteward {
 
   private final Roster roster;
   private final RingWatch watch;
+  private final DirectoryReconciler directory;
 
-  RingSteward(Roster roster, RingWatch watch) {
+  RingSteward(Roster roster, RingWatch watch, DirectoryReconciler directory) {
     this.roster = roster;
     this.watch = watch;
+    this.directory = directory;
   }
 
   void tend(Draft draft) {
     for (Generation generation : draft.plan().generations()) {
       Plan plan = draft.plan();
-      if (generation.posts().isEmpty()) {
-        if (roster.hasHeardFromAll(plan)) {
-          layOut(draft, generation, generation.base(), null);
+      if (!generation.isLaidOut()) {
+        if (roster.hasHeardFromAll(plan) && plan.workers().stream().anyMatch(roster::isUp)) {
+          Checkpoint nothing = Checkpoint.empty(plan.shards().size());
+          layOut(draft, generation.with(directory.initial(plan)), nothing, null);
         }
-      } else if (!generation.posts().stream().allMatch(post -> isManned(plan, post))) {
-        layOut(draft, generation, draft.checkpoint(generation), "a stage has lost its host");
-      } else if (canLeaveSlowHost(plan, generation)) {
-        layOut(draft, generation, draft.checkpoint(generation), "a stage's host is slow");
-      } else if (generation.isFull()
-          && roster.hasHeardFromAll(plan)
-          && roster.room(plan) > generation.fullAt()) {
-        layOut(draft, generation.withFullAt(0), draft.checkpoint(generation), "there is more room");
+      } else if (!generation.ring().posts().stream().allMatch(post -> isManned(plan, post))) {
+        layOut(draft, generation, draft.checkpoint(generation), "a node has left the ring");
+      } else if (hasSlowHost(plan, generation)) {
+        layOut(draft, generation, draft.checkpoint(generation), "a node in the ring is slow");
       } else {
-        saveCheckpoint(draft, generation);
-        replaceKeepers(draft, generation);
+        advance(draft, generation);
       }
     }
   }
@@ -57,96 +60,81 @@ final class RingSteward {
     Plan plan = draft.plan();
     Generation generation =
         plan.generation(layout).orElseThrow(() -> Refusal.unavailable("that layout is gone"));
-    if (stage == generation.posts().size() && stage < plan.maxStages()) {
+    if (stage == generation.ring().endStage()) {
       Post post =
-          Posts.host(plan, roster, generation, stage)
-              .orElseThrow(() -> Refusal.unavailable("no living node has room for a stage"));
-      draft.revise(
-          plan.with(
-              generation.withPosts(
-                  Stream.concat(generation.posts().stream(), Stream.of(post)).toList())));
+          StagePlacer.host(plan, roster, generation, stage)
+              .filter(_ -> generation.ring().stages().size() < plan.maxStages())
+              .orElseThrow(() -> Refusal.unavailable("a stage must retire before another opens"));
+      draft.revise(plan.with(generation.with(generation.ring().with(stage, post))));
     }
   }
 
   void broken(Draft draft, LayoutId layout, int suspect) {
-    draft
-        .plan()
-        .generation(layout)
-        .ifPresent(
-            generation -> {
-              roster.suspect(suspect);
-              require(
-                  layOut(
-                      draft,
-                      generation,
-                      draft.checkpoint(generation),
-                      "a parcel was lost on the way to node " + suspect));
-            });
+    Generation generation = draft.plan().generation(layout).orElse(null);
+    if (generation != null) {
+      roster.suspect(suspect);
+      String why = "a parcel was lost on the way to node " + suspect;
+      if (!layOut(draft, generation, draft.checkpoint(generation), why)) {
+        throw Refusal.unavailable("too few nodes are up to hold the ring");
+      }
+    }
   }
 
-  void lost(Draft draft, LayoutId layout) {
-    Checkpoint nothing = Checkpoint.empty(draft.plan().shards().size());
-    draft
-        .plan()
-        .generation(layout)
-        .ifPresent(
-            generation ->
-                require(
-                    layOut(
-                        draft,
-                        generation.withFullAt(0),
-                        nothing,
-                        "no copy of a stage is left, so the shards rebuild it")));
-  }
-
-  /** Sets a ring back to a point that fitted, and leaves it there. */
-  void full(Draft draft, Generation generation, Checkpoint fitted) {
-    long room = roster.room(draft.plan());
-    require(layOut(draft, generation.withFullAt(room), fitted, "the ring is full"));
+  private void advance(Draft draft, Generation generation) {
+    saveCheckpoint(draft, generation);
+    int sealed = Math.max(0, draft.checkpoint(generation).endStage() - 1);
+    Generation next = generation.with(generation.directory().withSealed(sealed));
+    next = next.with(directory.reconcile(draft.plan(), next));
+    // Until the ring runs, a keeper that is away may have the only copy of a stage.
+    Optional<Checkpoint> progress = watch.progress(generation);
+    if (progress.isPresent()) {
+      RingLayout ring = next.ring();
+      int first = Math.max(ring.firstStage(), progress.get().firstStage());
+      next = next.with(withLivingKeepers(draft.plan(), ring.only(first, ring.endStage())));
+    }
+    if (!next.ring().equals(generation.ring())
+        || !next.directory().equals(generation.directory())) {
+      draft.revise(draft.plan().with(next));
+    }
   }
 
   /** False, with nothing changed, if too few nodes are up. */
-  private boolean layOut(Draft draft, Generation old, Checkpoint base, @Nullable String why) {
-    Generation next = old.restartedFrom(base);
-    // A full ring never gets beyond its base, and has not answered beyond it.
-    next = next.isFull() ? next : next.withFloor(draft.watermark());
-    for (int stage = 0; stage < Math.max(1, next.posts().size()); stage++) {
-      var posts = new ArrayList<>(next.posts());
-      if (stage < posts.size()
-          && isManned(draft.plan(), posts.get(stage))
-          && !draft.plan().isSlow(posts.get(stage).host())
-          && !roster.isSuspect(posts.get(stage).host())) {
-        continue;
+  private boolean layOut(Draft draft, Generation old, Checkpoint checkpoint, @Nullable String why) {
+    Plan plan = draft.plan();
+    Generation next = old.restartedFrom(checkpoint).withFloor(draft.watermark());
+    int first = next.ring().firstStage();
+    for (int stage = first; stage < Math.max(first + 1, next.ring().endStage()); stage++) {
+      if (!next.ring().has(stage) || !mayStay(plan, next.ring().post(stage))) {
+        Optional<Post> post = StagePlacer.host(plan.with(next), roster, next, stage);
+        if (post.isEmpty()) {
+          return false;
+        }
+        next = next.with(next.ring().with(stage, post.get()));
       }
-      Optional<Post> post = Posts.host(draft.plan().with(next), roster, next, stage);
-      if (post.isEmpty()) {
+    }
+    if (!mayStay(plan, next.ring().head())) {
+      Optional<Post> head = StagePlacer.head(plan.with(next), roster, next);
+      if (head.isEmpty()) {
         return false;
       }
-      if (stage < posts.size()) {
-        posts.set(stage, post.get());
-      } else {
-        posts.add(post.get());
-      }
-      next = next.withPosts(posts);
+      next = next.with(next.ring().withHead(head.get()));
     }
     if (why != null) {
       LOG.info(
-          "Generation {} gets layout {} on nodes {}: {}",
+          "Generation {} gets layout {}, with its head on node {} and its stages on nodes {}: {}",
           next.id(),
           next.layout(),
-          next.posts().stream().map(Post::host).toList(),
+          next.head(),
+          next.ring().stages().stream().map(Post::host).toList(),
           why);
     }
-    draft.revise(draft.plan().with(next));
-    draft.save(next, base);
+    draft.revise(plan.with(next));
+    draft.save(next, next.base());
     return true;
   }
 
-  private boolean canLeaveSlowHost(Plan plan, Generation generation) {
-    return IntStream.range(0, generation.posts().size())
-        .filter(stage -> plan.isSlow(generation.posts().get(stage).host()))
-        .mapToObj(stage -> Posts.host(plan, roster, generation, stage))
-        .anyMatch(next -> next.filter(post -> !plan.isSlow(post.host())).isPresent());
+  private boolean mayStay(Plan plan, Post post) {
+    return isManned(plan, post) && !roster.isSuspect(post.host()) && !plan.isSlow(post.host());
   }
 
   private boolean isManned(Plan plan, Post post) {
@@ -158,31 +146,48 @@ final class RingSteward {
             .orElse(true);
   }
 
+  /** It counts only if the work can go to a node that is not slow, or the layouts would not end. */
+  private boolean hasSlowHost(Plan plan, Generation generation) {
+    RingLayout ring = generation.ring();
+    Stream<Optional<Post>> moves =
+        Stream.concat(
+            Stream.of(ring.head())
+                .filter(head -> plan.isSlow(head.host()))
+                .map(_ -> StagePlacer.head(plan, roster, generation)),
+            ring.stageNumbers()
+                .filter(stage -> plan.isSlow(ring.post(stage).host()))
+                .mapToObj(stage -> StagePlacer.host(plan, roster, generation, stage)));
+    return moves.flatMap(Optional::stream).anyMatch(post -> !plan.isSlow(post.host()));
+  }
+
+  /** A checkpoint waits for every holder of a journal that is neither down nor slow. */
   private void saveCheckpoint(Draft draft, Generation generation) {
     Checkpoint candidate = watch.awaitingCopies(generation).orElse(null);
     if (candidate == null) {
       return;
     }
-    for (int stage = 0; stage < candidate.stages().size(); stage++) {
-      for (int holder : generation.posts().get(stage).holders()) {
-        if (!roster.isDown(holder)
+    int first = Math.max(candidate.firstStage(), generation.directory().retired());
+    for (int stage = first; stage < candidate.endStage(); stage++) {
+      Post post = generation.ring().post(stage);
+      for (int holder : post.holders()) {
+        boolean isExcused =
+            roster.isDown(holder) || (draft.plan().isSlow(holder) && holder != post.host());
+        if (!isExcused
             && !roster.keeps(holder, generation.layoutId(), stage, candidate.extent(stage))) {
           return;
         }
       }
     }
     watch.copied(generation);
-    Checkpoint saved = draft.checkpoint(generation);
-    if (candidate.fed() > saved.fed()
-        || (candidate.fed() == saved.fed() && candidate.watermark() > saved.watermark())) {
-      draft.save(generation, candidate);
+    if (candidate.isBeyond(draft.checkpoint(generation))) {
+      draft.save(generation, candidate.startingAt(first));
     }
   }
 
-  private void replaceKeepers(Draft draft, Generation generation) {
-    Plan plan = draft.plan();
-    var posts = new ArrayList<Post>();
-    for (Post post : generation.posts()) {
+  private RingLayout withLivingKeepers(Plan plan, RingLayout ring) {
+    RingLayout next = ring;
+    for (int stage = ring.firstStage(); stage < ring.endStage(); stage++) {
+      Post post = ring.post(stage);
       List<Integer> staying =
           post.keepers().stream()
               .filter(
@@ -190,22 +195,23 @@ final class RingSteward {
                       plan.workers().contains(node)
                           && roster.silentMillis(node) < KEEPER_AWAY_MILLIS)
               .toList();
-      Post mended =
-          Posts.withAllKeepers(plan, roster, new Post(post.host(), post.incarnation(), staying));
+      // After a repair there may be more than two. Those that are down go first.
+      if (staying.size() >= Plan.COPIES) {
+        staying =
+            staying.stream()
+                .sorted(Comparator.comparing(roster::isDown))
+                .limit(Plan.COPIES - 1)
+                .toList();
+      }
+      Post repaired =
+          StagePlacer.withAllKeepers(
+              plan, roster, new Post(post.host(), post.incarnation(), staying), stage);
       // An absent keeper is better than none, for it may come back.
       boolean worse =
-          mended.keepers().size() < post.keepers().size()
+          repaired.holders().size() < Math.min(Plan.COPIES, post.holders().size())
               && plan.workers().containsAll(post.keepers());
-      posts.add(worse ? post : mended);
+      next = next.with(stage, worse ? post : repaired);
     }
-    if (!posts.equals(generation.posts())) {
-      draft.revise(plan.with(generation.withPosts(posts)));
-    }
-  }
-
-  private static void require(boolean laidOut) {
-    if (!laidOut) {
-      throw Refusal.unavailable("too few nodes are up to hold the ring");
-    }
+    return next;
   }
 }

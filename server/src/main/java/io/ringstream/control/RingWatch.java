@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** What control's leader has heard from the heads. A new leader starts again from nothing. */
 final class RingWatch {
   private static final long CAUGHT_UP_MILLIS = 500;
+  private static final long STUCK_REPORT_MILLIS = 3_000;
   private static final int MAX_RECENT = 256;
 
   private final LongSupplier clock;
   private final Map<LayoutId, Heard> heard = new HashMap<>();
   private final Map<LayoutId, Heard> first = new HashMap<>();
   private final Map<LayoutId, Checkpoint> awaitingCopies = new HashMap<>();
+  private final Map<LayoutId, Long> stuckAtMillis = new HashMap<>();
   private final Set<LayoutId> builtForOrders = new HashSet<>();
   private final TreeMap<Long, Long> millisByWatermark = new TreeMap<>();
 
@@ -42,6 +44,16 @@ final class RingWatch {
             last.stoodAt() > stoodAt || last.progress().fed() > progress.fed() ? last : now);
   }
 
+  /** A stage's host repeats this for as long as it finds no usable copy of the journal. */
+  void stuck(LayoutId layout) {
+    stuckAtMillis.put(layout, clock.getAsLong());
+  }
+
+  boolean isStuck(Generation generation) {
+    Long at = stuckAtMillis.get(generation.layoutId());
+    return at != null && clock.getAsLong() - at < STUCK_REPORT_MILLIS;
+  }
+
   /** The last watermark that has been all the way round the present layout, or else -1. */
   long stoodAt(Generation generation) {
     Heard last = heard.get(generation.layoutId());
@@ -58,7 +70,12 @@ final class RingWatch {
       builtForOrders.add(building.layoutId());
     }
     for (Set<LayoutId> layouts :
-        List.of(heard.keySet(), first.keySet(), awaitingCopies.keySet(), builtForOrders)) {
+        List.of(
+            heard.keySet(),
+            first.keySet(),
+            awaitingCopies.keySet(),
+            stuckAtMillis.keySet(),
+            builtForOrders)) {
       layouts.removeIf(layout -> state.plan().generation(layout).isEmpty());
     }
   }

@@ -2,6 +2,8 @@ package io.ringstream.control;
 
 import io.ringstream.config.Member;
 import io.ringstream.forest.Extent;
+import io.ringstream.plan.DirectoryLayout;
+import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What control's leader has heard from the nodes. A new leader starts again from nothing. */
 final class Roster {
@@ -47,6 +50,9 @@ final class Roster {
 
   private long lastTickMillis = Long.MAX_VALUE;
   private long stalledMillis;
+
+  /** The first plan that this leader has seen with the present placements. */
+  private @Nullable Plan placedBy;
 
   /** {@code purgedThrough} is the most that this run of the node has claimed. */
   private record Heard(Vitals vitals, int purgedThrough, long atMillis) {}
@@ -212,25 +218,53 @@ final class Roster {
     return vitals(node).filter(vitals -> vitals.keeps(layout, stage, extent)).isPresent();
   }
 
-  boolean standsBy(int node, long generation, int stage) {
+  /** Empty unless the node is up and has opened that replica. */
+  Optional<Vitals.Partition> partition(int node, long generation, int partition) {
     return vitals(node).stream()
-        .flatMap(vitals -> vitals.journals().stream())
-        .anyMatch(
-            kept ->
-                kept.standsBy()
-                    && kept.layout().generation() == generation
-                    && kept.stage() == stage);
+        .flatMap(vitals -> vitals.partitions().stream())
+        .filter(replica -> replica.generation() == generation && replica.partition() == partition)
+        .findFirst();
   }
 
-  /** The blocks that one generation may have, if every stage were as small as the smallest. */
-  long room(Plan plan) {
-    long smallest =
-        plan.workers().stream()
-            .flatMap(node -> lastVitals(node).stream())
-            .mapToLong(Vitals::stageCapacity)
-            .min()
-            .orElse(1);
-    return smallest * plan.maxStages();
+  /** Whether the node is up and has all retired stages of that partition. */
+  boolean isCurrent(int node, Generation generation, int partition) {
+    int retired = generation.directory().retired();
+    return retired == 0
+        ? isUp(node)
+        : partition(node, generation.id(), partition)
+            .filter(replica -> replica.stages() >= retired)
+            .isPresent();
+  }
+
+  /** Whether no partition is moving, and all replicas of all are current. */
+  boolean hasAllReplicas(Generation generation) {
+    DirectoryLayout directory = generation.directory();
+    return IntStream.range(0, directory.partitions().size())
+        .allMatch(
+            partition ->
+                directory.replicas(partition).size() <= Plan.COPIES
+                    && directory.replicas(partition).stream()
+                        .allMatch(node -> isCurrent(node, generation, partition)));
+  }
+
+  /** Notes each committed plan. */
+  void committed(Plan plan) {
+    if (placedBy == null || !hasSamePlacements(plan, placedBy)) {
+      placedBy = plan;
+    }
+  }
+
+  /**
+   * Whether a report was made under the plan's placements. The plan itself changes whenever a stage
+   * opens or retires, which during a scan is too often for all nodes to be seen on one version.
+   */
+  boolean knowsPlacements(Vitals vitals, Plan plan) {
+    Plan first = placedBy != null && hasSamePlacements(plan, placedBy) ? placedBy : plan;
+    return vitals.planVersion() >= first.version();
+  }
+
+  private static boolean hasSamePlacements(Plan one, Plan other) {
+    return one.control().equals(other.control()) && one.shards().equals(other.shards());
   }
 
   boolean hasHeardFromAll(Plan plan) {

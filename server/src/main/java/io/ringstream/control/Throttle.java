@@ -14,7 +14,7 @@ final class Throttle {
   static final long UNLIMITED = Long.MAX_VALUE;
   private static final long MIN_LAG_LINKS = 250_000;
 
-  /** Enough for a run that the atlas will thin. With less, a slow ring would never get its help. */
+  /** A shard reads this many links for one request. With fewer, each costs more messages. */
   private static final long RUN_LINKS = 32_000;
 
   /** But not so long that questions would give up waiting. */

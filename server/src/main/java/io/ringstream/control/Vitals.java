@@ -25,10 +25,27 @@ public record Vitals(
     int purgedThrough,
     List<Copy> copies,
     List<Kept> journals,
+    List<Partition> partitions,
     Status.Delays delays) {
 
-  /** {@code full} comes while there is still room for a cut to run. */
-  public record Disk(double fill, boolean full) {}
+  /**
+   * The room that a cut needs for a second forest counts as used.
+   *
+   * @param full it takes no more links; this comes a little before {@code fill} reaches 1
+   */
+  public record Disk(double fill, boolean full) {
+    public boolean hasOnlyItsReserve() {
+      return fill >= 1;
+    }
+  }
+
+  /**
+   * Its replica of a partition of the directory.
+   *
+   * @param stages it has every file of this many stages, synced
+   * @param paused it fetches nothing for want of room
+   */
+  public record Partition(long generation, int partition, int stages, long bytes, boolean paused) {}
 
   /**
    * Its copy of a group's log.
@@ -58,7 +75,7 @@ public record Vitals(
   }
 
   /** A journal, of which that many bytes are synced and known to be those of that layout. */
-  public record Kept(LayoutId layout, int stage, long bytes, boolean standsBy) {}
+  public record Kept(LayoutId layout, int stage, long bytes) {}
 
   Optional<Copy> copy(int group) {
     return copies.stream().filter(copy -> copy.group() == group).findFirst();

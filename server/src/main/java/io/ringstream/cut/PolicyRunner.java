@@ -210,23 +210,16 @@ public final class PolicyRunner {
   }
 
   private static boolean isDue(Policy.Aging aging, List<Directive> earlier, Status status) {
-    // Even a cut that is done can have left it so.
-    if (status.generations().stream().anyMatch(ring -> ring.state() == Status.RingState.FULL)) {
-      return true;
-    }
-    boolean forestFills =
-        !status.generations().isEmpty()
-            && status.generations().getFirst().fill() >= aging.threshold();
     boolean diskFills =
         status.nodes().stream().anyMatch(node -> node.diskFill() >= aging.threshold());
     if (earlier.isEmpty() || earlier.getLast().state() instanceof Directive.Failed) {
-      return forestFills || diskFills;
+      return diskFills;
     }
     Directive last = earlier.getLast();
     long kept = last.state() instanceof Directive.Done done ? done.kept() : 0;
     boolean hasGrown =
         status.linksSaved() - LongStream.of(last.positions()).sum() > MIN_GROWTH * kept;
-    return (hasGrown || fellShort(aging, last)) && (forestFills || (diskFills && last.isSettled()));
+    return (hasGrown || fellShort(aging, last)) && diskFills && last.isSettled();
   }
 
   /** Such a cut may free too little for the growth that would otherwise have to come first. */

@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A union-find over labels, in a fixed 31 bytes a block. Blocks are numbered as they are added.
@@ -28,7 +30,7 @@ import java.lang.foreign.MemorySegment;
  * <i>first</i> block to its root, for members; the rest of that list is in the journal, in the
  * record of the <i>join</i> by which a block stopped being a root.
  */
-final class Blocks implements AutoCloseable {
+final class Blocks implements BlockTree, AutoCloseable {
   static final int NONE = -1;
   static final int SIZE_BITS = 37;
   private static final int BLOCK_BYTES = 26;
@@ -162,6 +164,35 @@ final class Blocks implements AutoCloseable {
     }
   }
 
+  /**
+   * The blocks whose {@linkplain Partitioning keys} are in a range, in the order of their keys. The
+   * index is nearly in that order, so only one stretch of it is read.
+   */
+  int[] sortedByKey(long fromKey, long toKey) {
+    int shift = Long.SIZE - Partitioning.KEY_BITS;
+    long slot = home(fromKey << shift);
+    long homes = home((toKey << shift) - 1) - slot;
+    IntStream.Builder nearby = IntStream.builder();
+    for (long seen = 0; seen < slots; seen++, slot = after(slot)) {
+      int entry = index.getAtIndex(JAVA_INT_UNALIGNED, slot);
+      if (entry != 0) {
+        nearby.add((entry & blockMask) - 1);
+      } else if (seen >= homes) {
+        break;
+      }
+    }
+    int[] candidates = nearby.build().toArray();
+    long[] keyed = new long[candidates.length];
+    int kept = 0;
+    for (int block : candidates) {
+      long key = Partitioning.key(low(block));
+      keyed[kept] = ((key << shift) ^ Long.MIN_VALUE) | block;
+      kept += key >= fromKey && key < toKey ? 1 : 0;
+    }
+    Arrays.sort(keyed, 0, kept);
+    return Arrays.stream(keyed, 0, kept).mapToInt(both -> (int) both & NUMBER_MASK).toArray();
+  }
+
   /** Starts to fetch a block that is about to be needed. */
   void warm(int block) {
     warmed += word(block);
@@ -206,7 +237,8 @@ final class Blocks implements AutoCloseable {
     }
   }
 
-  boolean isRoot(int block) {
+  @Override
+  public boolean isRoot(int block) {
     return word(block) < 0;
   }
 
@@ -226,12 +258,13 @@ final class Blocks implements AutoCloseable {
     return (int) word(root) & NUMBER_MASK;
   }
 
-  /** The join by which a block stopped being a root; for a root, later than any. */
-  int joinNumber(int block) {
+  @Override
+  public int joinNumber(int block) {
     return isRoot(block) ? Integer.MAX_VALUE : (int) (word(block) >>> NUMBER_BITS) & NUMBER_MASK;
   }
 
-  int neighbour(int block) {
+  @Override
+  public int neighbour(int block) {
     int high = (int) (word(block) >>> (2 * NUMBER_BITS)) & (NUMBER_MASK >>> Character.SIZE);
     return high << Character.SIZE
         | blocks.get(JAVA_CHAR_UNALIGNED, (long) block * BLOCK_BYTES + 24);

@@ -7,9 +7,12 @@ import java.util.stream.IntStream;
  * Some of one stage's sets, in columns. Each is a group unless a later stage has joined it to more.
  *
  * @param labels two longs each
- * @param reached the first block that was not looked at
+ * @param reached the first block that was not looked at, or {@link #END}
  */
 public record Candidates(int[] roots, long[] labels, long[] sizes, int reached) {
+  /** The stage has no further sets. */
+  public static final int END = Integer.MAX_VALUE;
+
   public int count() {
     return roots.length;
   }
@@ -27,5 +30,38 @@ public record Candidates(int[] roots, long[] labels, long[] sizes, int reached) 
             .toArray(),
         Arrays.stream(kept).mapToLong(i -> sizes[i]).toArray(),
         reached);
+  }
+
+  /** Collects up to a given number of sets. */
+  static final class Builder {
+    private final int[] roots;
+    private final long[] labels;
+    private final long[] sizes;
+    private int count;
+
+    Builder(int limit) {
+      this.roots = new int[limit];
+      this.labels = new long[2 * limit];
+      this.sizes = new long[limit];
+    }
+
+    boolean isFull() {
+      return count == roots.length;
+    }
+
+    void add(int root, long high, long low, long size) {
+      roots[count] = root;
+      labels[2 * count] = high;
+      labels[2 * count + 1] = low;
+      sizes[count++] = size;
+    }
+
+    Candidates build(int reached) {
+      return new Candidates(
+          Arrays.copyOf(roots, count),
+          Arrays.copyOf(labels, 2 * count),
+          Arrays.copyOf(sizes, count),
+          reached);
+    }
   }
 }

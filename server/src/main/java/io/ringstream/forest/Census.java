@@ -1,24 +1,25 @@
 package io.ringstream.forest;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * A count of the groups by size, taken as it rides the ring. A stage adds the sets that it made and
- * takes away those that it joined, so the sum over all stages has each group exactly once.
+ * A count of the groups by size at one watermark, and the point to which a listing looks back.
  *
  * @param groups by {@link #bucket}
- * @param moments for each stage so far, where it stood as the census passed
+ * @param builder the stage that was the builder; all before it were sealed
+ * @param moment where the builder stood
  */
-public record Census(long[] groups, List<Moment> moments) {
+public record Census(long[] groups, int builder, Moment moment) {
   static final int BUCKETS = Blocks.SIZE_BITS;
 
   /** A point in a stage's life, to which {@link Sets} can look back. */
   public record Moment(int blocks, long changes) {}
 
-  public static Census blank() {
-    return new Census(new long[BUCKETS], List.of());
+  /** {@code totals} must cover all stages, the builder included. */
+  public static Census of(ForestTotals totals, Moment moment) {
+    long[] groups = new long[BUCKETS];
+    Arrays.setAll(groups, bucket -> ForestTotals.countIn(totals.groups(), bucket));
+    return new Census(groups, totals.stages() - 1, moment);
   }
 
   /** Sizes that have the same highest bit share a bucket. */
@@ -32,11 +33,5 @@ public record Census(long[] groups, List<Moment> moments) {
 
   public static long maxSize(int bucket) {
     return minSize(bucket + 1) - 1;
-  }
-
-  Census plus(long[] differences, Moment moment) {
-    long[] sums = new long[BUCKETS];
-    Arrays.setAll(sums, bucket -> groups[bucket] + differences[bucket]);
-    return new Census(sums, Stream.concat(moments.stream(), Stream.of(moment)).toList());
   }
 }

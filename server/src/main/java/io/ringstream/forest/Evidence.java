@@ -10,11 +10,14 @@ import java.util.List;
  * result at any time after the watermark that is asked about, and need not ride the ring.
  */
 public final class Evidence {
+  /** As one end of a path: the root of the set that has the other end. */
+  public static final int ROOT = -1;
+
   private static final int MAX_PENDING = 256;
 
   private final int stage;
-  private final Blocks blocks;
-  private final History history;
+  private final BlockTree blocks;
+  private final JournalIndex history;
 
   /** A tree link on a path, which crosses it from source to destination if {@code forward}. */
   public record Hop(long address, boolean forward) {}
@@ -22,36 +25,33 @@ public final class Evidence {
   /** A tree link from the block {@code near} to {@code far}, on the way to {@code goal}. */
   private record Crossing(Hop hop, int near, int far, int goal) {}
 
-  Evidence(int stage, Blocks blocks, History history) {
+  Evidence(int stage, BlockTree blocks, JournalIndex history) {
     this.stage = stage;
     this.blocks = blocks;
     this.history = history;
   }
 
-  /** Breaks up this stage's portions, in order, as far as the first {@code limit} members reach. */
-  public List<Portion> unfold(List<Portion> portions, int limit, boolean withSeams) {
+  /**
+   * Breaks a run of this stage into its blocks, as far as the first {@code limit} members reach.
+   */
+  public List<Portion> unfold(Portion.Run run, long limit, boolean withSeams) {
     var unfolded = new ArrayList<Portion>();
+    int block = run.block();
     long members = 0;
-    for (Portion portion : portions) {
-      Portion rest = portion instanceof Portion.Inherited set ? claim(set) : portion;
-      while (members < limit && rest instanceof Portion.Run run && run.stage() == stage) {
-        Portion head = portionOf(run.block());
-        unfolded.add(head);
-        members += head.size();
-        rest = null;
-        if (run.size() > head.size()) {
-          Records.Join seam = history.join(blocks.joinNumber(run.block()));
-          rest = new Portion.Run(stage, seam.next(), run.size() - head.size());
-          if (withSeams) {
-            unfolded.add(new Portion.Seam(seam.address()));
-          }
-        }
+    while (members < limit) {
+      Portion head = portionOf(block);
+      unfolded.add(head);
+      members += head.size();
+      if (members == run.size()) {
+        return unfolded;
       }
-      if (rest != null) {
-        unfolded.add(rest);
-        members += rest.size();
+      Records.Join seam = history.join(blocks.joinNumber(block));
+      block = seam.next();
+      if (withSeams) {
+        unfolded.add(new Portion.Seam(seam.address()));
       }
     }
+    unfolded.add(new Portion.Run(stage, block, run.size() - members));
     return unfolded;
   }
 
@@ -60,6 +60,10 @@ public final class Evidence {
    * first put them in one set is on that way, and splits it into two shorter ones.
    */
   public List<Hop> path(int from, int to, int limit) {
+    if (from == ROOT || to == ROOT) {
+      int root = rootBefore(Integer.MAX_VALUE, Math.max(from, to));
+      return path(from == ROOT ? root : from, to == ROOT ? root : to, limit);
+    }
     var hops = new ArrayList<Hop>();
     Deque<Crossing> pending = new ArrayDeque<>();
     int at = from;
@@ -82,7 +86,7 @@ public final class Evidence {
 
   /**
    * For a chain that grew at one end, where each split takes off only one link. This goes along the
-   * whole chain, but in memory, and its blocks mostly lie side by side.
+   * whole chain, whose blocks mostly lie side by side.
    */
   private List<Hop> pathByNeighbours(int from, int to, int limit) {
     int fromDepth = depth(from);
@@ -108,17 +112,11 @@ public final class Evidence {
     return List.of(hops);
   }
 
-  /** The last stage that knows a label made its set, and is sealed. */
-  private Portion claim(Portion.Inherited set) {
-    int root = blocks.find(set.label().high(), set.label().low());
-    return root == Blocks.NONE ? set : new Portion.Run(stage, blocks.first(root), set.size());
-  }
-
   private Portion portionOf(int block) {
     long origin = history.origin(block);
     return origin >= 0
         ? new Portion.Entity(origin)
-        : new Portion.Inherited(new Label(blocks.high(block), blocks.low(block)), -origin);
+        : new Portion.Inherited(history.label(block), -origin, stage);
   }
 
   /** The join that first put two blocks in one set. */

@@ -2,22 +2,21 @@ package io.ringstream.forest;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.ToIntFunction;
+import java.util.List;
 
 /**
  * All that a stage has done, in its journal: enough to do it again, and to look up any block or
  * join by its number. What only members and paths need stays here on disk, out of the stage's
  * memory.
  */
-final class History {
+final class History extends JournalIndex {
   private static final int LANDMARK_EVERY_BYTES = 2000;
 
   private final Journal journal;
   private final Records unframed = new Records();
-  private final Records lastRead = new Records();
+  private final Records replayed = new Records();
   private final byte[] scratch = new byte[Journal.MAX_CONTENTS_BYTES];
 
-  // A landmark is where a frame begins, and how many blocks and joins come before it.
   private long[] landmarkOffsets = new long[16];
   private int[] landmarkBlocks = new int[16];
   private int[] landmarkJoins = new int[16];
@@ -56,38 +55,32 @@ final class History {
   /** The records of the journal's next frame, which last until the next call. */
   Records replay(ByteBuffer contents) {
     count(contents);
-    return lastRead.read(contents);
+    return replayed.read(contents);
   }
 
-  long origin(int block) {
-    return lastRead.origin(seek(landmarkBlocks, block, Records::blocksIn));
+  long offset(int landmark) {
+    return landmarkOffsets[landmark];
   }
 
-  Records.Join join(int number) {
-    return lastRead.join(seek(landmarkJoins, number, Records::joinsIn));
+  @Override
+  int landmarks() {
+    return landmarks;
   }
 
-  /** Reads the frame that has that record, and returns its place there. */
-  private int seek(int[] countsBefore, int number, ToIntFunction<ByteBuffer> countIn) {
-    int landmark = 0;
-    for (int high = landmarks - 1; landmark < high; ) {
-      int middle = (landmark + high + 1) >>> 1;
-      if (countsBefore[middle] <= number) {
-        landmark = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    int skip = number - countsBefore[landmark];
+  @Override
+  int blocksBefore(int landmark) {
+    return landmarkBlocks[landmark];
+  }
+
+  @Override
+  int joinsBefore(int landmark) {
+    return landmarkJoins[landmark];
+  }
+
+  @Override
+  List<ByteBuffer> framesAt(int landmark) {
     long to = landmark + 1 < landmarks ? landmarkOffsets[landmark + 1] : framedBytes;
-    for (ByteBuffer contents : journal.contents(landmarkOffsets[landmark], to)) {
-      if (skip < countIn.applyAsInt(contents)) {
-        lastRead.read(contents);
-        return skip;
-      }
-      skip -= countIn.applyAsInt(contents);
-    }
-    throw new IllegalArgumentException("the journal has no record " + number);
+    return journal.contents(landmarkOffsets[landmark], to);
   }
 
   private void count(ByteBuffer contents) {

@@ -162,6 +162,15 @@ public final class Journal implements AutoCloseable {
     end = new Extent(end.bytes() + unwritten.position() - start, checksum);
   }
 
+  /** Like {@link #read} up to the end, but throws {@link DamagedJournal} if it cannot go on. */
+  Frames readSound(Extent from, int maxBytes) {
+    Frames frames = read(from, end.bytes(), maxBytes);
+    if (frames.bytes().length == 0 && !from.equals(end)) {
+      throw new DamagedJournal(file, from.bytes());
+    }
+    return frames;
+  }
+
   /** The contents of the frames between two places where frames begin. */
   List<ByteBuffer> contents(long from, long to) {
     flush();
@@ -172,12 +181,12 @@ public final class Journal implements AutoCloseable {
     if (frames.end().bytes() != to) {
       throw new DamagedJournal(file, frames.end().bytes());
     }
-    return contents(frames);
+    return contents(frames.bytes());
   }
 
-  static List<ByteBuffer> contents(Frames frames) {
+  static List<ByteBuffer> contents(byte[] frames) {
     var all = new ArrayList<ByteBuffer>();
-    var in = ByteBuffer.wrap(frames.bytes());
+    var in = ByteBuffer.wrap(frames);
     for (int at = 0; at < in.limit(); at += in.getChar(at) + FRAME_OVERHEAD) {
       all.add(in.slice(at + Character.BYTES, in.getChar(at)));
     }

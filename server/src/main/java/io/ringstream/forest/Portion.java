@@ -28,8 +28,8 @@ public sealed interface Portion {
     }
   }
 
-  /** A whole set, made by an earlier stage. */
-  record Inherited(Label label, long size) implements Portion {}
+  /** A whole set, made by the newest stage before {@code before} that has its label. */
+  record Inherited(Label label, long size, int before) implements Portion {}
 
   /**
    * The {@code size} members in a stage's list from {@code block} on. Later joins never split it.

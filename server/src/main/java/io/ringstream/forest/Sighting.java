@@ -1,25 +1,26 @@
 package io.ringstream.forest;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 /**
  * An entity that a question asks about, as far as the stages so far know it.
  *
- * @param size 0 if none knows it
- * @param steps if it is traced, where each stage that knows it has it
+ * @param label the label of its set
+ * @param size the size of its set, or 0 if no stage knows the entity
+ * @param stage the newest stage that has the set
+ * @param block the block by which the entity entered that stage; {@link #NONE} if the directory
+ *     answered, which knows only the set
+ * @param first the block at which the list of the set begins, as the set is at this watermark
  */
-public record Sighting(Label label, long size, @Nullable List<Step> steps) {
-
-  /** {@code first} is where the list of the set begins, as the set is at this watermark. */
-  public record Step(int stage, int block, int root, int first) {}
+public record Sighting(Label label, long size, int stage, int block, int first) {
+  public static final int NONE = -1;
 
   public static Sighting of(Label entity) {
-    return new Sighting(entity, 0, null);
+    return new Sighting(entity, 0, NONE, NONE, NONE);
   }
 
-  public static Sighting traced(Label entity) {
-    return new Sighting(entity, 0, List.of());
+  /** For a label whose newest entry in the directory is that of a root. */
+  public static Sighting ofRoot(Label root, Entries entries, int entry) {
+    return new Sighting(
+        root, entries.size(entry), entries.stage(entry), NONE, entries.first(entry));
   }
 
   public boolean isKnown() {

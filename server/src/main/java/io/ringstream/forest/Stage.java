@@ -1,15 +1,24 @@
 package io.ringstream.forest;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /**
  * One stage of the ring. As the builder it joins the links that reach it. Once it is full it is
- * sealed, never changes again, and only relabels what passes through to the next.
+ * sealed, never changes again, and only relabels what passes through to the next. Then it is
+ * {@linkplain #export exported} to disk, and leaves the ring.
  */
 public final class Stage implements AutoCloseable {
   private static final int MAX_CHANGES = 1 << 19;
+
+  /**
+   * A stage also seals when this many links a block have reached it. Links between its entities are
+   * then dropped by the shards, in parallel, and no longer pass through the head.
+   */
+  private static final int MAX_LINKS_PER_BLOCK = 2;
 
   private final int index;
   private final Blocks blocks;
@@ -21,6 +30,7 @@ public final class Stage implements AutoCloseable {
   private final long[] groups = new long[Census.BUCKETS];
 
   private boolean sealed;
+  private long linksTaken;
   private long entities;
   private int joins;
   private long largest;
@@ -47,7 +57,7 @@ public final class Stage implements AutoCloseable {
   /** Does again what the next frames of the journal record. False if the stage is too small. */
   public boolean replay(Journal.Frames frames) {
     int first = blocks.count();
-    for (ByteBuffer contents : Journal.contents(frames)) {
+    for (ByteBuffer contents : Journal.contents(frames.bytes())) {
       if (blocks.count() + Records.blocksIn(contents) > blocks.capacity()) {
         return false;
       }
@@ -60,6 +70,7 @@ public final class Stage implements AutoCloseable {
   /** For a stage that was loaded or set back: whether there is one after it. */
   public void setSealed(boolean hasSuccessor) {
     sealed = hasSuccessor;
+    linksTaken = 0;
   }
 
   public boolean isSealed() {
@@ -72,8 +83,10 @@ public final class Stage implements AutoCloseable {
     int firstNew = blocks.count();
     int taken = 0;
     while (!sealed && taken < bundle.linkCount) {
-      if (take(bundle, taken, found)) {
+      if (linksTaken < (long) MAX_LINKS_PER_BLOCK * blocks.capacity()
+          && take(bundle, taken, found)) {
         taken++;
+        linksTaken++;
       } else {
         sealed = true;
       }
@@ -87,34 +100,49 @@ public final class Stage implements AutoCloseable {
     }
   }
 
+  /** A sighting that the directory resolved through a later stage passes unchanged. */
   public Sighting pass(Sighting sighting) {
     int block = blocks.find(sighting.label().high(), sighting.label().low());
-    if (block == Blocks.NONE) {
+    if (block == Blocks.NONE || sighting.stage() >= index) {
       return sighting;
     }
     int root = blocks.root(block);
-    List<Sighting.Step> steps = sighting.steps();
-    if (steps != null) {
-      steps =
-          Stream.concat(
-                  steps.stream(),
-                  Stream.of(new Sighting.Step(index, block, root, blocks.first(root))))
-              .toList();
-    }
-    return new Sighting(new Label(blocks.high(root), blocks.low(root)), blocks.size(root), steps);
+    var label = new Label(blocks.high(root), blocks.low(root));
+    return new Sighting(label, blocks.size(root), index, block, blocks.first(root));
   }
 
-  public Census pass(Census census) {
+  /** Returns where the stage stands, and from now on keeps what it needs to look back to here. */
+  public Census.Moment mark() {
     if (!sealed) {
       changes.watch(blocks.count());
     }
-    return census.plus(groups, new Census.Moment(blocks.count(), changes.written()));
+    return new Census.Moment(blocks.count(), changes.written());
+  }
+
+  /** Returns the encoded {@link Entries} that this stage has for those labels. */
+  public byte[] lookUp(long[] labels) {
+    int[] found = blocks.findAll(labels, labels.length / 2);
+    var out = ByteBuffer.allocate(found.length * (Integer.BYTES + Entries.ENTRY_BYTES));
+    for (int label = 0; label < found.length; label++) {
+      if (found[label] != Blocks.NONE) {
+        Entries.write(out.putInt(label), index, blocks, found[label]);
+      }
+    }
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  /** The stage must be sealed, and must stay open while the export is used. */
+  public StageExport export(long generation, Partitioning partitioning, Path folder) {
+    history.closeFrame();
+    return new StageExport(generation, index, blocks, journal, history, partitioning, folder);
   }
 
   /** Where the stage stands. Its journal can later be cut back to exactly this point. */
   public Tally tally() {
     history.closeFrame();
-    return new Tally(journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest);
+    List<Long> buckets = LongStream.of(groups).limit(Census.bucket(largest) + 1).boxed().toList();
+    return new Tally(
+        journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest, buckets);
   }
 
   public Evidence evidence() {
@@ -192,7 +220,7 @@ public final class Stage implements AutoCloseable {
   }
 
   private void joinSets(int src, int srcRoot, int dst, int dstRoot) {
-    long size = retire(srcRoot) + retire(dstRoot);
+    long size = uncount(srcRoot) + uncount(dstRoot);
     groups[Census.bucket(size)]++;
     largest = Math.max(largest, size);
     if (blocks.smaller(srcRoot, dstRoot) == srcRoot) {
@@ -202,8 +230,8 @@ public final class Stage implements AutoCloseable {
     }
   }
 
-  /** Takes a set that is about to be joined off the books, and returns its size. */
-  private long retire(int root) {
+  /** Takes a set that is about to be joined out of the counts, and returns its size. */
+  private long uncount(int root) {
     long size = blocks.size(root);
     groups[Census.bucket(size)]--;
     changes.beforeJoin(root, size);
@@ -238,7 +266,8 @@ public final class Stage implements AutoCloseable {
         slots[slot] = label + 1;
         bundle.labels[2 * label] = blocks.high(root);
         bundle.labels[2 * label + 1] = blocks.low(root);
-        bundle.sizes[label] = blocks.size(root);
+        // The directory may already have given the size that a later stage made.
+        bundle.sizes[label] = Math.max(bundle.sizes[label], blocks.size(root));
       }
     }
     return sameAs;

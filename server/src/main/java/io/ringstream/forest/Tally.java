@@ -1,5 +1,25 @@
 package io.ringstream.forest;
 
-/** What a stage holds, and what it adds to the totals of the graph. */
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+
+/**
+ * What a stage holds, and what it adds to the totals of the graph.
+ *
+ * @param groups what it adds to the number of groups in each bucket of a {@link Census}: it adds
+ *     the sets that it made and takes away those that it joined
+ */
 public record Tally(
-    Extent extent, long blocks, long capacity, long entities, long joins, long largest) {}
+    Extent extent,
+    long blocks,
+    long capacity,
+    long entities,
+    long joins,
+    long largest,
+    List<Long> groups) {
+  public Tally {
+    // Version 0.1 stored no counts of groups. Its forest is rebuilt before anything reads them.
+    groups = requireNonNullElse(groups, List.of());
+  }
+}

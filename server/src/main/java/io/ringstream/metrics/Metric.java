@@ -14,10 +14,12 @@ public enum Metric {
   PEER_RECEIVED_BYTES_TOTAL("Bodies of the replies to those requests.", "kind", "peer"),
   PEER_DETOURS_TOTAL(
       "Requests that this node has sent through a third, to get round a broken link."),
-  LINKS_ENTERED_TOTAL("Links that this node's heads have put into a ring, after thinning."),
+  LINKS_ENTERED_TOTAL(
+      "Links that this node's heads have put into a ring: those that the directory did not drop."),
   INDEX_LAG_LINKS("Links in this node's replicas that are not indexed, which questions must scan."),
   IN_TOUCH("1 if this node hears from control. If not, it leaves out all metrics below."),
-  DISK_FILL_RATIO("The share of this node's disk, or of its disk-limit, that is used."),
+  DISK_FILL_RATIO(
+      "The share of this node's disk, or of its disk-limit, that is used or kept for a cut."),
   DISK_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),
   PROBE_DELAY_SECONDS(
       "How long this node waits for a sync, for a round trip, and each second for the CPU.",
@@ -35,9 +37,11 @@ public enum Metric {
   CLUSTER_SHARDS_LEADERLESS("Shards that take no links, for want of a leader."),
   RING_STATE("1 for the state that the answering ring is in.", "state"),
   RING_LAG_LINKS("Links that are saved and that the ring has yet to take in."),
-  RING_STAGES("The stages that are open in the answering ring."),
-  RING_FILL_RATIO("The share of the forest's room that is used."),
-  RING_UNTIL_FULL_SECONDS("When that will be 1, at the pace of the last hour."),
+  RING_STAGES("The stages that the answering ring has in memory."),
+  FOREST_RETIRED_STAGES("The stages of the answering forest that are on disk."),
+  FOREST_ENTITIES("The entities of the answering forest, in memory and on disk.", "place"),
+  FOREST_DISK_BYTES("The size of the answering forest on disk, all replicas together."),
+  FOREST_REPLICAS_MISSING("Replicas of the directory's partitions that are away or incomplete."),
   CUTS(
       "The cuts ever ordered (of many thousands, the newest), by the state that they are in.",
       "state"),

@@ -12,7 +12,6 @@ public final class Scrape {
 
   private final Counters counters;
   private final Trend disk = new Trend();
-  private final Trend forest = new Trend();
 
   public Scrape(Counters counters) {
     this.counters = counters;
@@ -26,7 +25,7 @@ public final class Scrape {
     if (status.controlLeader() != null) {
       putOwn(page, status, nowSeconds);
       putCluster(page, status);
-      putRing(page, status, nowSeconds);
+      putRing(page, status);
       cuts.ifPresent(all -> putCuts(page, all));
     }
     return page.text();
@@ -66,7 +65,7 @@ public final class Scrape {
         status.shards().stream().filter(shard -> shard.leader() == null).count());
   }
 
-  private void putRing(Exposition page, Status status, long nowSeconds) {
+  private void putRing(Exposition page, Status status) {
     Status.Generation ring =
         status.generations().stream().filter(Status.Generation::serving).findFirst().orElseThrow();
     for (Status.RingState state : Status.RingState.values()) {
@@ -74,8 +73,12 @@ public final class Scrape {
     }
     page.put(Metric.RING_LAG_LINKS, status.lagLinks());
     page.put(Metric.RING_STAGES, ring.stages().size());
-    page.putReal(Metric.RING_FILL_RATIO, ring.fill());
-    page.putReal(Metric.RING_UNTIL_FULL_SECONDS, forest.secondsUntilFull(nowSeconds, ring.fill()));
+    Status.Directory directory = ring.directory();
+    page.put(Metric.FOREST_RETIRED_STAGES, directory.retiredStages());
+    page.put(Metric.FOREST_ENTITIES, directory.entitiesInMemory(), "memory");
+    page.put(Metric.FOREST_ENTITIES, directory.entitiesOnDisk(), "disk");
+    page.put(Metric.FOREST_DISK_BYTES, directory.bytes());
+    page.put(Metric.FOREST_REPLICAS_MISSING, directory.replicasMissing());
   }
 
   private static void putCuts(Exposition page, List<Order> cuts) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
  * @param ring this node's stages, and the head if it has it
  * @param feed reading fresh links for the ring, and links for answers
  * @param scan reading history, for rebuilds and dry runs
+ * @param directory fetching, merging and scrubbing the files of the forest
  * @param upkeep whatever waits for the disk
  * @param query questions about the stored links
  * @param index building the index of the links
@@ -19,6 +20,7 @@ public record Loops(
     Loop ring,
     Loop feed,
     Loop scan,
+    Loop directory,
     Loop upkeep,
     Loop query,
     Loop index,
@@ -34,6 +36,7 @@ public record Loops(
         newLoop.apply("ring"),
         newLoop.apply("feed"),
         newLoop.apply(SCAN),
+        newLoop.apply("directory"),
         newLoop.apply("upkeep"),
         newLoop.apply(QUERY),
         newLoop.apply(INDEX),

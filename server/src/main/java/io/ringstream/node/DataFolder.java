@@ -1,9 +1,12 @@
 package io.ringstream.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.ringstream.config.MemoryBudget;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
 import io.ringstream.control.Vitals;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.disk.DamagedFile;
 import io.ringstream.disk.Durably;
 import io.ringstream.disk.NewerFormat;
@@ -18,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -26,6 +30,10 @@ final class DataFolder {
 
   private static final long MEASURE_EVERY_MILLIS = 500;
   private static final long MIN_RESERVE_BYTES = 128 * MemoryBudget.MIB;
+
+  /** A stage's journal and export take three times its memory, and a node hosts up to four. */
+  private static final int MARGIN_STAGES = 3 * MemoryBudget.STAGES_PER_NODE;
+
   private static final Vitals.Disk UNMEASURED = new Vitals.Disk(0, false);
 
   private final NodeConfig config;
@@ -105,7 +113,8 @@ final class DataFolder {
   }
 
   /**
-   * The reserve is what a cut needs: the journals of a second generation, and a segment or two.
+   * A cut needs room for a second forest, which counts as used. A disk is full a margin before that
+   * room is all that is left: the margin is for stages that are retiring, and a segment or two.
    * Unlike a FileStore, a File needs no table of mounts, which a chroot lacks.
    */
   static Vitals.Disk measure(File folder, NodeConfig config) {
@@ -122,8 +131,20 @@ final class DataFolder {
       total = config.diskLimitBytes();
       free = Math.min(free, total - usedBytes(folder));
     }
-    long reserve = Math.min(total / 4, MIN_RESERVE_BYTES + 3 * config.budget().forestBytes());
-    return new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < reserve);
+    free -= cutReserve(new ForestFolders(config.data()).forest().toFile());
+    long margin =
+        Math.min(total / 4, MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
+    return new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < margin);
+  }
+
+  /** As much again as the largest generation, with room to merge, less what a cut has written. */
+  private static long cutReserve(File forest) {
+    LongSummaryStatistics generations =
+        Stream.of(requireNonNullElse(forest.listFiles(), new File[0]))
+            .mapToLong(DataFolder::usedBytes)
+            .summaryStatistics();
+    long largest = Math.max(0, generations.getMax());
+    return Math.max(0, largest * 5 / 4 - (generations.getSum() - largest));
   }
 
   /** A File gives 0 if it fails, and a disk that passed for full could set off aging. */

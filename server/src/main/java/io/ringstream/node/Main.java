@@ -3,9 +3,11 @@ package io.ringstream.node;
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
 import io.ringstream.config.ConfigFile;
+import io.ringstream.config.MemoryBudget;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.config.StartFailure;
 import io.ringstream.consensus.RatisLogs;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.forest.Stage;
 import io.ringstream.gateway.Gateway;
 import io.ringstream.net.Endpoint;
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /** The node's process. Its one argument is the configuration file. */
 public final class Main {
+  /** What one request of a head may take of a shard's heap: about five megabytes. */
+  private static final int FEED_LABELS = 1 << 16;
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -65,7 +70,7 @@ public final class Main {
             new HttpWebhookSender(),
             machine(folder),
             peers.counters(),
-            Stage.capacityOf(config.budget().stageBytes()));
+            forestLimits(config.budget()));
     Gateway.start(config, tls, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
@@ -91,5 +96,13 @@ public final class Main {
                   System.getProperty("java.io.tmpdir"),
                   String.valueOf(failure.getMessage()).lines().findFirst().orElse("")));
     }
+  }
+
+  private static ForestLimits forestLimits(MemoryBudget budget) {
+    return new ForestLimits(
+        Stage.capacityOf(budget.stageBytes()),
+        budget.filterCacheBytes(),
+        budget.labelCacheBytes(),
+        FEED_LABELS);
   }
 }

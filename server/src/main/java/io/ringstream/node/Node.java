@@ -13,9 +13,11 @@ import io.ringstream.control.ControlSeat;
 import io.ringstream.control.HistoryFollower;
 import io.ringstream.control.MemberDesk;
 import io.ringstream.control.Vitals;
+import io.ringstream.control.WatchMessages.Watches;
 import io.ringstream.control.WatchService;
 import io.ringstream.cut.OrderDesk;
 import io.ringstream.cut.PolicyRunner;
+import io.ringstream.directory.DirectoryServer;
 import io.ringstream.forest.Label;
 import io.ringstream.metrics.Metric;
 import io.ringstream.net.Endpoint;
@@ -50,6 +52,7 @@ public final class Node implements Cluster {
   private final ControlClient control;
   private final ControlSeat seat;
   private final Shards shards;
+  private final DirectoryServer directory;
   private final Ring ring;
   private final Dispatch dispatch;
   private final Inquiry inquiry;
@@ -82,17 +85,28 @@ public final class Node implements Cluster {
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(new RingGroupLookup(main, briefing), world.webhooks(), random));
     this.shards =
-        new Shards(config, incarnation, world.peers(), loops, world.logs(), briefing, control);
+        new Shards(
+            config,
+            incarnation,
+            world.peers(),
+            loops,
+            world.logs(),
+            briefing,
+            control,
+            world.forest());
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
+    this.directory =
+        new DirectoryServer(config, world.peers(), loops, briefing, world.forest(), world.disk());
     this.ring =
         new Ring(
             config,
             incarnation,
-            world.stageCapacity(),
+            world.forest().stageCapacity(),
             world.peers(),
             loops,
             briefing,
             control,
+            directory,
             world.counters());
     this.dispatch = new Dispatch(main, briefing, new SplittableRandom(random.nextLong()));
     this.inquiry = new Inquiry(main, briefing);
@@ -233,17 +247,21 @@ public final class Node implements Cluster {
 
   private Vitals vitals() {
     Plan plan = briefing.latest();
-    int purgedThrough = plan != null && ring.isArrangedFor(plan) ? shards.purgedThrough(plan) : 0;
+    int purgedThrough =
+        plan != null && ring.hasOnlyGenerationsOf(plan) && directory.hasOnlyGenerationsOf(plan)
+            ? shards.purgedThrough(plan)
+            : 0;
     List<Vitals.Copy> copies =
         Stream.concat(seat.vitals().stream(), shards.vitals().stream()).toList();
     return new Vitals(
         incarnation,
         plan == null ? 0 : plan.version(),
         world.disk().get(),
-        world.stageCapacity(),
+        world.forest().stageCapacity(),
         purgedThrough,
         copies,
         ring.vitals(),
+        directory.report(),
         probes.delays());
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.Vitals;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Loops;
 import io.ringstream.net.Peers;
@@ -26,4 +27,4 @@ public record Surroundings(
     WebhookSender webhooks,
     Probes.Machine machine,
     Counters counters,
-    int stageCapacity) {}
+    ForestLimits forest) {}

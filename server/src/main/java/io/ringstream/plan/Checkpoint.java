@@ -1,39 +1,86 @@
 package io.ringstream.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonAlias;
 import io.ringstream.forest.Extent;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.Tally;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * A point that has been all the way round the ring, to which every stage can be set back together.
+ * A point to which every stage can be set back together. The stages hold all links before its
+ * positions, and may hold some later ones.
  *
  * @param watermark the watermark at exactly this point, or {@link #BETWEEN_WATERMARKS}
  * @param positions for each shard, how far its links have been fed
  * @param links those of them that survive the generation's cuts
  * @param counts what the generation's last order found in them
- * @param stages for each stage; all but the last are sealed
+ * @param retired the totals of the stages before the first of {@code stages}
+ * @param stages for each stage in memory; all but the last are sealed
  */
 public record Checkpoint(
     long watermark,
     long[] positions,
     long links,
     @JsonAlias("dropped") OrderCounts counts,
+    ForestTotals retired,
     List<Tally> stages) {
   public static final long BETWEEN_WATERMARKS = -1;
 
-  public static Checkpoint empty(int shards) {
-    return new Checkpoint(BETWEEN_WATERMARKS, new long[shards], 0, OrderCounts.NONE, List.of());
+  public Checkpoint {
+    retired = requireNonNullElse(retired, ForestTotals.EMPTY);
   }
 
-  public Checkpoint withStages(List<Tally> tallies) {
-    return new Checkpoint(watermark, positions, links, counts, tallies);
+  public static Checkpoint empty(int shards) {
+    return new Checkpoint(
+        BETWEEN_WATERMARKS, new long[shards], 0, OrderCounts.NONE, ForestTotals.EMPTY, List.of());
+  }
+
+  public int firstStage() {
+    return retired.stages();
+  }
+
+  /** The number of all its stages, the retired ones included. */
+  public int endStage() {
+    return firstStage() + stages.size();
+  }
+
+  public boolean isSealed(int stage) {
+    return stage + 1 < endStage();
   }
 
   public Extent extent(int stage) {
-    return stage < stages.size() ? stages.get(stage).extent() : Extent.EMPTY;
+    return stage < endStage() ? stages.get(stage - firstStage()).extent() : Extent.EMPTY;
+  }
+
+  /** The same point, with the stages before that one counted as retired. */
+  public Checkpoint startingAt(int stage) {
+    int count = Math.max(0, stage - firstStage());
+    return startingAfter(retired.plus(stages.subList(0, count)))
+        .withTallies(List.copyOf(stages.subList(count, stages.size())));
+  }
+
+  /** The same positions, before any stage in memory has been passed. */
+  public Checkpoint startingAfter(ForestTotals totals) {
+    return new Checkpoint(watermark, positions, links, counts, totals, List.of());
+  }
+
+  public Checkpoint withTallies(List<Tally> tallies) {
+    return new Checkpoint(watermark, positions, links, counts, retired, tallies);
+  }
+
+  public Checkpoint withStagesOf(Checkpoint other) {
+    return startingAfter(other.retired).withTallies(other.stages);
+  }
+
+  /** Whether it is further on than another point of its generation, and behind it in nothing. */
+  public boolean isBeyond(Checkpoint other) {
+    return fed() >= other.fed()
+        && endStage() >= other.endStage()
+        && (fed() > other.fed() || endStage() > other.endStage() || watermark > other.watermark);
   }
 
   public long fed() {
@@ -45,19 +92,7 @@ public record Checkpoint(
         .allMatch(shard -> positions[shard] >= others[shard]);
   }
 
-  public long entities() {
-    return stages.stream().mapToLong(Tally::entities).sum();
-  }
-
-  public long groups() {
-    return entities() - joins();
-  }
-
-  public long joins() {
-    return stages.stream().mapToLong(Tally::joins).sum();
-  }
-
-  public long largest() {
-    return stages.stream().mapToLong(Tally::largest).max().orElse(0);
+  public ForestTotals totals() {
+    return retired.plus(stages);
   }
 }

@@ -1,77 +1,80 @@
 package io.ringstream.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.ringstream.net.PeerFailure;
-import java.util.List;
 
 /**
- * One forest, and the ring that holds it.
+ * One forest: its newest stages in a ring, and the retired ones in a directory on disk. A
+ * generation that version 0.1 stored reads as one that has yet to be laid out, and is rebuilt.
  *
  * @param ordersThrough it is the graph after that many orders
- * @param layout grows whenever the stages have to start again from {@code base}
- * @param posts the stages so far, from the head on; within one layout they only grow in number
+ * @param layout grows whenever the ring has to start again from {@code base}
  * @param floor it answers at no watermark below this, since earlier rings may have answered there
- * @param fullAt 0, or else it stands still at {@code base} until the cluster has more room than
- *     this
  */
+@JsonIgnoreProperties({"posts", "fullAt"})
 public record Generation(
     long id,
     int ordersThrough,
     long layout,
-    List<Post> posts,
+    RingLayout ring,
+    DirectoryLayout directory,
     Checkpoint base,
-    long floor,
-    long fullAt) {
+    long floor) {
+
+  public Generation {
+    ring = requireNonNullElse(ring, RingLayout.NONE);
+    directory = requireNonNullElse(directory, DirectoryLayout.NONE);
+  }
 
   /** One that has yet to be laid out. */
   public static Generation empty(long id, int ordersThrough, int shards) {
-    return new Generation(id, ordersThrough, 0, List.of(), Checkpoint.empty(shards), 0, 0);
+    return new Generation(
+        id, ordersThrough, 0, RingLayout.NONE, DirectoryLayout.NONE, Checkpoint.empty(shards), 0);
   }
 
   public LayoutId layoutId() {
     return new LayoutId(id, layout);
   }
 
-  public boolean isFull() {
-    return fullAt > 0;
-  }
-
-  /** Whether it filled before it reached any watermark at which it may answer. */
-  public boolean isStranded() {
-    return isFull() && base.watermark() < floor;
+  public boolean isLaidOut() {
+    return !ring.stages().isEmpty();
   }
 
   /**
    * Whether a stage may keep what it did after the base, in that earlier layout. The builder may:
    * all of that is below the floor and came through the same sealed stages, so the same links will
-   * only find their work done. But a full ring answers at its base, and must stand exactly there.
+   * only find their work done.
    */
   public boolean mayBeAhead(int stage, long earlierLayout) {
-    return stage == base.stages().size() - 1 && layout == earlierLayout + 1 && !isFull();
+    return stage == base.endStage() - 1 && layout == earlierLayout + 1;
   }
 
   public int head() {
-    return posts.isEmpty() ? PeerFailure.NOBODY : posts.getFirst().host();
+    return ring.head().host();
   }
 
   public int builder() {
-    return posts.isEmpty() ? PeerFailure.NOBODY : posts.getLast().host();
+    return isLaidOut() ? ring.stages().getLast().host() : PeerFailure.NOBODY;
   }
 
-  public Generation withPosts(List<Post> all) {
-    return new Generation(id, ordersThrough, layout, List.copyOf(all), base, floor, fullAt);
+  public Generation with(RingLayout next) {
+    return new Generation(id, ordersThrough, layout, next, directory, base, floor);
+  }
+
+  public Generation with(DirectoryLayout next) {
+    return new Generation(id, ordersThrough, layout, ring, next, base, floor);
   }
 
   public Generation withFloor(long watermark) {
-    return new Generation(id, ordersThrough, layout, posts, base, watermark, fullAt);
+    return new Generation(id, ordersThrough, layout, ring, directory, base, watermark);
   }
 
-  public Generation withFullAt(long room) {
-    return new Generation(id, ordersThrough, layout, posts, base, floor, room);
-  }
-
-  /** The next layout, which starts from {@code checkpoint} and has only the stages open by then. */
+  /** The next layout. It has the stages of the checkpoint that are not yet retired. */
   public Generation restartedFrom(Checkpoint checkpoint) {
-    List<Post> open = posts.stream().limit(Math.max(1, checkpoint.stages().size())).toList();
-    return new Generation(id, ordersThrough, layout + 1, open, checkpoint, floor, fullAt);
+    Checkpoint start = checkpoint.startingAt(directory.retired());
+    RingLayout open = ring.only(start.firstStage(), Math.max(1, start.endStage()));
+    return new Generation(id, ordersThrough, layout + 1, open, directory, start, floor);
   }
 }

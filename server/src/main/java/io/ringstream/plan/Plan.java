@@ -2,6 +2,7 @@ package io.ringstream.plan;
 
 import io.ringstream.api.Order;
 import io.ringstream.config.Member;
+import io.ringstream.config.MemoryBudget;
 import io.ringstream.forest.Label;
 import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Stored;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param draining members that are to hold nothing, so that they can be removed
  * @param removed former members, whose ids are never given again, for they might come back
  * @param serving the generation that answers
- * @param building the generation that the running order needs, if there is one
+ * @param building the generation that the running order needs, or that replaces a lost forest
+ * @param lastGenerationId the highest id that a generation has had
  * @param orders by number: all after the retired ones, and the few of those that still matter
  * @param retiredOrders how many of the first orders every member has purged and has in its history
  * @param holds by id
@@ -45,6 +47,7 @@ public record Plan(
     List<Placement> shards,
     Generation serving,
     @Nullable Generation building,
+    long lastGenerationId,
     List<Directive> orders,
     int retiredOrders,
     Map<String, StandingHold> holds,
@@ -63,6 +66,8 @@ public record Plan(
    * of five can start again after a power cut, even if one of their disks is an old copy.
    */
   private static final int CONTROL_COPIES = 5;
+
+  private static final int MAX_STAGES_IN_MEMORY = 16;
 
   public Plan {
     // Plans saved by version 0.1 lack this field.
@@ -85,6 +90,7 @@ public record Plan(
         shards,
         Generation.empty(1, 0, shards.size()),
         null,
+        1,
         List.of(),
         0,
         Map.of(),
@@ -152,17 +158,24 @@ public record Plan(
         : nodes.stream().sorted(Comparator.comparing(this::isSlow)).toList();
   }
 
-  /** With two stages a node, this leaves room for a second generation and for a lost node. */
+  /**
+   * The most stages that one generation may have in memory. Both generations fit even when a node
+   * is lost. A ring gets this long only while stages seal faster than they retire.
+   */
   public int maxStages() {
-    return Math.max(1, workers().size() - 1);
+    int each = MemoryBudget.STAGES_PER_NODE / 2;
+    return Math.clamp((long) each * (workers().size() - 1), each, MAX_STAGES_IN_MEMORY);
   }
 
-  /** The nodes that have a sheet of that layout's atlas. */
-  public List<Integer> sheetHosts(LayoutId layout) {
-    return Rooms.of(this).sheets().entrySet().stream()
-        .filter(sheet -> sheet.getValue().equals(layout))
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Whether the generation being built is to replace a lost forest, and belongs to no order. */
+  public boolean isReplacingForest() {
+    return building != null && building.ordersThrough() == serving.ordersThrough();
+  }
+
+  /** Starts a new generation in place of any that is being built. No id is ever used twice. */
+  public Plan building(int ordersThrough) {
+    long id = withGenerations(serving, building).lastGenerationId + 1;
+    return withGenerations(serving, Generation.empty(id, ordersThrough, shards.size()));
   }
 
   public List<Generation> generations() {
@@ -318,6 +331,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,
@@ -341,6 +355,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,
@@ -365,6 +380,7 @@ public record Plan(
         List.copyOf(changed),
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,
@@ -385,6 +401,7 @@ public record Plan(
         shards,
         answering,
         next,
+        Math.max(lastGenerationId, next == null ? answering.id() : next.id()),
         orders,
         retiredOrders,
         holds,
@@ -416,6 +433,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         List.copyOf(all),
         retired,
         holds,
@@ -453,6 +471,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,
@@ -473,6 +492,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,
@@ -493,6 +513,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,
@@ -513,6 +534,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         all,
@@ -533,6 +555,7 @@ public record Plan(
         shards,
         serving,
         building,
+        lastGenerationId,
         orders,
         retiredOrders,
         holds,

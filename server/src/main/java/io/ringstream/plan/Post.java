@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where a stage lives.
+ * Where a stage or a head lives.
  *
  * @param incarnation the run of the host's process; once that ends, so does the stage's memory
  * @param keepers the other nodes that copy its journal

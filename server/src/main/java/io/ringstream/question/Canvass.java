@@ -1,6 +1,5 @@
 package io.ringstream.question;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Answer;
@@ -9,14 +8,11 @@ import io.ringstream.forest.Census;
 import io.ringstream.forest.Label;
 import io.ringstream.forest.Portion;
 import io.ringstream.forest.Sets;
-import io.ringstream.forest.Sighting;
-import io.ringstream.net.Futures;
+import io.ringstream.forest.StageRange;
 import io.ringstream.ring.RingMessages.FindSets;
-import io.ringstream.ring.RingMessages.FindStrangers;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -24,46 +20,48 @@ import java.util.stream.IntStream;
  * Finds the groups that a census counted. No stage knows them: each has sets, and a set is a group
  * only if no later stage has it as a block.
  *
+ * @param builder the stage that was the builder at the census, and {@code moment} where it stood
  * @param ifForgotten the failure when the builder can no longer look back as far as the census
  */
 record Canvass(
-    Witnesses witnesses, List<Census.Moment> moments, Supplier<RuntimeException> ifForgotten) {
+    Witnesses witnesses,
+    int builder,
+    Census.Moment moment,
+    Supplier<RuntimeException> ifForgotten) {
   /** Bounds the messages, and what one visit costs a stage. */
   static final int MAX_CANDIDATES = 8192;
 
   /** A group that has no name yet. */
   record Found(Label label, long size) {}
 
-  int lastStage() {
-    return moments.size() - 1;
-  }
-
-  boolean isEnd(int stage, int block) {
-    return block == moments.get(stage).blocks();
-  }
-
   /** The groups among the next sets of one stage. */
   CompletableFuture<Candidates> groups(int stage, Sets.Search search) {
-    var request = new FindSets(witnesses.vantage().layout(), stage, moments.get(stage), search);
     return witnesses
-        .visit(stage, request)
+        .stages()
+        .read(stage, at -> new FindSets(at, stage == builder ? moment : null, search))
         .thenCompose(
             found -> {
               if (found.candidates() == null) {
                 throw ifForgotten.get();
               }
-              return unjoined(found.candidates(), stage + 1);
+              return stage == builder
+                  ? completedFuture(found.candidates())
+                  : unjoined(found.candidates(), stage);
             });
   }
 
   /** A group's label is one member's fingerprint, and the first stage to know that has its name. */
   CompletableFuture<List<Answer.Listed>> name(List<Found> groups) {
-    if (groups.isEmpty()) {
-      return completedFuture(List.of());
-    }
+    long[] labels = Label.flatten(groups.stream().map(Found::label).toList());
     return witnesses
-        .traceLabels(groups.stream().map(Found::label).toList())
-        .thenCompose(traced -> names(traced.stream().map(Canvass::firstBlock).toList()))
+        .stages()
+        .lookUp(labels, StageRange.oldestBefore(builder + 1))
+        .thenCompose(
+            found ->
+                names(
+                    IntStream.range(0, groups.size())
+                        .<Portion>mapToObj(i -> new Portion.Run(found.stage(i), found.block(i), 1))
+                        .toList()))
         .thenApply(
             names ->
                 IntStream.range(0, groups.size())
@@ -74,25 +72,32 @@ record Canvass(
                     .toList());
   }
 
-  private CompletableFuture<Candidates> unjoined(Candidates candidates, int stage) {
-    if (stage > lastStage() || candidates.count() == 0) {
-      return completedFuture(candidates);
-    }
-    var request =
-        new FindStrangers(
-            witnesses.vantage().layout(), stage, moments.get(stage), candidates.labels());
-    return witnesses
-        .visit(stage, request)
-        .thenCompose(strangers -> unjoined(candidates.only(strangers.places()), stage + 1));
+  /** A set enters a later stage only to be joined to something, so then it is no group. */
+  private CompletableFuture<Candidates> unjoined(Candidates sets, int stage) {
+    StageClient stages = witnesses.stages();
+    return stages
+        .lookUp(sets.labels(), StageRange.newestIn(stage + 1, builder))
+        .thenCompose(
+            later -> {
+              Candidates left = only(sets, set -> !later.isFound(set));
+              return stages
+                  .lookUp(left.labels(), StageRange.newestIn(builder, builder + 1))
+                  .thenApply(
+                      last ->
+                          only(
+                              left,
+                              set -> !last.isFound(set) || last.block(set) >= moment.blocks()));
+            });
   }
 
-  private static Portion.Run firstBlock(Sighting traced) {
-    Sighting.Step first = requireNonNull(traced.steps()).getFirst();
-    return new Portion.Run(first.stage(), first.block(), 1);
+  private static Candidates only(Candidates sets, IntPredicate kept) {
+    return sets.only(IntStream.range(0, sets.count()).filter(kept).toArray());
   }
 
-  private CompletableFuture<List<String>> names(List<Portion.Run> blocks) {
-    return entities(blocks)
+  private CompletableFuture<List<String>> names(List<Portion> blocks) {
+    return new MemberExpansion(witnesses.stages(), blocks.size(), false)
+        .expand(blocks)
+        .thenApply(portions -> portions.stream().map(Portion.Entity.class::cast).toList())
         .thenCompose(
             entities ->
                 witnesses
@@ -102,24 +107,5 @@ record Canvass(
                             IntStream.range(0, links.size())
                                 .mapToObj(i -> entities.get(i).nameIn(links.get(i)))
                                 .toList()));
-  }
-
-  private CompletableFuture<List<Portion.Entity>> entities(List<Portion.Run> blocks) {
-    var entities = new HashMap<Portion, Portion.Entity>();
-    var visits = new ArrayList<CompletableFuture<Void>>();
-    for (int stage : blocks.stream().map(Portion.Run::stage).distinct().toList()) {
-      var here = List.<Portion>copyOf(blocks.stream().filter(run -> run.stage() == stage).toList());
-      visits.add(
-          witnesses
-              .unfold(stage, here, here.size(), false)
-              .thenAccept(
-                  unfolded -> {
-                    for (int i = 0; i < here.size(); i++) {
-                      entities.put(here.get(i), (Portion.Entity) unfolded.get(i));
-                    }
-                  }));
-    }
-    return Futures.all(visits)
-        .thenApply(_ -> blocks.stream().map(run -> requireNonNull(entities.get(run))).toList());
   }
 }

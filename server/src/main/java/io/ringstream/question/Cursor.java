@@ -11,14 +11,14 @@ import java.util.List;
  * page, and no node keeps anything for it.
  *
  * <pre>
- * edition | group (16) | size i64 | for each run: stage u16, block i32, size i64
- *                                 | for each seam: 0xffff, 0 i32, address i64
+ * edition | group (16) | size i64 | for each run: stage i32, block i32, size i64
+ *                                 | for each seam: -1 i32, 0 i32, address i64
  * </pre>
  */
 record Cursor(Edition edition, Label group, long size, List<Portion> rest) {
   private static final int HEADER_BYTES = Edition.BYTES + 24;
-  private static final int PORTION_BYTES = 14;
-  private static final char SEAM = 0xffff;
+  private static final int PORTION_BYTES = 16;
+  private static final int SEAM = -1;
 
   Cursor withRest(List<Portion> portions) {
     return new Cursor(edition, group, size, portions);
@@ -29,9 +29,8 @@ record Cursor(Edition edition, Label group, long size, List<Portion> rest) {
     edition.write(out).putLong(group.high()).putLong(group.low()).putLong(size);
     for (Portion portion : rest) {
       switch (portion) {
-        case Portion.Run run ->
-            out.putChar((char) run.stage()).putInt(run.block()).putLong(run.size());
-        case Portion.Seam seam -> out.putChar(SEAM).putInt(0).putLong(seam.address());
+        case Portion.Run run -> out.putInt(run.stage()).putInt(run.block()).putLong(run.size());
+        case Portion.Seam seam -> out.putInt(SEAM).putInt(0).putLong(seam.address());
         case Portion.Entity _, Portion.Inherited _ ->
             throw new IllegalStateException("a page was left half unfolded");
       }
@@ -47,7 +46,7 @@ record Cursor(Edition edition, Label group, long size, List<Portion> rest) {
             in.getLong(),
             new ArrayList<>());
     while (in.hasRemaining()) {
-      char stage = in.getChar();
+      int stage = in.getInt();
       int block = in.getInt();
       long number = in.getLong();
       cursor

@@ -7,7 +7,6 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.forest.Census;
 import io.ringstream.forest.Fingerprints;
-import io.ringstream.forest.Label;
 import io.ringstream.forest.Sighting;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
@@ -119,7 +118,7 @@ public final class Inquiry implements Cluster.Questions {
   public CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness) {
     return insist(
         left ->
-            ask(List.of(a, b), Sighting::traced, freshness, left)
+            ask(List.of(a, b), freshness, left)
                 .thenCompose(
                     seen -> new PathFinder(witnesses(seen), limit).find(a, b, seen.sightings())));
   }
@@ -163,9 +162,7 @@ public final class Inquiry implements Cluster.Questions {
       String entity, int limit, boolean withLinks, @Nullable String cursor, Freshness freshness) {
     return insist(
         left ->
-            (cursor == null
-                    ? ask(List.of(entity), Sighting::traced, freshness, left)
-                    : askForRing(left))
+            (cursor == null ? ask(List.of(entity), freshness, left) : askForRing(left))
                 .thenCompose(
                     seen -> {
                       var pages = new MemberPages(witnesses(seen), entity, limit, withLinks);
@@ -241,12 +238,12 @@ public final class Inquiry implements Cluster.Questions {
 
   /** For the questions that one ride round the ring answers. */
   private CompletableFuture<Sighted> sight(List<String> entities, Freshness freshness) {
-    return insist(left -> ask(entities, Sighting::of, freshness, left));
+    return insist(left -> ask(entities, freshness, left));
   }
 
   /** A later page needs only to know which ring serves now. */
   private CompletableFuture<Sighted> askForRing(long leftMillis) {
-    return ask(List.of(), Sighting::of, new Freshness(true, 0), leftMillis);
+    return ask(List.of(), new Freshness(true, 0), leftMillis);
   }
 
   private CompletableFuture<Sighted> askShape(Freshness freshness, long leftMillis) {
@@ -257,10 +254,10 @@ public final class Inquiry implements Cluster.Questions {
   }
 
   private CompletableFuture<Sighted> ask(
-      List<String> entities, Function<Label, Sighting> kind, Freshness freshness, long leftMillis) {
+      List<String> entities, Freshness freshness, long leftMillis) {
     Plan plan = briefing.plan();
     var fingerprints = new Fingerprints(plan.key());
-    List<Sighting> sightings = entities.stream().map(fingerprints::of).map(kind).toList();
+    List<Sighting> sightings = entities.stream().map(fingerprints::of).map(Sighting::of).toList();
     return endpoint.call(
         plan.serving().head(),
         new Ask(sightings, false, freshness, leftMillis - MARGIN_MILLIS),
@@ -270,7 +267,12 @@ public final class Inquiry implements Cluster.Questions {
   /** The evidence is where the plan says, so this node must know one as new as the answer's. */
   private Witnesses witnesses(Sighted seen) {
     Vantage at = seen.vantage();
-    return new Witnesses(endpoint, briefing.atLeast(at.planVersion()), briefing.ready(), at);
+    return new Witnesses(
+        endpoint,
+        briefing.atLeast(at.planVersion()),
+        briefing.ready(),
+        at,
+        new StageClient(endpoint, briefing, at.layout()));
   }
 
   /** Starts over whenever the ring changes under a question, until time is up. */

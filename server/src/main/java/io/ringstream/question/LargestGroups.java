@@ -39,13 +39,14 @@ final class LargestGroups {
     this.canvass =
         new Canvass(
             witnesses,
-            census.moments(),
+            census.builder(),
+            census.moment(),
             () -> Refusal.unavailable("The groups changed too fast to be listed. Ask again."));
     this.counted = census.groups();
     this.wanted = (int) Math.min(limit, LongStream.of(counted).sum());
     this.hasTime = hasTime;
-    this.nextStage = canvass.lastStage();
-    this.stagesLeft = census.moments().size();
+    this.nextStage = census.builder();
+    this.stagesLeft = census.builder() + 1;
   }
 
   CompletableFuture<Answer.Groups> find() {
@@ -63,7 +64,7 @@ final class LargestGroups {
   }
 
   private CompletableFuture<Done> search(int stage, int fromBlock) {
-    if (canvass.isEnd(stage, fromBlock)) {
+    if (fromBlock == Candidates.END) {
       stagesLeft--;
       return takeStage();
     }

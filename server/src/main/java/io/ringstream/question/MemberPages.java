@@ -1,6 +1,5 @@
 package io.ringstream.question;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Answer;
@@ -10,16 +9,15 @@ import io.ringstream.forest.Portion;
 import io.ringstream.forest.Sighting;
 import io.ringstream.ring.RingMessages.Vantage;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Lists a group's members. The last stage that knows the group lists its blocks; some are entities,
- * and some are sets, which earlier stages list in turn. One sweep back to the head fills a page.
+ * and some are sets, which earlier stages list in turn.
  *
  * <p>Every join put two lists end to end, so between each member and the next lies one tree link.
- * With those seams, the same sweep lists the spanning tree.
+ * With those seams, the same expansion lists the spanning tree.
  */
 final class MemberPages {
   private final Witnesses witnesses;
@@ -41,8 +39,7 @@ final class MemberPages {
           new Answer.Tree(
               at.watermark(), at.stale(), at.mutes(), null, 0, List.of(), List.of(), null));
     }
-    Sighting.Step last = requireNonNull(seen.steps()).getLast();
-    List<Portion> all = List.of(new Portion.Run(last.stage(), last.first(), seen.size()));
+    List<Portion> all = List.of(new Portion.Run(seen.stage(), seen.first(), seen.size()));
     return page(new Cursor(Edition.of(at), seen.label(), seen.size(), all));
   }
 
@@ -53,8 +50,8 @@ final class MemberPages {
   }
 
   private CompletableFuture<Answer.Tree> page(Cursor cursor) {
-    int lastStage = ((Portion.Run) cursor.rest().getLast()).stage();
-    return sweep(lastStage, cursor.rest())
+    return new MemberExpansion(witnesses.stages(), limit, withSeams)
+        .expand(cursor.rest())
         .thenCompose(
             portions -> {
               List<Portion> listed =
@@ -95,35 +92,5 @@ final class MemberPages {
         members,
         links,
         after.rest().isEmpty() ? null : seal.close(after.encode()));
-  }
-
-  private CompletableFuture<List<Portion>> sweep(int fromStage, List<Portion> portions) {
-    int stage = nextStage(fromStage, portions);
-    return stage < 0
-        ? completedFuture(portions)
-        : witnesses
-            .unfold(stage, portions, limit, withSeams)
-            .thenCompose(unfolded -> sweep(stage - 1, unfolded));
-  }
-
-  /**
-   * The last stage that may have something to add to this page; -1 once the page is all entities.
-   */
-  private int nextStage(int fromStage, List<Portion> portions) {
-    int stage = -1;
-    long members = 0;
-    for (Iterator<Portion> all = portions.iterator(); all.hasNext() && members < limit; ) {
-      Portion portion = all.next();
-      members += portion.size();
-      stage =
-          Math.max(
-              stage,
-              switch (portion) {
-                case Portion.Entity _, Portion.Seam _ -> -1;
-                case Portion.Inherited _ -> fromStage;
-                case Portion.Run run -> run.stage();
-              });
-    }
-    return stage;
   }
 }

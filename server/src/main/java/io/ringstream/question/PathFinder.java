@@ -1,15 +1,18 @@
 package io.ringstream.question;
 
 import static io.ringstream.service.Cluster.Questions.MAX_CHAIN;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.forest.Evidence;
+import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.Label;
 import io.ringstream.forest.Sighting;
 import io.ringstream.net.Futures;
 import io.ringstream.ring.RingMessages.Vantage;
+import io.ringstream.ring.RingMessages.Walk;
+import io.ringstream.ring.RingMessages.Walked;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -41,7 +44,7 @@ final class PathFinder {
     boolean connected = seen.get(0).isConnectedTo(seen.get(1));
     CompletableFuture<List<Leg>> legs =
         connected && !a.equals(b)
-            ? bridge(List.of(new Gap(a, b)), seen)
+            ? start(new Gap(a, b), seen.get(0), seen.get(1))
             : completedFuture(List.of());
     return legs.thenApply(
         all -> {
@@ -58,34 +61,49 @@ final class PathFinder {
   }
 
   /**
-   * Bridges the gaps among the first {@code limit} legs, whose ends are in {@code seen}, and goes
-   * on.
+   * If the two entered the group's newest stage by different blocks, that stage joined them. It may
+   * be the builder, of which only the sightings tell how it stood at the watermark.
    */
-  private CompletableFuture<List<Leg>> bridge(List<Leg> legs, List<Sighting> seen) {
-    var walks = new ArrayList<CompletableFuture<List<Evidence.Hop>>>();
-    for (int i = 0; i < Math.min(limit, legs.size()); i++) {
-      if (legs.get(i) instanceof Gap) {
-        int gap = walks.size();
-        walks.add(walk(seen.get(2 * gap), seen.get(2 * gap + 1), Math.min(limit - i, share(gap))));
-      }
+  private CompletableFuture<List<Leg>> start(Gap whole, Sighting a, Sighting b) {
+    int sealed = a.block() == Sighting.NONE ? a.stage() + 1 : a.stage();
+    var joins = new JoinFinder(witnesses.stages(), sealed);
+    if (a.block() == b.block()) {
+      return bridge(List.of(whole), joins);
     }
-    return Futures.all(walks)
-        .thenCompose(hops -> splice(legs, hops))
+    return walk(new JoinFinder.Join(a.stage(), a.block(), b.block()), limit)
+        .thenCompose(hops -> splice(List.of(whole), List.of(hops)))
+        .thenCompose(legs -> bridge(legs, joins));
+  }
+
+  /** Bridges the gaps among the first {@code limit} legs, round by round, until none is left. */
+  private CompletableFuture<List<Leg>> bridge(List<Leg> legs, JoinFinder joins) {
+    var fingerprints = new Fingerprints(witnesses.plan().key());
+    List<Label> ends =
+        legs.stream()
+            .limit(limit)
+            .flatMap(
+                leg -> leg instanceof Gap gap ? Stream.of(gap.from(), gap.to()) : Stream.empty())
+            .map(fingerprints::of)
+            .toList();
+    if (ends.isEmpty()) {
+      return completedFuture(legs);
+    }
+    return joins
+        .load(ends)
         .thenCompose(
-            longer -> {
-              List<String> ends =
-                  longer.stream()
-                      .limit(limit)
-                      .flatMap(
-                          leg ->
-                              leg instanceof Gap gap
-                                  ? Stream.of(gap.from(), gap.to())
-                                  : Stream.empty())
-                      .toList();
-              return ends.isEmpty()
-                  ? completedFuture(longer)
-                  : witnesses.trace(ends).thenCompose(traced -> bridge(longer, traced));
-            });
+            _ -> {
+              var walks = new ArrayList<CompletableFuture<List<Evidence.Hop>>>();
+              for (int i = 0; i < Math.min(limit, legs.size()); i++) {
+                if (legs.get(i) instanceof Gap) {
+                  int gap = walks.size();
+                  JoinFinder.Join join = joins.join(ends.get(2 * gap), ends.get(2 * gap + 1));
+                  walks.add(walk(join, Math.min(limit - i, share(gap))));
+                }
+              }
+              return Futures.all(walks);
+            })
+        .thenCompose(hops -> splice(legs, hops))
+        .thenCompose(longer -> bridge(longer, joins));
   }
 
   /**
@@ -97,15 +115,11 @@ final class PathFinder {
     return Math.ceilDiv(MAX_CHAIN, gapsBefore + 1);
   }
 
-  private CompletableFuture<List<Evidence.Hop>> walk(Sighting from, Sighting to, int maxHops) {
-    for (Sighting.Step one : requireNonNull(from.steps())) {
-      for (Sighting.Step other : requireNonNull(to.steps())) {
-        if (one.stage() == other.stage() && one.root() == other.root()) {
-          return witnesses.walk(one.stage(), one.block(), other.block(), maxHops);
-        }
-      }
-    }
-    throw new IllegalStateException("no stage has joined the two ends of a gap");
+  private CompletableFuture<List<Evidence.Hop>> walk(JoinFinder.Join join, int maxHops) {
+    return witnesses
+        .stages()
+        .read(join.stage(), stage -> new Walk(stage, join.from(), join.to(), maxHops))
+        .thenApply(Walked::hops);
   }
 
   /** Every leg is at least one link, so whatever lands beyond the limit need not be looked at. */

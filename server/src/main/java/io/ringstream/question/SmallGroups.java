@@ -28,37 +28,37 @@ final class SmallGroups {
    * Where the listing goes on.
    *
    * <pre>
-   * edition | stage i32 | block i32 | left i64 | for each stage: blocks i32, changes i64
+   * edition | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its changes i64
    * </pre>
    *
    * @param left by the census, no more groups than this are still to come
    */
   private record Place(
-      Edition edition, int stage, int block, long left, List<Census.Moment> moments) {
+      Edition edition, int stage, int block, long left, int builder, Census.Moment moment) {
     boolean isEnd() {
       return stage < 0 || left == 0;
     }
 
     Place at(int nextBlock, int listed) {
-      return nextBlock == moments.get(stage).blocks()
-          ? new Place(edition, stage - 1, 0, left - listed, moments)
-          : new Place(edition, stage, nextBlock, left - listed, moments);
+      return nextBlock == Candidates.END
+          ? new Place(edition, stage - 1, 0, left - listed, builder, moment)
+          : new Place(edition, stage, nextBlock, left - listed, builder, moment);
     }
 
     byte[] encode() {
-      var out = ByteBuffer.allocate(Edition.BYTES + 16 + 12 * moments.size());
-      edition.write(out).putInt(stage).putInt(block).putLong(left);
-      moments.forEach(moment -> out.putInt(moment.blocks()).putLong(moment.changes()));
-      return out.array();
+      var out = ByteBuffer.allocate(Edition.BYTES + 32);
+      edition.write(out).putInt(stage).putInt(block).putLong(left).putInt(builder);
+      return out.putInt(moment.blocks()).putLong(moment.changes()).array();
     }
 
     static Place decode(ByteBuffer in) {
-      var place =
-          new Place(Edition.read(in), in.getInt(), in.getInt(), in.getLong(), new ArrayList<>());
-      while (in.hasRemaining()) {
-        place.moments().add(new Census.Moment(in.getInt(), in.getLong()));
-      }
-      return place;
+      return new Place(
+          Edition.read(in),
+          in.getInt(),
+          in.getInt(),
+          in.getLong(),
+          in.getInt(),
+          new Census.Moment(in.getInt(), in.getLong()));
     }
   }
 
@@ -72,9 +72,9 @@ final class SmallGroups {
 
   CompletableFuture<Answer.Groups> first(Census census) {
     long atMost = LongStream.of(census.groups()).limit(Census.bucket(maxSize) + 1).sum();
-    List<Census.Moment> moments = census.moments();
+    Edition edition = Edition.of(witnesses.vantage());
     return fill(
-        new Place(Edition.of(witnesses.vantage()), moments.size() - 1, 0, atMost, moments), limit);
+        new Place(edition, census.builder(), 0, atMost, census.builder(), census.moment()), limit);
   }
 
   CompletableFuture<Answer.Groups> next(String text, Freshness freshness) {
@@ -85,7 +85,7 @@ final class SmallGroups {
 
   /** Where later stages have joined most sets, each round takes twice as many as the last. */
   private CompletableFuture<Answer.Groups> fill(Place place, int candidates) {
-    var canvass = new Canvass(witnesses, place.moments(), SmallGroups::forgotten);
+    var canvass = new Canvass(witnesses, place.builder(), place.moment(), SmallGroups::forgotten);
     if (place.isEnd()) {
       return answer(canvass, place);
     }

@@ -6,23 +6,11 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.ringstream.api.Link;
 import io.ringstream.forest.Address;
-import io.ringstream.forest.Evidence;
-import io.ringstream.forest.Fingerprints;
-import io.ringstream.forest.Label;
-import io.ringstream.forest.Portion;
-import io.ringstream.forest.Sighting;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Futures;
-import io.ringstream.net.PeerFailure;
 import io.ringstream.net.Request;
 import io.ringstream.plan.Plan;
-import io.ringstream.ring.RingMessages.Trace;
-import io.ringstream.ring.RingMessages.Traced;
-import io.ringstream.ring.RingMessages.Unfold;
-import io.ringstream.ring.RingMessages.Unfolded;
 import io.ringstream.ring.RingMessages.Vantage;
-import io.ringstream.ring.RingMessages.Walk;
-import io.ringstream.ring.RingMessages.Walked;
 import io.ringstream.shard.ShardMessages.Fetch;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,40 +25,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /** The stages and shards that hold the evidence for one answer. */
-record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vantage) {
+record Witnesses(
+    Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vantage, StageClient stages) {
   private static final long CALL_MILLIS = 3_000;
-
-  <R> CompletableFuture<R> visit(int stage, Request<R> request) {
-    return endpoint.call(host(stage), request, CALL_MILLIS);
-  }
 
   /** Tries the shard's copies in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, Request<R> request) {
     List<Integer> copies =
-        plan.placement(shard).holders().stream()
+        plan.slowLast(plan.placement(shard).holders()).stream()
             .sorted(Comparator.comparing(node -> !ready.contains(node)))
             .toList();
     return endpoint.callAny(copies, request, CALL_MILLIS);
-  }
-
-  CompletableFuture<List<Portion>> unfold(
-      int stage, List<Portion> portions, int limit, boolean withSeams) {
-    return visit(stage, new Unfold(vantage.layout(), stage, portions, limit, withSeams))
-        .thenApply(Unfolded::portions);
-  }
-
-  CompletableFuture<List<Evidence.Hop>> walk(int stage, int from, int to, int limit) {
-    return visit(stage, new Walk(vantage.layout(), stage, from, to, limit)).thenApply(Walked::hops);
-  }
-
-  CompletableFuture<List<Sighting>> trace(List<String> entities) {
-    var fingerprints = new Fingerprints(plan.key());
-    return traceLabels(entities.stream().map(fingerprints::of).toList());
-  }
-
-  CompletableFuture<List<Sighting>> traceLabels(List<Label> labels) {
-    List<Sighting> sightings = labels.stream().map(Sighting::traced).toList();
-    return visit(0, new Trace(vantage.layout(), sightings)).thenApply(Traced::sightings);
   }
 
   /** The links at those addresses, in the same order, with their tags as of that watermark. */
@@ -138,14 +103,5 @@ record Witnesses(Endpoint endpoint, Plan plan, Set<Integer> ready, Vantage vanta
     var found = new HashMap<Long, Link>();
     fetched.forEach(found::putAll);
     return addresses.stream().map(at -> requireNonNull(found.get(Address.linkOf(at)))).toList();
-  }
-
-  private int host(int stage) {
-    return plan.generation(vantage.layout())
-        .filter(ring -> stage < ring.posts().size())
-        .orElseThrow(() -> PeerFailure.declined("the ring has changed"))
-        .posts()
-        .get(stage)
-        .host();
   }
 }

@@ -1,13 +1,13 @@
 package io.ringstream.ring;
 
-import io.ringstream.control.ControlMessages.Broken;
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.control.ControlMessages.Horizon;
-import io.ringstream.control.ControlMessages.Overflowed;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.directory.DirectoryClient;
 import io.ringstream.forest.Census;
-import io.ringstream.forest.Sighting;
-import io.ringstream.net.PeerFailure;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
@@ -18,28 +18,27 @@ import io.ringstream.ring.RingMessages.Parcel;
 import io.ringstream.ring.RingMessages.Returned;
 import io.ringstream.ring.RingMessages.Shape;
 import io.ringstream.ring.RingMessages.Sighted;
-import io.ringstream.ring.RingMessages.Trace;
-import io.ringstream.ring.RingMessages.Traced;
 import io.ringstream.ring.RingMessages.Vantage;
-import java.util.ArrayList;
+import io.ringstream.ring.RingMessages.Waiting;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where one layout's ring begins and ends. It decides the one order in which all stages see links
  * and questions, and it alone knows which point in the stream each parcel stands for.
+ *
+ * <p>Links and questions are first resolved in the directory, through some number of retired
+ * stages. A parcel enters the ring at the lowest such number of anything that has yet to be sent.
+ * So every label meets every stage, on disk or in memory, and parcels never enter further back than
+ * earlier ones did. Once a parcel that skipped a stage has been seen, control can free that stage.
  */
 final class Head {
-  // What may be on its way at once. A longer ring holds more, and more shards are asked at once.
-  private static final long WINDOW_BYTES = 10 << 20;
-  private static final long WINDOW_BYTES_A_STAGE = 1 << 20;
+  // What may be on its way at once. More shards are asked at once in a larger cluster.
+  private static final long WINDOW_BYTES = 12 << 20;
   private static final long WINDOW_BYTES_A_SHARD = 1 << 18;
   private static final long MAX_WINDOW_BYTES = 44 << 20;
-
   private static final int WINDOW_PARCELS = 256;
   private static final long FULL_PARCEL_BYTES = 256 * 1024;
   private static final long POLL_PATIENCE_MILLIS = 2_000;
@@ -48,188 +47,163 @@ final class Head {
   // Reads of control overlap, so that a question goes into the next round and not the one after.
   private static final long READ_EVERY_MILLIS = 8;
   private static final int MAX_READS = 4;
-  private static final long STALL_MILLIS = 20_000;
 
   private final Site site;
-  private final Generation generation;
   private final LayoutId layout;
   private final List<String> mutes;
-  private final Consumer<Parcel> firstStage;
-  private final Redundancy redundancy;
+  private final long windowBytes;
+  private final ParcelSender sender;
   private final Pump pump;
   private final Questions questions;
-  private final List<Tracing> tracings = new ArrayList<>();
+  private final RingProgress progress;
   private final TreeMap<Long, Underway> underway = new TreeMap<>();
+  private Generation generation;
+  private long planVersion;
   private @Nullable Horizon newest;
-  private @Nullable Checkpoint progress;
-  private Checkpoint lastExact;
   private Checkpoint lastSent;
   private long nextSequence;
-  private long lastReturned = -1;
   private long underwayBytes;
-  private long lastMovementMillis;
   private int reads;
   private boolean justRead;
-  private boolean stopped;
   private boolean closed;
 
-  private record Tracing(List<Sighting> sightings, CompletableFuture<Traced> reply) {}
+  /** {@code point} has the totals of the stages that the parcel skipped, and no tallies. */
+  private record Underway(Checkpoint point, long bytes, List<Question> questions) {}
 
-  private record Underway(
-      Checkpoint point, long links, long bytes, List<Question> questions, List<Tracing> tracings) {}
-
-  Head(Site site, Plan plan, Generation generation, Consumer<Parcel> firstStage) {
+  Head(Site site, Plan plan, Generation generation) {
     this.site = site;
     this.generation = generation;
+    this.planVersion = plan.version();
     this.layout = generation.layoutId();
     this.mutes =
         plan.mutes(generation.ordersThrough()).stream().map(mute -> mute.terms().id()).toList();
-    this.firstStage = firstStage;
-    this.redundancy = new Redundancy(generation.base());
-    this.pump = new Pump(site, generation, redundancy, this::proceed);
-    this.questions = new Questions(generation);
-    this.lastExact = generation.base();
+    this.windowBytes =
+        Math.min(MAX_WINDOW_BYTES, WINDOW_BYTES + plan.shards().size() * WINDOW_BYTES_A_SHARD);
+    this.sender = new ParcelSender(site, layout);
+    this.pump = new Pump(site, generation, windowBytes, this::proceed);
+    this.questions =
+        new Questions(
+            new DirectoryClient(site.endpoint(), site.briefing(), true),
+            generation.id(),
+            this::proceed);
+    this.progress = new RingProgress(generation.base());
     this.lastSent = generation.base();
-    if (generation.id() != plan.serving().id()) {
-      pump.stopFirstAt(plan.currentOrder().orElseThrow().positions());
-    }
     // The first parcel is empty, and comes back when every stage has loaded.
-    send(List.of());
+    send(List.of(), lastSent.firstStage());
     poll();
     tick();
   }
 
+  /** Takes a later plan of the same layout. */
+  void update(Plan plan, Generation next) {
+    generation = next;
+    planVersion = plan.version();
+    questions.resolve(retired());
+    proceed();
+  }
+
   CompletableFuture<Sighted> ask(Ask ask) {
-    CompletableFuture<Sighted> reply = questions.add(ask, site.loop().nowMillis());
+    CompletableFuture<Sighted> reply = questions.add(ask, site.loop().nowMillis(), retired());
     read();
     return reply;
   }
 
-  CompletableFuture<Traced> trace(Trace trace) {
-    if (stopped || tracings.size() >= WINDOW_PARCELS) {
-      throw PeerFailure.declined("the ring is busy");
-    }
-    var tracing = new Tracing(trace.sightings(), new CompletableFuture<>());
-    tracings.add(tracing);
-    proceed();
-    return tracing.reply();
-  }
-
   void returned(Returned parcel) {
-    // Once stopped it must not answer: the ring will be set back to the last point that it
-    // reported.
-    Underway sent = stopped ? null : underway.remove(parcel.sequence());
-    if (sent == null) {
-      return;
+    Underway sent = closed ? null : underway.remove(parcel.sequence());
+    if (sent != null) {
+      underwayBytes -= sent.bytes();
+      Checkpoint point = sent.point().withTallies(parcel.tallies());
+      progress.returned(parcel.sequence(), point);
+      reply(sent.questions(), point, parcel);
+      proceed();
     }
-    underwayBytes -= sent.bytes();
-    lastMovementMillis = site.loop().nowMillis();
-    Checkpoint point = sent.point().withStages(parcel.tallies());
-    redundancy.returned(sent.links(), point);
-    if (parcel.sequence() > lastReturned) {
-      lastReturned = parcel.sequence();
-      progress = point;
-    }
-    if (point.watermark() > lastExact.watermark()) {
-      lastExact = point;
-    }
-    reply(sent, point, parcel);
-    proceed();
   }
 
-  void overflow() {
-    if (!stopped) {
-      stopped = true;
-      site.insist(
-          new Overflowed(layout, lastExact, progress == null ? lastExact : progress),
-          () -> !closed,
-          _ -> {});
+  void waiting(Waiting parcel) {
+    Underway sent = underway.get(parcel.sequence());
+    if (sent != null) {
+      progress.passed(parcel.sequence(), sent.point().withTallies(parcel.tallies()));
     }
   }
 
   void close() {
     closed = true;
-    stopped = true;
+    sender.close();
     pump.close();
     questions.close();
     for (Underway parcel : underway.values()) {
       parcel
           .questions()
           .forEach(question -> question.reply.completeExceptionally(Questions.notServing()));
-      tracings.addAll(parcel.tracings());
     }
-    tracings.forEach(tracing -> tracing.reply().completeExceptionally(Questions.notServing()));
+  }
+
+  private int retired() {
+    return generation.directory().retired();
   }
 
   /** Does all that can be done now: sends what is ready, and asks for more. */
   private void proceed() {
-    // What was asked for before the window filled must not pile up into one huge parcel.
-    while (!stopped
-        && (underway.size() < WINDOW_PARCELS || pump.heldBytes() >= FULL_PARCEL_BYTES)) {
+    while (!closed) {
       long now = site.loop().nowMillis();
+      int unsent = Math.min(pump.oldestRetired(retired()), questions.oldestRetired(retired()));
+      int first = Math.min(unsent, pump.heldRetired());
+      // What was asked for before the window filled must not pile up into one huge parcel. And a
+      // full window must not keep retired stages in memory, since it may be waiting for their room.
+      if (pump.heldBytes() >= FULL_PARCEL_BYTES || unsent > lastSent.firstStage()) {
+        send(List.of(), first);
+        continue;
+      }
+      if (underway.size() >= WINDOW_PARCELS) {
+        return;
+      }
       List<Question> boarding =
           pump.isAtRest() ? questions.board(pump.watermark(), now) : List.of();
-      boolean arrived = pump.isAtRest() && pump.watermark() > lastSent.watermark();
-      if (arrived
-          || pump.isAtScope()
-          || !boarding.isEmpty()
-          || !tracings.isEmpty()
-          || pump.heldBytes() >= FULL_PARCEL_BYTES) {
-        send(boarding);
-      } else if (pump.isAtRest()
-          && newest != null
-          && newest.watermark() > pump.watermark()
-          && !generation.isFull()) {
+      if (!boarding.isEmpty() || (pump.isAtRest() && pump.watermark() > lastSent.watermark())) {
+        send(boarding, first);
+      } else if (pump.isAtRest() && newest != null && newest.watermark() > pump.watermark()) {
         pump.aimAt(newest);
       } else {
-        pump.pull(windowBytes() - underwayBytes, newest != null && newest.role() == Role.SERVING);
-        questions.expire(now);
+        boolean serving = newest != null && newest.role() == Role.SERVING;
+        pump.pull(windowBytes - underwayBytes, serving, retired());
         return;
       }
     }
   }
 
-  private long windowBytes() {
-    int stages = progress == null ? 0 : progress.stages().size();
-    int shards = lastSent.positions().length;
-    return Math.min(
-        MAX_WINDOW_BYTES,
-        WINDOW_BYTES + stages * WINDOW_BYTES_A_STAGE + shards * WINDOW_BYTES_A_SHARD);
-  }
-
-  private void send(List<Question> boarding) {
+  private void send(List<Question> boarding, int firstStage) {
     Pump.Load load = pump.take();
-    List<Tracing> traced = List.copyOf(tracings);
-    tracings.clear();
-    List<Sighting> sightings =
-        Stream.concat(
-                boarding.stream().map(question -> question.ask.sightings()),
-                traced.stream().map(Tracing::sightings))
-            .flatMap(List::stream)
-            .toList();
-    if (underway.isEmpty()) {
-      lastMovementMillis = site.loop().nowMillis();
-    }
-    lastSent = load.point();
-    underway.put(
-        nextSequence, new Underway(load.point(), load.links(), load.bytes(), boarding, traced));
+    lastSent = load.point().startingAfter(totalsBefore(firstStage));
+    underway.put(nextSequence, new Underway(lastSent, load.bytes(), boarding));
     underwayBytes += load.bytes();
-    Census census =
-        boarding.stream().anyMatch(question -> question.ask.wantsShape()) ? Census.blank() : null;
-    firstStage.accept(
+    sender.send(
+        generation.ring().post(firstStage).host(),
         new Parcel(
-            layout, 0, nextSequence, nextSequence, load.bundles(), sightings, census, List.of()));
+            layout,
+            planVersion,
+            nextSequence,
+            firstStage,
+            nextSequence == 0,
+            load.bundles(),
+            boarding.stream().flatMap(question -> question.sightings().stream()).toList(),
+            boarding.stream().anyMatch(question -> question.ask.wantsShape()),
+            List.of()));
     nextSequence++;
   }
 
-  private void reply(Underway sent, Checkpoint point, Returned parcel) {
-    List<Sighting> sightings = parcel.sightings();
-    Shape shape = parcel.census() == null ? null : new Shape(parcel.census(), point.positions());
+  /** A stage is retired only after a checkpoint from this head, or its base, had it as sealed. */
+  private ForestTotals totalsBefore(int stage) {
+    return progress.point().startingAt(stage).retired();
+  }
+
+  private void reply(List<Question> answered, Checkpoint point, Returned parcel) {
+    ForestTotals totals = point.totals();
+    Census.Moment moment = parcel.moment();
     // The answers' watermark may be later than their read, and a tagging may lie between the two.
-    long planVersion =
+    long knownVersion =
         Math.max(newest == null ? 0 : newest.planVersion(), site.briefing().plan().version());
     int from = 0;
-    for (Question question : sent.questions()) {
+    for (Question question : answered) {
       int to = from + question.ask.sightings().size();
       var vantage =
           new Vantage(
@@ -237,24 +211,20 @@ final class Head {
               point.watermark() < question.freshAt,
               mutes,
               layout,
-              Math.max(question.planVersion, planVersion),
+              Math.max(question.planVersion, knownVersion),
               point.positions());
       question.reply.complete(
           new Sighted(
               vantage,
-              sightings.subList(from, to),
+              parcel.sightings().subList(from, to),
               point.links(),
-              point.entities(),
-              point.groups(),
-              point.largest(),
-              question.ask.wantsShape() ? shape : null));
+              totals.entities(),
+              totals.entities() - totals.joins(),
+              totals.largest(),
+              question.ask.wantsShape()
+                  ? new Shape(Census.of(totals, requireNonNull(moment)), point.positions())
+                  : null));
       from = to;
-    }
-    for (Tracing tracing : sent.tracings()) {
-      tracing
-          .reply()
-          .complete(new Traced(sightings.subList(from, from + tracing.sightings().size())));
-      from += tracing.sightings().size();
     }
   }
 
@@ -264,8 +234,8 @@ final class Head {
       var poll =
           new Poll(
               layout,
-              progress,
-              lastExact.watermark(),
+              progress.hasStarted() ? progress.point() : null,
+              progress.lastWatermark(),
               newest == null ? -1 : newest.watermark(),
               false);
       site.loop()
@@ -300,9 +270,6 @@ final class Head {
               reads--;
               questions.read(unread, horizon);
               see(horizon);
-              if (closed) {
-                questions.close();
-              }
               read();
             },
             failure -> {
@@ -323,17 +290,11 @@ final class Head {
   }
 
   private void tick() {
-    if (closed) {
-      return;
+    if (!closed) {
+      questions.resolve(retired());
+      proceed();
+      questions.expire(site.loop().nowMillis());
+      site.loop().after(TICK_MILLIS, this::tick);
     }
-    proceed();
-    questions.expire(site.loop().nowMillis());
-    if (!stopped
-        && !underway.isEmpty()
-        && site.loop().nowMillis() - lastMovementMillis > STALL_MILLIS) {
-      stopped = true;
-      site.insist(new Broken(layout, PeerFailure.NOBODY), () -> !closed, _ -> {});
-    }
-    site.loop().after(TICK_MILLIS, this::tick);
   }
 }

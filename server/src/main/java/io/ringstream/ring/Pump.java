@@ -1,6 +1,7 @@
 package io.ringstream.ring;
 
 import io.ringstream.control.ControlMessages.Horizon;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.metrics.Metric;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Generation;
@@ -11,6 +12,7 @@ import io.ringstream.shard.ShardMessages.Feed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ final class Pump {
   private static final long MAX_FEED_MILLIS = 600_000;
   private static final long RETRY_MILLIS = 20;
   private static final int BYTES_PER_LINK = 40;
+  private static final int BYTES_PER_LABEL = 24;
+  private static final int IDLE = Integer.MAX_VALUE;
 
   /** A shard that is further ahead than this is read as history, even for the serving ring. */
   private static final long MAX_LIVE_LINKS = 4_000_000;
@@ -29,9 +33,11 @@ final class Pump {
   private final Site site;
   private final LayoutId layout;
   private final Runnable onProgress;
-  private final Redundancy redundancy;
+  private final int maxLabels;
   private final long[] positions;
-  private final boolean[] busy;
+
+  /** For each shard, the retired stages of the request that is under way, or {@link #IDLE}. */
+  private final int[] requested;
 
   /** How long each shard's last read took. With a costly predicate, one chunk can take minutes. */
   private final long[] lastFeedMillis;
@@ -40,13 +46,10 @@ final class Pump {
   private List<byte[]> bundles = new ArrayList<>();
   private @Nullable Horizon target;
 
-  /** Where the order that is being carried out ends, until a load has ended there. */
-  private long @Nullable [] scope;
-
   private long watermark;
   private long links;
   private OrderCounts counts;
-  private long heldLinks;
+  private int heldRetired = IDLE;
   private long heldBytes;
   private long expectedBytes;
 
@@ -54,35 +57,34 @@ final class Pump {
   private boolean closed;
 
   /** Bundles, and the point that the ring will have reached once it has taken them in. */
-  record Load(List<byte[]> bundles, long links, long bytes, Checkpoint point) {}
+  record Load(List<byte[]> bundles, long bytes, Checkpoint point) {}
 
-  Pump(Site site, Generation generation, Redundancy redundancy, Runnable onProgress) {
-    this.redundancy = redundancy;
+  Pump(Site site, Generation generation, long windowBytes, Runnable onProgress) {
     Checkpoint base = generation.base();
     this.site = site;
     this.layout = generation.layoutId();
     this.onProgress = onProgress;
     this.positions = base.positions().clone();
-    this.busy = new boolean[positions.length];
+    this.maxLabels = (int) (windowBytes / positions.length / BYTES_PER_LABEL);
+    this.requested = new int[positions.length];
+    Arrays.fill(requested, IDLE);
     this.lastFeedMillis = new long[positions.length];
     this.sources = new Sources(site.briefing(), site.loop()::nowMillis, positions.length);
-    // Below the floor, the builder may hold more than the base's links.
+    // The stages may hold more than the base's links, though none beyond the floor.
     this.watermark =
         base.watermark() < generation.floor() ? Checkpoint.BETWEEN_WATERMARKS : base.watermark();
     this.links = base.links();
     this.counts = base.counts();
   }
 
-  /**
-   * No shard will go beyond these positions until all have reached them. So if the ring overflows,
-   * it is known whether what the order leaves was too much, or only what arrived later.
-   */
-  void stopFirstAt(long[] scope) {
-    this.scope = scope;
+  /** The first stage that a request under way needs in the ring, or else {@code retired}. */
+  int oldestRetired(int retired) {
+    return Math.min(retired, IntStream.of(requested).min().orElse(IDLE));
   }
 
-  boolean isAtScope() {
-    return scope != null && point().hasReached(scope);
+  /** The first stage that the bundles which are ready need in the ring, if there are any. */
+  int heldRetired() {
+    return heldRetired;
   }
 
   /** The watermark that the links pulled so far make up, unless it is between two. */
@@ -107,27 +109,25 @@ final class Pump {
   }
 
   /** Asks the shards for more, as far as {@code roomBytes} allows. */
-  void pull(long roomBytes, boolean serving) {
+  void pull(long roomBytes, boolean serving, int retired) {
     Horizon horizon = target;
     for (int turn = 0;
         horizon != null && turn < positions.length && heldBytes + expectedBytes < roomBytes;
         turn++) {
       int shard = nextShard;
       nextShard = (nextShard + 1) % positions.length;
-      long end = (scope == null ? horizon.positions() : scope)[shard];
-      if (!busy[shard] && positions[shard] < end) {
-        feedTowards(shard, end, horizon, serving);
+      if (requested[shard] == IDLE && positions[shard] < horizon.positions()[shard]) {
+        feedTowards(shard, horizon, serving, retired);
       }
     }
   }
 
   Load take() {
-    var load = new Load(bundles, heldLinks, heldBytes, point());
-    if (isAtScope()) {
-      scope = null;
-    }
+    var point =
+        new Checkpoint(watermark, positions.clone(), links, counts, ForestTotals.EMPTY, List.of());
+    var load = new Load(bundles, heldBytes, point);
     bundles = new ArrayList<>();
-    heldLinks = 0;
+    heldRetired = IDLE;
     heldBytes = 0;
     return load;
   }
@@ -136,31 +136,29 @@ final class Pump {
     closed = true;
   }
 
-  private Checkpoint point() {
-    return new Checkpoint(watermark, positions.clone(), links, counts, List.of());
-  }
-
-  private void feedTowards(int shard, long end, Horizon horizon, boolean serving) {
+  private void feedTowards(int shard, Horizon horizon, boolean serving, int retired) {
     long from = positions[shard];
+    long end = horizon.positions()[shard];
     boolean live = serving && end - from <= MAX_LIVE_LINKS;
-    boolean viaAtlas = !live || redundancy.isWorthThinning();
     Sources.Source source = sources.choose(shard, horizon.leaders()[shard], from, end);
-    // A scope comes from the plan, which may be newer than the horizon.
-    int epoch =
-        Math.max(horizon.epochs()[shard], site.briefing().plan().placement(shard).epoch().number());
-    feed(source.node(), new Feed(shard, epoch, from, source.to(), layout, live, viaAtlas));
+    feed(
+        source.node(),
+        new Feed(
+            shard, horizon.epochs()[shard], from, source.to(), layout, retired, maxLabels, live));
   }
 
   private void feed(int source, Feed request) {
     long askedMillis = site.loop().nowMillis();
     int shard = request.shard();
     long patienceMillis = Math.clamp(3 * lastFeedMillis[shard], FEED_MILLIS, MAX_FEED_MILLIS);
-    long bytes = BYTES_PER_LINK * Math.min(Feed.MAX_LINKS, request.to() - request.from());
-    busy[shard] = true;
+    long bytes =
+        Math.min(
+            BYTES_PER_LINK * (request.to() - request.from()), (long) BYTES_PER_LABEL * maxLabels);
+    requested[shard] = request.retired();
     expectedBytes += bytes;
     Runnable finish =
         () -> {
-          busy[shard] = false;
+          requested[shard] = IDLE;
           expectedBytes -= bytes;
           if (!closed) {
             onProgress.run();
@@ -171,7 +169,7 @@ final class Pump {
             site.endpoint().peers().call(source, request, patienceMillis),
             fed -> {
               lastFeedMillis[shard] = site.loop().nowMillis() - askedMillis;
-              accept(shard, fed);
+              accept(request, fed);
               finish.run();
             },
             _ -> {
@@ -182,12 +180,12 @@ final class Pump {
             });
   }
 
-  private void accept(int shard, Fed fed) {
-    positions[shard] = fed.reached();
+  private void accept(Feed request, Fed fed) {
+    positions[request.shard()] = fed.reached();
     links += fed.links();
     counts = counts.plus(fed.counts());
     bundles.addAll(fed.bundles());
-    heldLinks += fed.bundled();
+    heldRetired = Math.min(heldRetired, request.retired());
     heldBytes += fed.bundles().stream().mapToLong(bundle -> bundle.length).sum();
     site.counters().add(Metric.LINKS_ENTERED_TOTAL, fed.bundled());
     noteArrival();

@@ -4,61 +4,110 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.directory.DirectoryClient;
+import io.ringstream.forest.Sighting;
 import io.ringstream.net.PeerFailure;
-import io.ringstream.plan.Generation;
 import io.ringstream.ring.RingMessages.Ask;
 import io.ringstream.ring.RingMessages.Sighted;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The questions that wait at the head, and when each may board. A question first waits for a read
- * of control that began after it arrived. That read names the watermark that makes its answer
- * fresh, and proves that this ring still serves; a stale answer needs that proof too.
+ * The questions that wait at the head, and when each may enter the ring. A question waits for two
+ * things at once. One is a read of control that began after it arrived: that read names the
+ * watermark that makes its answer fresh, and proves that this ring still serves, which a stale
+ * answer needs too. The other is the directory's answer about its entities.
  */
 final class Questions {
   private static final int MAX_SIGHTINGS = 50_000;
   private static final int MAX_SIGHTINGS_A_PARCEL = 10_000;
 
-  private final boolean full;
-  private final boolean stranded;
+  private final DirectoryClient directory;
+  private final long generation;
+  private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
-  private final List<Question> waiting = new ArrayList<>();
+
+  /** All that have neither entered the ring nor been refused, in the order of their arrival. */
+  private final Set<Question> waiting = new LinkedHashSet<>();
+
   private int sightings;
+
+  /** Sightings that the directory has moved on through that many stages. */
+  private record Resolved(List<Sighting> sightings, int retired) {}
 
   /** One question, from its arrival to its reply. */
   static final class Question {
+    private static final int IDLE = Integer.MAX_VALUE;
+
     final Ask ask;
     final long sinceMillis;
     final CompletableFuture<Sighted> reply = new CompletableFuture<>();
     long freshAt;
-    long lowest;
     long planVersion;
+
+    /** The lowest watermark that may answer it; none until control has been read. */
+    private long lowest = Long.MAX_VALUE;
+
+    private @Nullable Resolved resolved;
+
+    /** The retired stages of the lookup that is under way, if one is. */
+    private int resolving = IDLE;
 
     Question(Ask ask, long sinceMillis) {
       this.ask = ask;
       this.sinceMillis = sinceMillis;
     }
+
+    List<Sighting> sightings() {
+      return resolved == null ? ask.sightings() : resolved.sightings();
+    }
   }
 
-  Questions(Generation generation) {
-    this.full = generation.isFull();
-    this.stranded = generation.isStranded();
+  Questions(DirectoryClient directory, long generation, Runnable onResolved) {
+    this.directory = directory;
+    this.generation = generation;
+    this.onResolved = onResolved;
   }
 
-  CompletableFuture<Sighted> add(Ask ask, long nowMillis) {
+  CompletableFuture<Sighted> add(Ask ask, long nowMillis, int retired) {
     int weight = 1 + ask.sightings().size();
     if (sightings + weight > MAX_SIGHTINGS) {
       throw Refusal.unavailable("Too many questions are waiting. Ask again in a moment.");
     }
     sightings += weight;
     var question = new Question(ask, nowMillis);
-    question.reply.whenComplete((_, _) -> sightings -= weight);
+    question.reply.whenComplete(
+        (_, _) -> {
+          sightings -= weight;
+          waiting.remove(question);
+        });
     unread.add(question);
+    waiting.add(question);
+    resolve(question, retired);
     return question.reply;
+  }
+
+  /**
+   * Retries failed lookups, and repeats those that stages have retired since. Otherwise a question
+   * that waits for the ring to catch up would keep the stages that the ring needs to get rid of.
+   */
+  void resolve(int retired) {
+    List.copyOf(waiting).forEach(question -> resolve(question, retired));
+  }
+
+  /** The first stage that a waiting question still needs in the ring, or else {@code retired}. */
+  int oldestRetired(int retired) {
+    int oldest = retired;
+    for (Question question : waiting) {
+      Resolved resolved = question.resolved;
+      oldest = Math.min(oldest, resolved == null ? question.resolving : resolved.retired());
+    }
+    return oldest;
   }
 
   List<Question> takeUnread() {
@@ -76,30 +125,28 @@ final class Questions {
         question.reply.completeExceptionally(
             new Refusal(
                 Code.RING_BEHIND,
-                "There is no watermark "
-                    + wanted
-                    + " yet: the newest is "
-                    + horizon.watermark()
-                    + "."));
+                "There is no watermark %d yet: the newest is %d."
+                    .formatted(wanted, horizon.watermark())));
       } else {
         question.freshAt = horizon.watermark();
         question.planVersion = horizon.planVersion();
         question.lowest = Math.max(wanted, horizon.floor());
-        waiting.add(question);
       }
     }
   }
 
-  /** Those that can be answered at {@code watermark}, where the ring is about to stand. */
+  /** Removes those that can be answered at {@code watermark}, where the ring is about to stand. */
   List<Question> board(long watermark, long nowMillis) {
     var boarding = new ArrayList<Question>();
     int room = MAX_SIGHTINGS_A_PARCEL;
     for (Iterator<Question> all = waiting.iterator(); all.hasNext() && room > 0; ) {
       Question question = all.next();
-      boolean settles =
+      boolean acceptsStale =
           question.ask.freshness().allowStale()
-              && (full || nowMillis - question.sinceMillis >= question.ask.patienceMillis() / 2);
-      if (watermark >= question.lowest && (watermark >= question.freshAt || settles)) {
+              && nowMillis - question.sinceMillis >= question.ask.patienceMillis() / 2;
+      if (question.resolved != null
+          && watermark >= question.lowest
+          && (watermark >= question.freshAt || acceptsStale)) {
         boarding.add(question);
         room -= question.ask.sightings().size();
         all.remove();
@@ -108,39 +155,50 @@ final class Questions {
     return boarding;
   }
 
-  /**
-   * Refuses those that have waited long enough. A full ring will get no further, so none need wait.
-   */
+  /** Refuses those that have waited long enough. */
   void expire(long nowMillis) {
-    waiting.removeIf(
-        question ->
-            (full || nowMillis - question.sinceMillis >= question.ask.patienceMillis())
-                && question.reply.completeExceptionally(whyNot()));
+    for (Question question : List.copyOf(waiting)) {
+      if (nowMillis - question.sinceMillis >= question.ask.patienceMillis()) {
+        question.reply.completeExceptionally(
+            question.resolved == null
+                ? Refusal.unavailable(
+                    "The part of the forest that has these entities is out of reach. Ask again in a moment.")
+                : new Refusal(
+                    Code.RING_BEHIND,
+                    "The ring is still catching up with the newest links. Ask again in a moment."));
+      }
+    }
   }
 
   void close() {
-    Stream.concat(unread.stream(), waiting.stream())
-        .forEach(question -> question.reply.completeExceptionally(notServing()));
+    List.copyOf(waiting).forEach(question -> question.reply.completeExceptionally(notServing()));
     unread.clear();
-    waiting.clear();
   }
 
   static PeerFailure notServing() {
     return PeerFailure.declined("this ring does not serve");
   }
 
-  private Refusal whyNot() {
-    if (stranded) {
-      return new Refusal(
-          Code.RING_FULL,
-          "The ring filled while it was catching up, so it has no graph to answer from, though all links are saved. Order a cut or add nodes.");
+  private void resolve(Question question, int retired) {
+    Resolved known = question.resolved;
+    if (question.resolving != Question.IDLE || (known != null && known.retired() == retired)) {
+      return;
     }
-    return full
-        ? new Refusal(
-            Code.RING_FULL,
-            "The ring is full, so it cannot take in the newest links, though they are saved. Order a cut or add nodes; until then, allow_stale=true gives exact answers about an older graph.")
-        : new Refusal(
-            Code.RING_BEHIND,
-            "The ring is still catching up with the newest links. Ask again in a moment.");
+    if (retired == 0 || question.ask.sightings().isEmpty()) {
+      question.resolved = new Resolved(question.ask.sightings(), retired);
+      return;
+    }
+    question.resolving = retired;
+    directory
+        .endpoint()
+        .loop()
+        .when(
+            directory.resolve(generation, question.sightings(), retired),
+            found -> {
+              question.resolving = Question.IDLE;
+              question.resolved = new Resolved(found, retired);
+              onResolved.run();
+            },
+            _ -> question.resolving = Question.IDLE);
   }
 }

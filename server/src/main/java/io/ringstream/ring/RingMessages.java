@@ -1,6 +1,7 @@
 package io.ringstream.ring;
 
 import io.ringstream.api.Freshness;
+import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.Candidates;
 import io.ringstream.forest.Census;
 import io.ringstream.forest.Evidence;
@@ -21,26 +22,42 @@ public final class RingMessages {
   private RingMessages() {}
 
   /**
-   * To the stage after those in {@code tallies}. Every parcel visits every open stage, in order.
+   * To the stage after those in {@code tallies}. A parcel visits every stage from its first on.
    *
    * @param sequence its number among all parcels of the layout
-   * @param turn its number among those sent to this stage, which may have opened late
+   * @param opens it is the first parcel that the receiving stage gets in this layout
    * @param sightings those of all its questions, which come after all its links
-   * @param census only if one of its questions is about the shape of the graph
+   * @param wantsCensus one of its questions is about the shape of the graph
    */
   record Parcel(
       LayoutId layout,
       long planVersion,
       long sequence,
-      long turn,
+      int firstStage,
+      boolean opens,
       List<byte[]> bundles,
       List<Sighting> sightings,
-      @Nullable Census census,
+      boolean wantsCensus,
       List<Tally> tallies)
       implements Request<Done> {
     @Override
     public boolean bulk() {
       return true;
+    }
+
+    int nextStage() {
+      return firstStage + tallies.size();
+    }
+
+    /** What is left of it after a sealed stage. */
+    Parcel after(List<byte[]> left, List<Sighting> relabelled, List<Tally> passed) {
+      return new Parcel(
+          layout, planVersion, sequence, firstStage, opens, left, relabelled, wantsCensus, passed);
+    }
+
+    Parcel sentUnder(long version, boolean isFirst) {
+      return new Parcel(
+          layout, version, sequence, firstStage, isFirst, bundles, sightings, wantsCensus, tallies);
     }
   }
 
@@ -49,22 +66,17 @@ public final class RingMessages {
       LayoutId layout,
       long sequence,
       List<Sighting> sightings,
-      @Nullable Census census,
+      Census.@Nullable Moment moment,
       List<Tally> tallies)
       implements Request<Done> {}
 
-  /** From the last stage to the head: there is no room for what it holds. */
-  record Overflow(LayoutId layout) implements Request<Done> {}
+  /** From the last stage to the head: the parcel has passed it, and waits for the next to open. */
+  record Waiting(LayoutId layout, long sequence, List<Tally> tallies) implements Request<Done> {}
 
   /** To the serving head: where are these entities, at one watermark? */
   public record Ask(
       List<Sighting> sightings, boolean wantsShape, Freshness freshness, long patienceMillis)
       implements Request<Sighted> {}
-
-  /** To the head of that layout: where do its sealed stages have these? That never changes. */
-  public record Trace(LayoutId layout, List<Sighting> sightings) implements Request<Traced> {}
-
-  public record Traced(List<Sighting> sightings) {}
 
   /** The answer to any question, and where to find the evidence for it. */
   public record Sighted(
@@ -88,30 +100,32 @@ public final class RingMessages {
       long planVersion,
       long[] positions) {}
 
-  /** To a stage's host; see {@link Evidence#unfold}. */
-  public record Unfold(
-      LayoutId layout, int stage, List<Portion> portions, int limit, boolean withSeams)
-      implements Request<Unfolded> {}
+  /** A stage, which is read from a replica's disk if it is retired, and else from its host. */
+  public record StageRef(LayoutId layout, int index, boolean retired) {}
 
-  public record Unfolded(List<Portion> portions) {}
+  /** See {@link Evidence#unfold}. */
+  public record Unfold(StageRef stage, List<Part> runs, boolean withSeams)
+      implements Request<Unfolded> {
+    /** A run, and how many of its members are wanted. */
+    public record Part(Portion.Run run, long limit) {}
+  }
 
-  /** To a stage's host; see {@link Evidence#path}. */
-  public record Walk(LayoutId layout, int stage, int from, int to, int limit)
-      implements Request<Walked> {}
+  public record Unfolded(List<List<Portion>> runs) {}
+
+  /** See {@link Evidence#path}. */
+  public record Walk(StageRef stage, int from, int to, int limit) implements Request<Walked> {}
 
   public record Walked(List<Evidence.Hop> hops) {}
 
-  /** To a stage's host; see {@link Sets#find}. */
-  public record FindSets(LayoutId layout, int stage, Census.Moment moment, Sets.Search search)
+  /** See {@link Sets#find}. Without a moment, it asks about a sealed stage. */
+  public record FindSets(StageRef stage, Census.@Nullable Moment moment, Sets.Search search)
       implements Request<FoundSets> {}
 
+  /** There are no candidates if the stage can no longer look back to the moment. */
   public record FoundSets(@Nullable Candidates candidates) {}
 
-  /** To a stage's host; see {@link Sets#strangers}. */
-  public record FindStrangers(LayoutId layout, int stage, Census.Moment moment, long[] labels)
-      implements Request<Strangers> {}
-
-  public record Strangers(int[] places) {}
+  /** Asks a stage in memory what the directory will say once the stage is retired. */
+  public record LookUpInStage(StageRef stage, long[] labels) implements Request<LookedUp> {}
 
   /** From a keeper to the host: what comes after {@code from}? */
   record Follow(LayoutId layout, int stage, Extent from) implements Request<Copied> {

@@ -1,6 +1,7 @@
 package io.ringstream.ring;
 
 import io.ringstream.control.ControlClient;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
@@ -16,9 +17,10 @@ record Site(
     Briefing briefing,
     ControlClient control,
     Counters counters,
+    ForestFolders folders,
     int stageCapacity) {
   private static final long PATIENCE_MILLIS = 2_000;
-  private static final long RETRY_MILLIS = 200;
+  private static final long RETRY_MILLIS = 100;
 
   Loop loop() {
     return endpoint.loop();

@@ -39,8 +39,8 @@ final class Sources {
 
   /**
    * The leader is the first to have new links, and failing that the copies take turns. But a head
-   * or a builder would hold up a whole cut if it read history too, so two other copies share its
-   * part. One alone would have twice its share, and is not asked to.
+   * would hold up a whole cut if it read history too, so two other copies share its part. One alone
+   * would have twice its share, and is not asked to.
    */
   Source choose(int shard, int leader, long from, long to) {
     Plan plan = briefing.plan();
@@ -49,7 +49,7 @@ final class Sources {
         copies.stream()
             .filter(
                 node ->
-                    briefing.ready().contains(node) && !isAtAnEnd(plan, node) && !plan.isSlow(node))
+                    briefing.ready().contains(node) && !plan.isSlow(node) && !isHead(plan, node))
             .toList();
     if (to - from < BACKLOG_LINKS
         || refusals[shard] > 0
@@ -88,8 +88,7 @@ final class Sources {
         .toList();
   }
 
-  private static boolean isAtAnEnd(Plan plan, int node) {
-    return plan.generations().stream()
-        .anyMatch(ring -> ring.head() == node || ring.builder() == node);
+  private static boolean isHead(Plan plan, int node) {
+    return plan.generations().stream().anyMatch(ring -> ring.head() == node);
   }
 }

@@ -1,10 +1,9 @@
 package io.ringstream.shard;
 
 import io.ringstream.api.Link;
-import io.ringstream.config.MemoryBudget;
 import io.ringstream.forest.Address;
-import io.ringstream.forest.Bundle;
 import io.ringstream.forest.Bundler;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.link.Chunk;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
@@ -45,9 +44,8 @@ final class Feeder {
       ThreadLocal.withInitial(() -> new Bundler(Feed.MAX_LINKS + Chunk.MAX_LINKS));
 
   private final Briefing briefing;
-  private final Sieves sieves;
   private final Loop clock;
-  private final int runLabels;
+  private final int feedLabels;
   private final IntFunction<ShardMachine> copies;
   private final Map<RulesKey, Rules> rulesCache = new ConcurrentHashMap<>();
 
@@ -61,15 +59,12 @@ final class Feeder {
       Endpoint scan,
       Briefing briefing,
       IntFunction<ShardMachine> copies,
-      MemoryBudget budget) {
-    this.sieves = new Sieves(budget.sieveBytes());
-    this.runLabels = budget.runLabels();
+      ForestLimits limits) {
+    this.feedLabels = limits.feedLabels();
     this.clock = feed.loop();
     this.briefing = briefing;
     this.copies = copies;
-    var live = new Reels(feed, briefing, copies, this::stretch, runLabels);
-    var history = new Reels(scan, briefing, copies, this::stretch, runLabels);
-    feed.peers().serve(Feed.class, request -> (request.live() ? live : history).feed(request));
+    feed.peers().serve(Feed.class, new RingFeed(feed, scan, briefing, this::stretch, limits)::feed);
     feed.answerReadOnly(Fetch.class, this::fetch);
     scan.answer(Borrow.class, this::lend);
     scan.answerReadOnly(Export.class, new Exporter(scan.loop(), briefing, copies)::export);
@@ -92,7 +87,11 @@ final class Feeder {
     Rules rules = rules(plan, request.shard(), generation(plan, generation).ordersThrough(), copy);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span = new Span(request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
-    List<StoredChunk> chunks = read(copy.store(), span, Math.min(Feed.MAX_LINKS, runLabels / 2));
+    List<StoredChunk> chunks =
+        read(
+            copy.store(),
+            span,
+            Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2));
     // A later cut is purged only after this generation has left the plan; so it was not, just now.
     generation(briefing.plan(), generation);
     Bundler bundler =
@@ -114,10 +113,7 @@ final class Feeder {
               links.add(sifted.rows().cardinality());
               counts.add(sifted.counts());
             });
-    Bundle bundle = bundler.bundle();
-
-    sieves.thin(bundle, plan, request, reached, clock.nowMillis());
-    return new Stretch(reached, links.sum(), OrderCounts.sum(counts), bundle.copy());
+    return new Stretch(reached, links.sum(), OrderCounts.sum(counts), bundler.bundle().copy());
   }
 
   private Fetched fetch(Fetch request) {

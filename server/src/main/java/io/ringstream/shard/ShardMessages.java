@@ -56,20 +56,27 @@ public final class ShardMessages {
   }
 
   /**
-   * To any copy: the next links from {@code from}, as that layout's generation is to see them. All
-   * before that position is in its ring.
+   * To any copy: the next links from {@code from}, as that layout's generation is to see them.
    *
    * @param epoch of the shard, when control gave out {@code to}
    * @param live answers wait for these links; otherwise they are history, and give way
-   * @param viaAtlas it is worth while to consult the atlas about a long run
+   * @param retired their labels are to be resolved through this many stages of the directory
+   * @param maxLabels about how many labels the reply may have
    */
   public record Feed(
-      int shard, int epoch, long from, long to, LayoutId layout, boolean live, boolean viaAtlas)
+      int shard,
+      int epoch,
+      long from,
+      long to,
+      LayoutId layout,
+      int retired,
+      int maxLabels,
+      boolean live)
       implements Request<Fed> {
     public static final int MAX_LINKS = 16_384;
 
     Feed startingAt(long position) {
-      return new Feed(shard, epoch, position, to, layout, live, viaAtlas);
+      return new Feed(shard, epoch, position, to, layout, retired, maxLabels, live);
     }
 
     @Override
@@ -87,21 +94,6 @@ public final class ShardMessages {
    */
   public record Fed(
       long reached, long links, OrderCounts counts, int bundled, List<byte[]> bundles) {}
-
-  /**
-   * From a shard to a node with a {@link Sheet}: take these notes, and answer this question.
-   *
-   * @param sheetBytes how large to make the sheet, if it is new
-   */
-  public record Consult(LayoutId layout, long sheetBytes, byte[] notes, byte[] question)
-      implements Request<Consulted> {
-    @Override
-    public boolean bulk() {
-      return true;
-    }
-  }
-
-  public record Consulted(byte[] answer) {}
 
   /**
    * To any copy: links, with their tags as they were at that watermark.

@@ -6,6 +6,7 @@ import io.ringstream.consensus.Seat;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.Pace;
 import io.ringstream.control.Vitals;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.Loops;
@@ -66,7 +67,8 @@ public final class Shards {
       Loops loops,
       ReplicatedLog.Factory logs,
       Briefing briefing,
-      ControlClient control) {
+      ControlClient control,
+      ForestLimits forest) {
     this.config = config;
     this.incarnation = incarnation;
     this.main = new Endpoint(peers, loops.main());
@@ -81,7 +83,7 @@ public final class Shards {
         new Endpoint(peers, loops.scan()),
         briefing,
         this::machine,
-        config.budget());
+        forest);
     new ScanService(new Endpoint(peers, loops.query()), this::reader, config.budget().scanBytes());
     main.serve(Save.class, this::save);
     main.serve(SaveAll.class, all -> Carpool.arrive(all, this::save));

@@ -21,7 +21,6 @@ public final class Configs {
         members,
         "127.0.0.1",
         data,
-        // A forest this small has sieves that forget all the time.
         new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 421 * MemoryBudget.MIB, 64 * 1024),
         replaceAfter,
         scrubEvery,

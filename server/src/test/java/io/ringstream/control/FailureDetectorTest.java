@@ -113,6 +113,7 @@ class FailureDetectorTest {
             0,
             List.of(),
             List.of(),
+            List.of(),
             Status.Delays.NONE));
   }
 

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Order;
 import io.ringstream.api.Refusal;
-import io.ringstream.consensus.EntryId;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.net.Wire;
-import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.History;
-import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Terms;
 import io.ringstream.predicate.Formula;
@@ -51,32 +48,6 @@ class OrderStewardTest {
     tag("plain", new Formula.Before(7));
 
     assertThat(draft.plan().orders().getLast().terms().id()).isEqualTo("plain");
-  }
-
-  @Test
-  void aCutThatOverflowsIsOwedItsEffectOnlyIfItFittedAtItsScope() {
-    startAfter100Links(Order.Kind.CUT);
-
-    assertThat(steward.isOwedEffect(draft, fed(100))).isTrue();
-    assertThat(steward.isOwedEffect(draft, fed(99))).isFalse();
-  }
-
-  @Test
-  void noOtherOrderMayLeaveTheRingFull() {
-    startAfter100Links(Order.Kind.MUTE);
-
-    assertThat(steward.isOwedEffect(draft, fed(100))).isFalse();
-  }
-
-  private void startAfter100Links(Order.Kind kind) {
-    draft.advance(List.of(new ShardProgress(new EntryId(1, 1), 100, 0, 0)));
-    place(new Terms(kind, "old", "", new Formula.Before(7), null, "desk", 0));
-    steward.tend(draft, _ -> true);
-  }
-
-  private static Checkpoint fed(long links) {
-    return new Checkpoint(
-        Checkpoint.BETWEEN_WATERMARKS, new long[] {links}, links, OrderCounts.NONE, List.of());
   }
 
   @Test

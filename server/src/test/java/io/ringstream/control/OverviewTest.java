@@ -6,14 +6,17 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.config.Security;
 import io.ringstream.forest.Extent;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.Tally;
 import io.ringstream.plan.Checkpoint;
 import io.ringstream.plan.Directive;
+import io.ringstream.plan.DirectoryLayout;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.OrderCounts;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
+import io.ringstream.plan.RingLayout;
 import io.ringstream.plan.StandingPolicy;
 import io.ringstream.watch.WatchState;
 import java.util.List;
@@ -30,31 +33,41 @@ class OverviewTest {
   private final RingWatch watch = new RingWatch(() -> nowMillis);
 
   @Test
-  void aLeaderThatHasHeardFromNobodyDoesNotCallTheRingFull() {
-    assertThat(fill()).isZero();
-  }
-
-  @Test
   void aLeaderThatHasHeardFromNobodyYetDoesNotCallAnythingLost() {
     assertThat(describe(founded()).warnings())
         .noneMatch(warning -> warning.contains("is down") || warning.contains("trust-disk"));
   }
 
   @Test
-  void oneHeartbeatTellsHowFullTheRingIs() {
-    roster.heard(
-        0,
-        new Vitals(
-            1,
-            1,
-            new Vitals.Disk(0, false),
-            CAPACITY,
-            0,
-            List.of(),
-            List.of(),
-            Status.Delays.NONE));
+  void theClusterIsNotWholeWhileAReplicaOfTheDirectoryLacksARetiredStage() {
+    var stage = new Tally(new Extent(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3, List.of());
+    Generation first = founded().serving();
+    Generation serving =
+        first
+            .with(new DirectoryLayout(List.of(List.of(0)), 1, 1))
+            .with(first.ring().with(1, first.ring().post(0)))
+            .restartedFrom(first.base().withTallies(List.of(stage, stage)));
+    Plan plan = running(founded().with(serving));
 
-    assertThat(fill()).isEqualTo(0.4);
+    for (int stages = 0; stages <= 1; stages++) {
+      Vitals healthy = vitals(1, 0);
+      roster.heard(
+          0,
+          new Vitals(
+              1,
+              1,
+              healthy.disk(),
+              CAPACITY,
+              0,
+              healthy.copies(),
+              List.of(new Vitals.Kept(serving.layoutId(), 1, Long.MAX_VALUE)),
+              List.of(new Vitals.Partition(serving.id(), 0, stages, 500, false)),
+              Status.Delays.NONE));
+
+      assertThat(describe(plan).whole()).isEqualTo(stages == 1);
+      assertThat(describe(plan).generations().getFirst().directory())
+          .isEqualTo(new Status.Directory(1, BLOCKS, BLOCKS, 500, 1, 1 - stages));
+    }
   }
 
   @Test
@@ -143,7 +156,8 @@ class OverviewTest {
         founded().groups().stream()
             .map(group -> new Vitals.Copy(group, true, true, Set.of(0), null))
             .toList(),
-        List.of(new Vitals.Kept(founded().serving().layoutId(), 0, Long.MAX_VALUE, false)),
+        List.of(new Vitals.Kept(founded().serving().layoutId(), 0, Long.MAX_VALUE)),
+        List.of(),
         Status.Delays.NONE);
   }
 
@@ -160,17 +174,16 @@ class OverviewTest {
     return describe(plan).warnings();
   }
 
-  private double fill() {
-    return describe(founded()).generations().getFirst().fill();
-  }
-
   private static Plan founded() {
-    var stage = new Tally(new Extent(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3);
+    var stage = new Tally(new Extent(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3, List.of());
+    var post = new Post(0, 1, List.of());
     Plan plan = Plans.founding(1);
     return plan.with(
         plan.serving()
-            .restartedFrom(new Checkpoint(5, new long[] {9}, 9, OrderCounts.NONE, List.of(stage)))
-            .withPosts(List.of(new Post(0, 1, List.of()))));
+            .restartedFrom(
+                new Checkpoint(
+                    5, new long[] {9}, 9, OrderCounts.NONE, ForestTotals.EMPTY, List.of(stage)))
+            .with(new RingLayout(post, 0, List.of(post))));
   }
 
   private static ControlState state(Plan plan) {

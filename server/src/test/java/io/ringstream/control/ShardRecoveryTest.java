@@ -94,6 +94,7 @@ class ShardRecoveryTest {
             0,
             List.of(copy),
             List.of(),
+            List.of(),
             Status.Delays.NONE));
   }
 }

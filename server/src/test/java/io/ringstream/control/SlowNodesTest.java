@@ -87,7 +87,9 @@ class SlowNodesTest {
       nowMillis += 1_000;
       for (int node : plan.memberIds()) {
         var disk = new Vitals.Disk(0, false);
-        roster.heard(node, new Vitals(1, 1, disk, 4, 0, List.of(), List.of(), delays.apply(node)));
+        roster.heard(
+            node,
+            new Vitals(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), delays.apply(node)));
       }
       plan = plan.withSlow(slowNodes.judge(plan));
     }

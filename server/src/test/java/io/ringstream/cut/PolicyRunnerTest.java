@@ -15,7 +15,6 @@ import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
 import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Directive;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.StandingPolicy;
@@ -33,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A full forest of 100 links, with the times 1 to 100, under a policy that keeps half. */
+/** A full disk with 100 links, with the times 1 to 100, under a policy that keeps half. */
 class PolicyRunnerTest {
   private static final long FAILED_AT_MILLIS = 2_000;
 
@@ -49,16 +48,6 @@ class PolicyRunnerTest {
     run(1, 0);
 
     assertThat(nextCut()).contains(Instant.ofEpochMilli(75).toString());
-  }
-
-  @Test
-  void aCutThatLeftTheRingFullIsFollowedByAnotherThoughNothingHasArrivedSince() {
-    Directive outrun =
-        Plans.failedAging(1, FAILED_AT_MILLIS).in(new Directive.Done(9, 0, 100, true));
-
-    run(withPolicy(0).with(outrun));
-
-    assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
   }
 
   @Test
@@ -135,7 +124,7 @@ class PolicyRunnerTest {
   }
 
   private static Status full() {
-    var ring = new Status.Generation(1, true, 1, Status.RingState.FULL, 9, 1, List.of());
-    return new Status(true, 0, 0, 9, 100, 0, false, List.of(), List.of(), List.of(), List.of(ring));
+    var node = new Status.Node(0, "url", true, true, true, 0.95, false, null, Status.Delays.NONE);
+    return new Status(true, 0, 0, 9, 100, 0, false, List.of(), List.of(node), List.of(), List.of());
   }
 }

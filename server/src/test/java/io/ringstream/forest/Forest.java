@@ -109,7 +109,7 @@ final class Forest implements AutoCloseable {
   }
 
   Sighting sight(String entity) {
-    Sighting sighting = Sighting.traced(new Fingerprints(KEY).of(entity));
+    Sighting sighting = Sighting.of(new Fingerprints(KEY).of(entity));
     for (Stage stage : stages) {
       sighting = stage.pass(sighting);
     }
@@ -118,13 +118,10 @@ final class Forest implements AutoCloseable {
 
   /** The members as they were when the entity was sighted, worked out a page at a time. */
   List<String> members(Sighting seen, int page) {
-    Sighting.Step last = seen.steps().getLast();
-    List<Portion> rest = List.of(new Portion.Run(last.stage(), last.first(), seen.size()));
+    List<Portion> rest = List.of(new Portion.Run(seen.stage(), seen.first(), seen.size()));
     var names = new ArrayList<String>();
     while (!rest.isEmpty()) {
-      for (Stage stage : stages.reversed()) {
-        rest = stage.evidence().unfold(rest, page, false);
-      }
+      rest = expand(rest, page);
       int listed = (int) rest.stream().takeWhile(Portion.Entity.class::isInstance).count();
       assertThat(listed).isEqualTo(Math.min(page, seen.size() - names.size()));
       for (Portion portion : rest.subList(0, listed)) {
@@ -155,15 +152,39 @@ final class Forest implements AutoCloseable {
 
   /** The tree links between two entities in the stage that joined them. */
   List<Evidence.Hop> hops(String from, String to, int limit) {
-    List<Sighting.Step> others = sight(to).steps();
-    for (Sighting.Step one : sight(from).steps()) {
-      for (Sighting.Step other : others) {
-        if (one.stage() == other.stage() && one.root() == other.root()) {
-          return stages.get(one.stage()).evidence().path(one.block(), other.block(), limit);
-        }
+    Sighting one = Sighting.of(new Fingerprints(KEY).of(from));
+    Sighting other = Sighting.of(new Fingerprints(KEY).of(to));
+    for (Stage stage : stages) {
+      one = stage.pass(one);
+      other = stage.pass(other);
+      if (one.isConnectedTo(other)) {
+        return stage.evidence().path(one.block(), other.block(), limit);
       }
     }
     throw new AssertionError(from + " and " + to + " are not connected");
+  }
+
+  private List<Portion> expand(List<Portion> portions, long limit) {
+    var expanded = new ArrayList<Portion>();
+    long members = 0;
+    for (Portion portion : portions) {
+      long left = limit - members;
+      members += portion.size();
+      switch (portion) {
+        case Portion.Run run when left > 0 ->
+            expanded.addAll(expand(stage(run.stage()).evidence().unfold(run, left, false), left));
+        case Portion.Inherited set when left > 0 -> {
+          Sighting made = Sighting.of(set.label());
+          for (Stage stage : stages.subList(0, set.before())) {
+            made = stage.pass(made);
+          }
+          expanded.addAll(
+              expand(List.of(new Portion.Run(made.stage(), made.first(), set.size())), left));
+        }
+        default -> expanded.add(portion);
+      }
+    }
+    return expanded;
   }
 
   @Override

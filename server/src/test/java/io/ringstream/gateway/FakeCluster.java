@@ -16,8 +16,12 @@ import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.control.ControlMessages.Orders;
+import io.ringstream.control.WatchMessages.Watches;
 import io.ringstream.link.Batch;
 import io.ringstream.service.Cluster;
+import io.ringstream.service.Cluster.LinkQueries;
+import io.ringstream.service.Cluster.LinkQueries.Options;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -97,7 +101,16 @@ final class FakeCluster
   @Override
   public CompletableFuture<Status> status() {
     var stage = new Status.Stage(0, 0, List.of(1), false, 3, 100);
-    var ring = new Status.Generation(1, true, 1, Status.RingState.RUNNING, 42, 0.1, List.of(stage));
+    var ring =
+        new Status.Generation(
+            1,
+            true,
+            1,
+            Status.RingState.RUNNING,
+            42,
+            0,
+            List.of(stage),
+            new Status.Directory(3, 900, 100, 200_000, 4, 0));
     var node =
         new Status.Node(
             0, "http://127.0.0.1:7400", true, true, true, 0.2, false, null, Status.Delays.NONE);

@@ -74,11 +74,11 @@ class TcpPeersTest {
             echo ->
                 failedFuture(
                     echo.number() == 0
-                        ? new Refusal(Code.RING_FULL, "no room")
+                        ? new Refusal(Code.RING_BEHIND, "no room")
                         : PeerFailure.notLeader(5)));
     TcpPeers caller = start("ours");
     assertThat(((Refusal) failureOf(caller.call(0, echo(0), FOR_EVER_MILLIS))).code())
-        .isEqualTo(Code.RING_FULL);
+        .isEqualTo(Code.RING_BEHIND);
     assertThat(((PeerFailure) failureOf(caller.call(0, echo(1), FOR_EVER_MILLIS))).askInstead())
         .isEqualTo(5);
   }

@@ -43,4 +43,14 @@ public final class Plans {
     briefing.adopt(Revision.of(plan, 0));
     return briefing;
   }
+
+  /** Its ring has its head and its only stage on that node, and its directory is there too. */
+  public static Plan laidOut(int nodes, int host) {
+    Plan plan = founding(nodes);
+    var post = new Post(host, 1, List.of());
+    return plan.with(
+        plan.serving()
+            .with(new RingLayout(post, 0, List.of(post)))
+            .with(new DirectoryLayout(List.of(List.of(host)), 0, 0)));
+  }
 }

@@ -5,29 +5,47 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
 import io.ringstream.config.Member;
+import io.ringstream.directory.DirectoryMessages.LookUp;
+import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.Address;
 import io.ringstream.forest.Bundle;
 import io.ringstream.forest.Bundler;
 import io.ringstream.forest.Census;
+import io.ringstream.forest.DirectoryRun;
+import io.ringstream.forest.Entries;
+import io.ringstream.forest.Evidence;
+import io.ringstream.forest.FilterCache;
 import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.ForestFileId;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.Journal;
 import io.ringstream.forest.Label;
+import io.ringstream.forest.Partitioning;
+import io.ringstream.forest.Sets;
 import io.ringstream.forest.Sighting;
 import io.ringstream.forest.Stage;
+import io.ringstream.forest.StageExport;
+import io.ringstream.forest.StageFile;
+import io.ringstream.forest.StageRange;
+import io.ringstream.forest.Tally;
 import io.ringstream.link.Chunks;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.Peers;
 import io.ringstream.net.Request;
+import io.ringstream.plan.Briefing;
+import io.ringstream.plan.DirectoryLayout;
+import io.ringstream.plan.Generation;
+import io.ringstream.plan.LayoutId;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
 import io.ringstream.plan.Post;
+import io.ringstream.plan.Revision;
+import io.ringstream.plan.RingLayout;
 import io.ringstream.ring.RingMessages.FindSets;
-import io.ringstream.ring.RingMessages.FindStrangers;
 import io.ringstream.ring.RingMessages.FoundSets;
-import io.ringstream.ring.RingMessages.Strangers;
-import io.ringstream.ring.RingMessages.Trace;
-import io.ringstream.ring.RingMessages.Traced;
+import io.ringstream.ring.RingMessages.LookUpInStage;
+import io.ringstream.ring.RingMessages.StageRef;
 import io.ringstream.ring.RingMessages.Unfold;
 import io.ringstream.ring.RingMessages.Unfolded;
 import io.ringstream.ring.RingMessages.Vantage;
@@ -36,6 +54,7 @@ import io.ringstream.ring.RingMessages.Walked;
 import io.ringstream.shard.ShardMessages.Fetch;
 import io.ringstream.shard.ShardMessages.Fetched;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,18 +67,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * Real stages of a few blocks each, in one thread. One more link is built in before every visit to
- * a stage, so an answer is right only if it truly looks back to where its question passed.
+ * a stage, so an answer is right only if it truly looks back to where its question passed. Of the
+ * stages that were sealed at the start, half are retired to real files, and one more at each visit.
  */
 final class TinyRing implements Peers, Loop, AutoCloseable {
   /** A tagging gives every link a tag at the watermark after this one. */
   static final long WATERMARK = 7;
 
   private static final Label KEY = new Label(1, 2);
-  private static final int MAX_STAGES = 1_000;
+  private static final Partitioning PARTITIONING = new Partitioning(2);
+  private static final int MAX_STAGES = 250;
 
   private final FileSystem disk = Jimfs.newFileSystem();
   private final int capacity;
@@ -67,6 +89,10 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   private final List<Stage> stages = new ArrayList<>();
   private final List<Link> stored = new ArrayList<>();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<List<DirectoryRun>> runsByStage = new ArrayList<>();
+  private final FilterCache filters = new FilterCache(0);
+  private final Briefing briefing = new Briefing(disk.getPath("plan"));
+  private final int sealedAtStart;
   private int hopsWalked;
 
   TinyRing(int capacity, List<Link> now, List<Link> later) {
@@ -74,6 +100,8 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
     this.later = later.iterator();
     open();
     now.forEach(this::build);
+    sealedAtStart = stages.size() - 1;
+    retireUpTo(Math.ceilDiv(sealedAtStart, 2));
   }
 
   int stages() {
@@ -89,24 +117,32 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
   }
 
   Witnesses witnessesAt(long watermark) {
-    Plan founding = Plan.founding(Plans.members(1), KEY);
-    List<Post> posts = Collections.nCopies(MAX_STAGES, new Post(0, 0, List.of()));
-    Plan plan = founding.with(founding.serving().withPosts(posts));
-    var vantage =
-        new Vantage(watermark, false, List.of(), plan.serving().layoutId(), 1, new long[0]);
-    return new Witnesses(new Endpoint(this, this), plan, Set.of(0), vantage);
+    Plan plan = briefing.plan();
+    var endpoint = new Endpoint(this, this);
+    LayoutId layout = plan.serving().layoutId();
+    var vantage = new Vantage(watermark, false, List.of(), layout, 1, new long[1]);
+    return new Witnesses(
+        endpoint, plan, Set.of(0), vantage, new StageClient(endpoint, briefing, layout));
   }
 
   Census census() {
-    Census census = Census.blank();
-    for (Stage stage : stages) {
-      census = stage.pass(census);
-    }
-    return census;
+    List<Tally> tallies = stages.stream().map(Stage::tally).toList();
+    return Census.of(ForestTotals.EMPTY.plus(tallies), stages.getLast().mark());
   }
 
+  /** As the head would: through the directory, and then through the stages in memory. */
   Sighting sight(String entity) {
-    return ride(Sighting.traced(new Fingerprints(KEY).of(entity)));
+    Sighting seen = Sighting.of(new Fingerprints(KEY).of(entity));
+    Entries found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
+    for (; found.isFound(0) && !found.isRoot(0); ) {
+      seen = Sighting.of(found.parent(0));
+      found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
+    }
+    seen = found.isFound(0) ? Sighting.ofRoot(seen.label(), found, 0) : seen;
+    for (Stage stage : stages.subList(runsByStage.size(), stages.size())) {
+      seen = stage.pass(seen);
+    }
+    return seen;
   }
 
   <T> T await(CompletableFuture<T> answer) {
@@ -122,24 +158,29 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
     if (later.hasNext()) {
       build(later.next());
     }
+    if (runsByStage.size() < sealedAtStart) {
+      retireUpTo(runsByStage.size() + 1);
+    }
     return completedFuture((R) reply(request));
   }
 
   private Object reply(Object request) {
     return switch (request) {
-      case Trace ask -> new Traced(ask.sightings().stream().map(this::ride).toList());
-      case Unfold ask ->
-          new Unfolded(
-              stages
-                  .get(ask.stage())
-                  .evidence()
-                  .unfold(ask.portions(), ask.limit(), ask.withSeams()));
-      case Walk ask -> walk(ask);
-      case FindSets ask ->
-          new FoundSets(
-              stages.get(ask.stage()).setsAt(ask.moment()).find(ask.search()).orElse(null));
-      case FindStrangers ask ->
-          new Strangers(stages.get(ask.stage()).setsAt(ask.moment()).strangers(ask.labels()));
+      case Unfold ask -> evidence(ask.stage(), evidence -> unfold(evidence, ask));
+      case Walk ask -> evidence(ask.stage(), evidence -> walk(evidence, ask));
+      case FindSets ask when ask.stage().retired() ->
+          onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search())));
+      case FindSets ask -> {
+        Stage stage = stages.get(ask.stage().index());
+        Sets sets = stage.setsAt(ask.moment() == null ? stage.mark() : ask.moment());
+        yield new FoundSets(sets.find(ask.search()).orElse(null));
+      }
+      case LookUpInStage ask -> new LookedUp(stages.get(ask.stage().index()).lookUp(ask.labels()));
+      case LookUp ask -> {
+        long[] labels = new long[ask.labels().length / Long.BYTES];
+        ByteBuffer.wrap(ask.labels()).asLongBuffer().get(labels);
+        yield new LookedUp(lookUp(labels, ask.range()).encode());
+      }
       case Fetch ask ->
           new Fetched(
               LongStream.of(ask.positions()).mapToObj(at -> link(at, ask.watermark())).toList());
@@ -147,25 +188,76 @@ final class TinyRing implements Peers, Loop, AutoCloseable {
     };
   }
 
-  private Walked walk(Walk ask) {
-    var walked =
-        new Walked(stages.get(ask.stage()).evidence().path(ask.from(), ask.to(), ask.limit()));
+  private static Unfolded unfold(Evidence evidence, Unfold ask) {
+    return new Unfolded(
+        ask.runs().stream()
+            .map(part -> evidence.unfold(part.run(), part.limit(), ask.withSeams()))
+            .toList());
+  }
+
+  private Walked walk(Evidence evidence, Walk ask) {
+    var walked = new Walked(evidence.path(ask.from(), ask.to(), ask.limit()));
     hopsWalked += walked.hops().size();
     return walked;
+  }
+
+  private <T> T evidence(StageRef stage, Function<Evidence, T> read) {
+    return stage.retired()
+        ? onDisk(stage, file -> read.apply(file.evidence()))
+        : read.apply(stages.get(stage.index()).evidence());
+  }
+
+  private <T> T onDisk(StageRef stage, Function<StageFile, T> read) {
+    int index = stage.index();
+    var id = ForestFileId.ofStage(1, PARTITIONING.ofStage(index), ForestFileId.Kind.STAGE, index);
+    try (var file = new StageFile(disk.getPath(id.exportName()), id)) {
+      return read.apply(file);
+    }
+  }
+
+  private StageRange retiredStages() {
+    return StageRange.newestBefore(runsByStage.size());
+  }
+
+  private Entries lookUp(long[] labels, StageRange range) {
+    var found = new Entries(labels.length / 2);
+    for (List<DirectoryRun> runs : range.oldest() ? runsByStage : runsByStage.reversed()) {
+      for (DirectoryRun run : runs) {
+        int[] places =
+            IntStream.range(0, labels.length / 2)
+                .filter(i -> PARTITIONING.ofLabel(labels[2 * i + 1]) == run.id().partition())
+                .toArray();
+        run.lookUp(labels, places, range, found);
+      }
+    }
+    return found;
+  }
+
+  private void retireUpTo(int end) {
+    for (int stage = runsByStage.size(); stage < end; stage++) {
+      try (StageExport export = stages.get(stage).export(1, PARTITIONING, disk.getPath(""))) {
+        while (!export.step()) {}
+      }
+      var runs = new ArrayList<DirectoryRun>();
+      for (int partition = 0; partition < PARTITIONING.partitions(); partition++) {
+        var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, stage);
+        runs.add(new DirectoryRun(disk.getPath(id.exportName()), id, filters));
+      }
+      runsByStage.add(runs);
+    }
+    Plan plan = Plan.founding(Plans.members(1), KEY);
+    var post = new Post(0, 0, List.of());
+    Generation serving =
+        plan.serving()
+            .with(new RingLayout(post, 0, Collections.nCopies(MAX_STAGES, post)))
+            .with(new DirectoryLayout(List.of(List.of(0), List.of(0)), end, end));
+    briefing.adopt(Revision.of(plan.with(serving).withVersion(1 + end), 0));
   }
 
   private Link link(long position, long watermark) {
     Link link = stored.get((int) position);
     List<String> tags = watermark > WATERMARK ? List.of("later") : link.tags();
     return link.withTags(tags);
-  }
-
-  private Sighting ride(Sighting entity) {
-    Sighting seen = entity;
-    for (Stage stage : stages) {
-      seen = stage.pass(seen);
-    }
-    return seen;
   }
 
   private void build(Link link) {

@@ -6,13 +6,17 @@ import io.ringstream.api.Freshness;
 import io.ringstream.config.Configs;
 import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
+import io.ringstream.control.ControlMessages.Broken;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Poll;
 import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
+import io.ringstream.net.PeerFailure;
+import io.ringstream.net.Request;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
@@ -38,12 +42,13 @@ class HeadTest {
   @BeforeEach
   void start(@TempDir Path data) {
     NodeConfig config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
-    Plan plan = Plans.founding(1);
+    Plan plan = Plans.laidOut(1, 0);
     Briefing briefing = Plans.briefing(data, plan);
     var endpoint = new Endpoint(peers, loop);
     var control = new ControlClient(config, endpoint, briefing);
-    var site = new Site(endpoint, loop, briefing, control, new Counters(), 4);
-    head = new Head(site, plan, plan.serving(), parcel -> loop.execute(() -> comeBack(parcel)));
+    var site =
+        new Site(endpoint, loop, briefing, control, new Counters(), new ForestFolders(data), 4);
+    head = new Head(site, plan, plan.serving());
   }
 
   /** A path's links are tagged by that plan, so an older one would leave a tagging out. */
@@ -56,11 +61,33 @@ class HeadTest {
     loop.runFor(0);
     peers.reply(Poll.class, Poll::fresh, horizon(6, 1));
     loop.runFor(0);
+    peers.waiting(Parcel.class).forEach(this::comeBack);
 
     assertThat(answer).isCompleted();
     Vantage vantage = answer.join().vantage();
     assertThat(vantage.watermark()).isEqualTo(7);
     assertThat(vantage.planVersion()).isEqualTo(2);
+  }
+
+  /** A stage that took over 20 s to load was once taken for a stall, and loaded again for ever. */
+  @Test
+  void aStageMayTakeAnyTimeToLoad() {
+    peers.reply(Parcel.class, _ -> true, Request.Done.DONE);
+
+    for (int second = 0; second < 600; second++) {
+      loop.runFor(1_000);
+      peers.waiting(Poll.class).forEach(_ -> peers.reply(Poll.class, _ -> true, horizon(0, 1)));
+    }
+
+    assertThat(peers.waiting(Broken.class)).isEmpty();
+  }
+
+  @Test
+  void aParcelThatMayHaveBeenLostIsReported() {
+    peers.fail(Parcel.class, PeerFailure.unknown("no reply in time"));
+    loop.runFor(0);
+
+    assertThat(peers.waiting(Broken.class)).hasSize(1);
   }
 
   private void comeBack(Parcel parcel) {

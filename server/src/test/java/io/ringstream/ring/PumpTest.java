@@ -7,6 +7,7 @@ import io.ringstream.config.NodeConfig;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Horizon;
 import io.ringstream.control.ControlMessages.Role;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
@@ -38,8 +39,9 @@ class PumpTest {
     Briefing briefing = Plans.briefing(data, plan);
     var endpoint = new Endpoint(peers, loop);
     var control = new ControlClient(config, endpoint, briefing);
-    var site = new Site(endpoint, loop, briefing, control, new Counters(), 4);
-    pump = new Pump(site, plan.serving(), new Redundancy(plan.serving().base()), () -> {});
+    var site =
+        new Site(endpoint, loop, briefing, control, new Counters(), new ForestFolders(data), 4);
+    pump = new Pump(site, plan.serving(), 1 << 20, () -> {});
     pump.aimAt(new Horizon(1, new long[] {100}, new int[1], new int[1], Role.SERVING, 0, 1));
   }
 
@@ -61,28 +63,22 @@ class PumpTest {
   }
 
   @Test
-  void aLoadEndsAtAnOrdersScopeBeforeAnyLaterLinkIsRead() {
-    pump.stopFirstAt(new long[] {60});
+  void linksKeepTheStagesThatTheyNeedFromTheRequestUntilTheyAreSent() {
+    pump.pull(Long.MAX_VALUE, true, 3);
+    assertThat(pump.oldestRetired(5)).isEqualTo(3);
 
-    pull();
-    peers.reply(
-        Feed.class, feed -> feed.to() == 60, new Fed(60, 0, OrderCounts.NONE, 0, List.of()));
+    peers.reply(Feed.class, _ -> true, new Fed(100, 0, OrderCounts.NONE, 0, List.of()));
     loop.runFor(0);
-    pump.pull(Long.MAX_VALUE, true);
+    assertThat(pump.oldestRetired(5)).isEqualTo(5);
+    assertThat(pump.heldRetired()).isEqualTo(3);
 
-    assertThat(pump.isAtScope()).isTrue();
-    assertThat(pump.take().point().positions()).containsExactly(60);
-    assertThat(pump.isAtScope()).isFalse();
-    pull();
-    peers.reply(
-        Feed.class, feed -> feed.to() == 100, new Fed(100, 0, OrderCounts.NONE, 0, List.of()));
-    loop.runFor(0);
-    assertThat(pump.watermark()).isEqualTo(1);
+    pump.take();
+    assertThat(pump.heldRetired()).isGreaterThan(5);
   }
 
   /** Returns how long the pump will wait for the links. */
   private long pull() {
-    pump.pull(Long.MAX_VALUE, true);
+    pump.pull(Long.MAX_VALUE, true, 0);
     return peers.timeoutMillis(Feed.class);
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.plan.Briefing;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.Plans;
-import io.ringstream.plan.Post;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,8 +26,7 @@ class SourcesTest {
   /** Three nodes, and a ring of one stage on the node that also leads the shard. */
   @BeforeEach
   void found(@TempDir Path folder) {
-    Generation ring =
-        Generation.empty(1, 0, 3).withPosts(List.of(new Post(HEAD, 0, List.of(1, 2))));
+    Generation ring = Plans.laidOut(3, HEAD).serving();
     briefing = Plans.briefing(folder, Plans.founding(3).with(ring));
     briefing.noteReady(Set.of(0, 1, 2));
     sources = new Sources(briefing, () -> nowMillis, 3);

@@ -10,6 +10,7 @@ import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.consensus.Seat;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.ManualLoop;
 import io.ringstream.net.ManualPeers;
@@ -112,7 +113,9 @@ class CaretakerTest {
     var terms = new Terms(kind, "id", "true", new Formula.Constant(true), tag, "desk", 0);
     var done = new Directive.Done(2, 0, 0, false);
     Plan founding = Plans.founding(1);
-    var fed = new Checkpoint(2, new long[] {FED_LINKS}, FED_LINKS, OrderCounts.NONE, List.of());
+    var fed =
+        new Checkpoint(
+            2, new long[] {FED_LINKS}, FED_LINKS, OrderCounts.NONE, ForestTotals.EMPTY, List.of());
     Plan plan =
         founding
             .with(founding.serving().restartedFrom(fed))

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
-import io.ringstream.config.MemoryBudget;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.link.Chunks;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
@@ -62,7 +62,7 @@ class FeederTest {
         new Endpoint(peers, scan),
         briefing,
         _ -> copy,
-        MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, MemoryBudget.MIN_FOREST_BYTES));
+        new ForestLimits(4, 0, 0, 1_000));
   }
 
   @AfterEach
@@ -84,7 +84,8 @@ class FeederTest {
     hear(
         cutOfAll(new Directive.Running())
             .withGenerations(founding.serving(), Generation.empty(2, 1, 1)));
-    assertThat(answer(new Feed(0, 0, 0, LINKS, new LayoutId(2, 0), false, false)).links()).isZero();
+    assertThat(answer(new Feed(0, 0, 0, LINKS, new LayoutId(2, 0), 0, 1_000, false)).links())
+        .isZero();
 
     hear(cutOfAll(new Directive.Cancelled()));
 

@@ -10,6 +10,7 @@ import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.ControlClient;
 import io.ringstream.control.ControlMessages.Present;
 import io.ringstream.control.ControlMessages.Read;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loops;
 import io.ringstream.net.ManualLoop;
@@ -41,7 +42,15 @@ class ShardsTest {
     Briefing briefing = Plans.briefing(data, old);
     NodeConfig config = Configs.of("c", 0, old.members(), data, Duration.ZERO, Duration.ofDays(1));
     var control = new ControlClient(config, new Endpoint(peers, loop), briefing);
-    new Shards(config, 1, peers, Loops.named(_ -> loop), ShardsTest::noLog, briefing, control);
+    new Shards(
+        config,
+        1,
+        peers,
+        Loops.named(_ -> loop),
+        ShardsTest::noLog,
+        briefing,
+        control,
+        new ForestLimits(4, 0, 0, 1_000));
 
     loop.runFor(500);
     assertThat(replica).as("before control has answered").exists();

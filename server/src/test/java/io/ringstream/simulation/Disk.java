@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,12 +77,25 @@ final class Disk {
     return file.toString().endsWith(".journal");
   }
 
+  static boolean isForestFile(Path file) {
+    return file.toString().matches(".*/(forest|stages)/.*\\.(run|stage)");
+  }
+
+  /** The generations that have files here. */
+  Set<Long> generations() {
+    return files(file -> isJournal(file) || isForestFile(file)).stream()
+        .map(file -> data.relativize(file).getName(1).toString())
+        .map(name -> Long.parseLong(name.split("-")[0]))
+        .collect(Collectors.toSet());
+  }
+
   /**
    * The open segment is left alone: the node stops on finding it damaged, as it should. The index
-   * is damaged separately, so that its many files take no damage from the others.
+   * and the directory are damaged separately, so that their many files take no damage from the
+   * others.
    */
   static boolean isClosed(Path file) {
-    return !file.endsWith("open") && !RunFile.isRun(file);
+    return !isForestFile(file) && !file.endsWith("open") && !RunFile.isRun(file);
   }
 
   /** Flips a bit of one file, or cuts it short. Null if there is no such file. */

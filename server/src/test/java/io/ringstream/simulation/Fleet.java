@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
 import io.ringstream.config.Member;
 import io.ringstream.consensus.Epoch;
 import io.ringstream.net.Futures;
@@ -126,6 +127,9 @@ final class Fleet {
                               + host.id()
                               + " "
                               + (failure == null ? value : failure));
+                  if (value instanceof Status status && isReplacingItsForest(status)) {
+                    world.happened(Census.Event.FOREST_REPLACED, host.id());
+                  }
                   switch (failure) {
                     case null -> replied.accept(value);
                     case Refusal refusal -> refused.accept(refusal);
@@ -135,5 +139,9 @@ final class Fleet {
                             "node " + host.id() + " failed on a client's request", failure);
                   }
                 }));
+  }
+
+  private static boolean isReplacingItsForest(Status status) {
+    return status.warnings().stream().anyMatch(text -> text.contains("being built again"));
   }
 }

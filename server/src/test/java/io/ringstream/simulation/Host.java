@@ -9,6 +9,7 @@ import io.ringstream.consensus.Epoch;
 import io.ringstream.consensus.Machine;
 import io.ringstream.consensus.ReplicatedLog;
 import io.ringstream.control.Vitals;
+import io.ringstream.forest.ForestLimits;
 import io.ringstream.metrics.Counters;
 import io.ringstream.net.Loops;
 import io.ringstream.node.Node;
@@ -108,7 +109,8 @@ final class Host implements ReplicatedLog.Factory {
                 fleet.webhooks(),
                 new Probes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
-                shape.stageCapacity()));
+                // The caches are so small that they forget all the time.
+                new ForestLimits(shape.stageCapacity(), 8 * 1024, 1024, 64)));
   }
 
   void kill(boolean powerLost) {

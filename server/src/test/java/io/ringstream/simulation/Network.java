@@ -2,11 +2,12 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
-import io.ringstream.control.ControlMessages.Heartbeat;
 import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.directory.DirectoryMessages.LookUp;
+import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.net.Request;
 import io.ringstream.plan.LayoutId;
-import io.ringstream.shard.ShardMessages.Consult;
+import io.ringstream.ring.RingMessages.Walk;
 import io.ringstream.simulation.Census.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ final class Network {
   private final Set<Integer> unpowered = new HashSet<>();
   private final List<Barrier> barriers = new ArrayList<>();
   private final Set<LayoutId> layoutsSeen = new HashSet<>();
-  private final Set<List<?>> standbysSeen = new HashSet<>();
+  private final Set<List<?>> retirementsSeen = new HashSet<>();
   private final Map<Integer, Long> detourMicros = new HashMap<>();
   private final Map<Integer, Long> slownessMicros = new HashMap<>();
   private List<Integer> headAndLeader = List.of();
@@ -125,20 +126,24 @@ final class Network {
     if (request instanceof Poll poll && poll.fresh()) {
       headAndLeader = List.of(from, to);
     }
-    if (request instanceof Consult consult && consult.notes().length > 0) {
-      world.happened(Event.ATLAS_TAUGHT, from);
+    if (request instanceof Poll poll && poll.progress() != null) {
+      int retired = poll.progress().firstStage();
+      if (retired > 0 && retirementsSeen.add(List.of(poll.layout().generation(), retired))) {
+        world.happened(Event.STAGE_RETIRED, retired);
+      }
     }
-    if (request instanceof Heartbeat beat) {
-      beat.vitals().journals().stream()
-          .filter(
-              kept ->
-                  kept.standsBy() && standbysSeen.add(List.of(from, kept.layout(), kept.stage())))
-          .forEach(_ -> world.happened(Event.STANDBY_READY, from));
+    if (request instanceof ReadPages read && read.firstPage() == 0) {
+      world.happened(read.export() != null ? Event.EXPORT_FETCHED : Event.REPLICA_REPAIRED, from);
+    }
+    if (request instanceof LookUp lookUp && lookUp.range().to() > 4) {
+      world.happened(Event.DEEP_LOOKUP, from);
+    }
+    if (request instanceof Walk walk && walk.stage().retired()) {
+      world.happened(Event.PATH_ON_DISK, from);
     }
     switch (name) {
       case "Extend" -> world.happened(Event.SEAL, from);
-      case "Lost" -> world.happened(Event.FOREST_REBUILT, from);
-      case "Overflowed" -> world.happened(Event.RING_FULL, from);
+      case "Lost" -> world.happened(Event.STAGE_LOST, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
       case "Recover" -> world.happened(Event.JOURNAL_RECOVERED, from);
       case "Borrow" -> world.happened(Event.SEGMENT_BORROWED, from);

@@ -98,11 +98,8 @@ final class Operators {
         assertThat(oracle.countsOf(order, criteria.get(order.id())).dropped())
             .as("what %s would drop", order)
             .isGreaterThan(limits.get(order.id()));
-      } else if (order.state() == Order.State.FAILED) {
-        assertThat(2 * oracle.entitiesEver())
-            .as("the most blocks needed by %s", order)
-            .isGreaterThanOrEqualTo(
-                fleet.shape().leastBlocksWhenFull(fleet.shape().fewestWorkers()));
+      } else {
+        assertThat(order.state()).as("the state of %s", order).isNotEqualTo(Order.State.FAILED);
       }
     }
   }

@@ -52,13 +52,6 @@ final class Oracle {
     highestAnswered = Math.max(highestAnswered, watermark);
   }
 
-  boolean hasAnsweredSinceLastOrder() {
-    return highestAnswered
-        >= (effectsByScope.isEmpty()
-            ? 0
-            : effectsByScope.lastEntry().getValue().order().watermark());
-  }
-
   void saved(long watermark, List<Link> links) {
     saw(watermark);
     batches.add(new Saved(watermark, links));
@@ -94,16 +87,6 @@ final class Oracle {
   /** The id under which those members were first seen together. */
   String idOf(Set<String> members, String seenNow) {
     return members.isEmpty() ? null : groupIds.computeIfAbsent(members, _ -> seenNow);
-  }
-
-  /** Every entity that any link has named, and so a bound on any forest. */
-  long entitiesEver() {
-    return anonymousInDoubt
-        + batches.stream()
-            .flatMap(batch -> batch.links().stream())
-            .flatMap(link -> Stream.of(link.src(), link.dst()))
-            .distinct()
-            .count();
   }
 
   /** Call it before any verdict. */

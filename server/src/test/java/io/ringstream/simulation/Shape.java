@@ -1,6 +1,5 @@
 package io.ringstream.simulation;
 
-import io.ringstream.plan.Plan;
 import java.time.Duration;
 import java.util.List;
 
@@ -8,7 +7,7 @@ import java.util.List;
  * What kind of cluster a seed makes.
  *
  * @param founders all the nodes, or all but the last, which joins later
- * @param stageCapacity in blocks: tiny, so that stages seal and rings fill all the time
+ * @param stageCapacity in blocks: tiny, so that stages seal and retire all the time
  * @param entities how many names the sensors draw from
  * @param snapshotEvery in log entries
  * @param stallChance how often a loop is held up for a good part of a second
@@ -38,14 +37,5 @@ record Shape(
         Duration.ofSeconds(world.oneOf(List.of(2, 10))),
         world.oneOf(List.of(20L, 200L, 1_000L)),
         world.oneOf(List.of(0.0, 0.0002, 0.002)));
-  }
-
-  int fewestWorkers() {
-    return nodes > Plan.COPIES ? nodes - 1 : nodes;
-  }
-
-  /** The fewest blocks in a ring that is full: a stage seals when it has no room for two more. */
-  long leastBlocksWhenFull(int workers) {
-    return Math.max(1, workers - 1) * (stageCapacity - 1L);
   }
 }

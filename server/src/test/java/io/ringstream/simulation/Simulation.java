@@ -7,12 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
-import io.ringstream.api.Answer;
-import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Order;
-import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.plan.Plan;
 import io.ringstream.service.Cluster;
@@ -100,13 +97,9 @@ final class Simulation {
     if (fleet.shape().nodes() >= Plan.COPIES && world.chance(0.5)) {
       goOnWithout(world.oneOf(fleet.hosts()));
     }
-    if (!answersFreshly()) {
-      demandStaleAnswers();
-      operators.place(Order.Kind.CUT, Criterion.EVERYTHING);
-      settle();
-    }
     demandEveryKindOfAnswer(Freshness.FRESH);
 
+    demand("no disk has files of a former generation", this::reviewGenerations);
     demand("an alert for every name that matches, posted to its webhook", watchers::review);
     oracle.judge();
     watchers.judge();
@@ -159,7 +152,7 @@ final class Simulation {
         "every order ends without node " + lost.id(),
         met -> operators.review(Operators::hasEnded, met));
     learnHolds();
-    answersFreshly();
+    demandAFreshAnswer();
     lost.start();
     settle();
   }
@@ -201,63 +194,30 @@ final class Simulation {
     }
   }
 
-  /** False if the ring is full, and has reason to be. */
-  private boolean answersFreshly() {
+  private void reviewGenerations(Consumer<Boolean> met) {
+    fleet.ask(
+        Cluster::status,
+        status -> {
+          List<Long> current = status.generations().stream().map(Status.Generation::id).toList();
+          tell(
+              met,
+              status,
+              fleet.hosts().stream()
+                  .allMatch(host -> current.containsAll(host.disk().generations())));
+        },
+        refusal -> tell(met, refusal, false));
+  }
+
+  private void demandAFreshAnswer() {
     demand(
-        "a fresh answer, or a full ring",
+        "a fresh answer",
         met ->
             analysts
                 .summary()
                 .ask(
                     Freshness.FRESH,
                     answer -> tell(met, answer, true),
-                    refusal -> tell(met, refusal, refusal.code() == Code.RING_FULL)));
-    if (lastWord instanceof Answer) {
-      return true;
-    }
-    // Each entity makes at most one block of its own, and one for the set that it joins.
-    long mostBlocks = 2 * (oracle.at(Long.MAX_VALUE).entities() + oracle.anonymousInDoubt());
-    assertThat(mostBlocks)
-        .as("the most blocks that a full ring can have")
-        .isGreaterThanOrEqualTo(fleet.shape().leastBlocksWhenFull(fleet.shape().nodes()));
-    return false;
-  }
-
-  /**
-   * A full ring answers about the past. But answers never go back, so it has none to give if it
-   * filled while catching up, after a repair or a switch; and then it must not offer any.
-   */
-  private void demandStaleAnswers() {
-    if (((Refusal) lastWord).detail().contains("allow_stale")) {
-      world.happened(Event.FULL_RING_ANSWERS, "");
-      demandEveryKindOfAnswer(new Freshness(true, 0));
-      return;
-    }
-    world.happened(Event.FULL_RING_STRANDED, "");
-    demand(
-        "a refusal of a stale question, for the same reason",
-        met ->
-            analysts
-                .summary()
-                .ask(
-                    new Freshness(true, 0),
-                    answer -> tell(met, answer, false),
-                    refusal -> tell(met, refusal, refusal.code() == Code.RING_FULL)));
-    demand(
-        "a status that warns of it",
-        met ->
-            fleet.ask(
-                Cluster::status,
-                status -> tell(met, status, status.whole() && warnsOfNoAnswers(status)),
-                refusal -> tell(met, refusal, false)));
-    boolean repaired = ((Status) lastWord).generations().getFirst().layout() > 2;
-    assertThat(repaired || !oracle.hasAnsweredSinceLastOrder())
-        .as("a full ring has reason to give no stale answers")
-        .isTrue();
-  }
-
-  private static boolean warnsOfNoAnswers(Status status) {
-    return status.warnings().stream().anyMatch(text -> text.contains("all questions are refused"));
+                    refusal -> tell(met, refusal, false)));
   }
 
   private void demandEveryKindOfAnswer(Freshness freshness) {

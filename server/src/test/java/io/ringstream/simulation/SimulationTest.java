@@ -8,14 +8,16 @@ import org.junit.jupiter.api.Test;
 /** A few seeds for every build. {@code .ci/run} goes through thousands. */
 class SimulationTest {
   @Test
-  void everyPromiseIsKeptWhileStagesSealRingsFillAndNodesFail() {
+  void everyPromiseIsKeptWhileStagesSealAndRetireAndNodesFail() {
     var seeds = new Seeds(1, 24);
     assertThat(seeds.failures()).isEmpty();
     assertThat(seeds.census().neverSeen())
         .doesNotContain(
             Event.SEAL,
             Event.NEW_LAYOUT,
-            Event.RING_FULL,
+            Event.STAGE_RETIRED,
+            Event.REPLICA_REPAIRED,
+            Event.PATH_ON_DISK,
             Event.CUT_DONE,
             Event.LINKS_HELD,
             Event.CUT_OVER_ITS_LIMIT,

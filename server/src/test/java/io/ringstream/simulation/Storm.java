@@ -22,7 +22,9 @@ final class Storm {
       List.of(
           Event.SEAL,
           Event.NEW_LAYOUT,
-          Event.RING_FULL,
+          Event.EXPORT_FETCHED,
+          Event.STAGE_RETIRED,
+          Event.REPLICA_REPAIRED,
           Event.GENERATION_STARTED,
           Event.GENERATION_STARTED,
           Event.CUT_DONE,
@@ -60,6 +62,7 @@ final class Storm {
             this::rollBackDuringAbsence,
             this::damageFile,
             this::damageJournal,
+            this::damageForestFile,
             this::fillDisk,
             this::isolate,
             this::partition,
@@ -208,6 +211,18 @@ final class Storm {
     }
   }
 
+  /** The same goes for the files of the directory, even for all replicas of one. */
+  private void damageForestFile(Host host) {
+    Path file = host.disk().damage(Disk::isForestFile);
+    if (file != null) {
+      world.happened(Event.DAMAGED_FOREST_FILE, file);
+      Path inData = host.disk().data().relativize(file);
+      for (Host other : world.chance(0.3) ? fleet.hosts() : List.<Host>of()) {
+        other.disk().damage(path -> other != host && path.endsWith(inData));
+      }
+    }
+  }
+
   private void fillDisk(Host host) {
     strike(Event.FULL_DISK, host);
     host.fillDisk(aWhile());
@@ -258,7 +273,7 @@ final class Storm {
     host.stopOneLog();
   }
 
-  /** Always the same node, so that it is plain how little room the ring may have had. */
+  /** Always the same node, so that the end of the run knows which one to admit again. */
   private void drain(Host host) {
     int node = fleet.hosts().getLast().id();
     fleet.ask(

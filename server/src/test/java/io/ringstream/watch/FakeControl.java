@@ -90,7 +90,7 @@ final class FakeControl implements WatchLog, GroupLookup {
             .map(
                 it ->
                     groups.containsKey(it)
-                        ? new Sighting(groups.get(it), 1, null)
+                        ? new Sighting(groups.get(it), 1, 0, 0, 0)
                         : Sighting.of(it))
             .toList();
     var answer = new Groups(generation, watermark, found);

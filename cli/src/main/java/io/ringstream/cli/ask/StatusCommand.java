@@ -102,13 +102,18 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String headline(Status.Generation generation) {
-    return "Generation %d (%s): %s, %s full, at watermark %s."
+    Status.Directory directory = generation.directory();
+    return "Generation %d (%s): %s, at watermark %s%s. It has %s in memory, and %s on disk in %s (%s MiB with all replicas)."
         .formatted(
             generation.id(),
             generation.serving() ? "answering" : "being built",
             Spelling.word(generation.state()),
-            Spelling.percent(generation.fill()),
-            Spelling.number(generation.watermark()));
+            Spelling.number(generation.watermark()),
+            generation.head() == null ? "" : ", with its head on node " + generation.head(),
+            Spelling.count(directory.entitiesInMemory(), "entity"),
+            Spelling.number(directory.entitiesOnDisk()),
+            Spelling.count(directory.retiredStages(), "retired stage"),
+            Spelling.number(Math.ceilDiv(directory.bytes(), 1 << 20)));
   }
 
   private static List<List<String>> stages(Status.Generation generation) {

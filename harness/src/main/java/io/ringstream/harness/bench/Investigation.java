@@ -88,8 +88,10 @@ final class Investigation implements Callable<Integer> {
     load(client, chain, i -> link("scattered", place.applyAsInt(i), place.applyAsInt(i) + 1));
     Figures.print(
         Map.of(
-            "largest", client.summary().largest(),
-            "stages", client.status().generations().getFirst().stages().size()));
+            "largest",
+            client.summary().largest(),
+            "stages",
+            client.status().generations().getFirst().stages().getLast().index() + 1));
 
     time(client, "summary", () -> Request.get("/v1/summary"));
     for (int limit : List.of(1_000, 10_000)) {

@@ -13,7 +13,7 @@ public enum Role {
   SHARD_LEADER,
   CONTROL_LEADER,
   HEAD,
-  /** One between the head and the builder. */
+  /** It hosts a stage that is sealed and not yet retired, which lasts only a second or two. */
   SEALED_STAGE,
   BUILDER,
   /** It keeps a copy of the builder's journal. */
@@ -38,12 +38,13 @@ public enum Role {
               status.nodes().stream()
                   .map(Status.Node::id)
                   .filter(node -> !node.equals(status.controlLeader()))
-                  .sorted(Comparator.comparing(node -> hosts(ring).contains(node)));
+                  .sorted(
+                      Comparator.comparing(
+                          node -> hosts(ring).contains(node) || node.equals(ring.head())));
           case SHARD_LEADER -> Stream.ofNullable(status.shards().getLast().leader());
           case CONTROL_LEADER -> Stream.ofNullable(status.controlLeader());
-          case HEAD -> hosts(ring).stream();
-          case SEALED_STAGE ->
-              stages.stream().skip(1).filter(Status.Stage::sealed).map(Status.Stage::host);
+          case HEAD -> Stream.ofNullable(ring.head());
+          case SEALED_STAGE -> stages.stream().filter(Status.Stage::sealed).map(Status.Stage::host);
           case BUILDER -> hosts(ring).reversed().stream();
           case KEEPER -> stages.reversed().stream().flatMap(stage -> stage.keepers().stream());
         };

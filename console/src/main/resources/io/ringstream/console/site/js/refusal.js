@@ -19,10 +19,6 @@ const MEANINGS = {
     "The ring is behind",
     "Links are saved that the groups do not show yet, so an answer now might be out of date.",
   ],
-  ring_full: [
-    "The ring is full",
-    "Links are still saved, but the groups stand still until a cut or more nodes make room.",
-  ],
   backpressure: ["This node is busy", "Nothing was done. Try again in a moment."],
   cursor_expired: [
     "These pages are gone",

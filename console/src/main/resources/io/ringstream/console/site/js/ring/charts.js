@@ -1,19 +1,14 @@
 import { svg } from "../dom.js";
-import { count, number, percent } from "../text.js";
+import { count, number } from "../text.js";
 
 const RADIUS = 76;
-const MOST_NUMBERED_STAGES = 24;
+const LEAST_SLOTS = 4;
 
-function fillTone(share) {
-  if (share >= 0.9) return "bad";
-  return share >= 0.7 ? "warn" : "plain";
-}
-
-/** A generation as a ring, clockwise from the head: an arc for each stage that it has room for. */
+/** A generation's ring, clockwise from the head: an arc for each stage in memory. */
 export function dial(ring, down) {
   const stages = ring?.stages ?? [];
-  const slots = ring ? room(ring) : 1;
-  const gap = slots > 1 ? Math.min(0.012, 0.2 / slots) : 0;
+  const slots = ring ? Math.max(LEAST_SLOTS, stages.length) : 1;
+  const gap = slots > 1 ? 0.012 : 0;
   const arc = (kind, slot, share) =>
     svg(`circle.${kind}`, {
       r: RADIUS,
@@ -21,36 +16,32 @@ export function dial(ring, down) {
       "stroke-dasharray": `${share * (1 / slots - gap)} 1`,
       transform: `rotate(${360 * (slot / slots + gap / 2) - 90})`,
     });
-  const filled = (stage) => {
+  const filled = (stage, slot) => {
     const kind = down.has(stage.host) ? "down" : stage.sealed ? "sealed" : "builder";
     return [
-      arc(`${kind}.open`, stage.index, 1),
-      arc(kind, stage.index, stage.capacity && Math.min(1, stage.blocks / stage.capacity)),
+      arc(`${kind}.open`, slot, 1),
+      arc(kind, slot, stage.capacity && Math.min(1, stage.blocks / stage.capacity)),
     ];
   };
-  const numbered = ({ index }) => {
-    const angle = (2 * Math.PI * (index + 0.5)) / slots;
-    return svg("text.index", { x: 96 * Math.sin(angle), y: 3.5 - 96 * Math.cos(angle) }, index);
+  const numbered = ({ index }, slot) => {
+    const angle = (2 * Math.PI * (slot + 0.5)) / slots;
+    return svg("text.index", { x: 98 * Math.sin(angle), y: 3.5 - 98 * Math.cos(angle) }, index);
   };
-  const label = ring ? `${percent(ring.fill)} full, in ${count(stages.length, "stage")}` : "Empty";
+  const retired = ring?.directory.retired_stages;
+  const label = ring
+    ? `${count(stages.length, "stage")} in memory, ${number(retired)} on disk`
+    : "Empty";
   return svg(
     "svg.dial",
     { viewBox: "-106 -106 212 212", role: "img", "aria-label": label },
     Array.from({ length: slots }, (_, slot) => arc("free", slot, 1)),
     stages.map(filled),
-    slots <= MOST_NUMBERED_STAGES && stages.map(numbered),
+    stages.map(numbered),
     ring && [
-      svg(`text.fill.${fillTone(ring.fill)}`, { y: 4 }, percent(ring.fill)),
-      svg("text.index", { y: 22 }, "of its room"),
+      svg("text.fill.plain", { y: 4 }, number(retired)),
+      svg("text.index", { y: 22 }, retired === 1 ? "stage on disk" : "stages on disk"),
     ],
   );
-}
-
-/** How many stages a generation may have. The status gives it only as the share that is used. */
-function room({ stages, fill }) {
-  const blocks = stages.reduce((sum, stage) => sum + stage.blocks, 0);
-  const capacity = Math.min(...stages.map((stage) => stage.capacity || Infinity));
-  return Math.max(stages.length, fill > 0 ? Math.round(blocks / fill / capacity) : 1);
 }
 
 /** From zero up, with the newest value on the right. */

@@ -1,4 +1,4 @@
-// The ring, live: how fast links come, how far behind it is, how full, and which nodes need care.
+// The ring, live: how fast links come, how far behind it is, what is on disk, and who needs care.
 import { address } from "../address.js";
 import { el, patch } from "../dom.js";
 import { heartbeat, samples } from "../masthead.js";
@@ -96,11 +96,9 @@ function flow(status, serving) {
 function generation(ring, purpose, status, orders = []) {
   const down = new Set(status.nodes.filter((node) => !node.up).map((node) => node.id));
   const share = (stage) => (stage.capacity ? stage.blocks / stage.capacity : 0);
-  const role = (stage) =>
-    [stage.index === 0 && "head", stage.sealed ? "sealed" : "builder"].filter(Boolean).join(", ");
   const columns = [
     ["Stage", (stage) => stage.index, "number"],
-    ["Role", (stage) => (stage.sealed ? role(stage) : el("strong", {}, role(stage))), "tight"],
+    ["Role", (stage) => (stage.sealed ? "sealed" : el("strong", {}, "builder")), "tight"],
     [
       "Node",
       (stage) => (down.has(stage.host) ? badge("bad", `${stage.host} down`) : stage.host),
@@ -110,7 +108,7 @@ function generation(ring, purpose, status, orders = []) {
     ["Fill", (stage) => bar(share(stage), stage.sealed ? "plain" : "busy"), "wide"],
     ["Blocks", (stage) => number(stage.blocks), "number"],
   ];
-  const tone = { running: "good", recovering: "warn", full: "bad" }[ring.state];
+  const tone = { running: "good", recovering: "warn" }[ring.state];
   return panel(
     `Generation ${ring.id}, ${purpose}`,
     el(
@@ -120,6 +118,7 @@ function generation(ring, purpose, status, orders = []) {
       badge(tone, ring.state),
     ),
     el("div.generation", {}, dial(ring, down), table(columns, ring.stages)),
+    el("footer.forest", {}, whereItIs(ring)),
     orders.map((order) =>
       el(
         "footer.building",
@@ -129,6 +128,21 @@ function generation(ring, purpose, status, orders = []) {
       ),
     ),
   );
+}
+
+function whereItIs({ head, directory }) {
+  const mebibytes = Math.ceil(directory.bytes / 2 ** 20);
+  return [
+    el(
+      "span",
+      {},
+      `Entities: ${number(directory.entities_in_memory)} in memory, `,
+      `${number(directory.entities_on_disk)} on disk (${number(mebibytes)} MiB with all replicas).`,
+      head !== null && ` The head is on node ${head}.`,
+    ),
+    directory.replicas_missing > 0 &&
+      badge("warn", `${count(directory.replicas_missing, "replica")} missing`),
+  ];
 }
 
 function idle() {

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class PostsTest {
+class StagePlacerTest {
   @Test
   void aNodeIsChosenOrPassedOverAtWhicheverLookAtTheClockItsSilenceRunsOut() {
     assertThat(LongStream.range(0, 20).mapToObj(this::findsAHost)).contains(true, false);
@@ -23,9 +23,17 @@ class PostsTest {
     roster.heard(
         0,
         new Vitals(
-            1, 1, new Vitals.Disk(0, false), 4, 0, List.of(), List.of(), Status.Delays.NONE));
+            1,
+            1,
+            new Vitals.Disk(0, false),
+            4,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            Status.Delays.NONE));
     clock.addAndGet(Roster.SILENCE_MILLIS - millisLeft);
     Plan plan = Plans.founding(1);
-    return Posts.host(plan, roster, plan.serving(), 0).isPresent();
+    return StagePlacer.host(plan, roster, plan.serving(), 0).isPresent();
   }
 }

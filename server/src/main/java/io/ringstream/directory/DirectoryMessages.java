@@ -1,0 +1,53 @@
+package io.ringstream.directory;
+
+import io.ringstream.forest.ForestFileId;
+import io.ringstream.forest.StageRange;
+import io.ringstream.net.Request;
+import io.ringstream.plan.LayoutId;
+import org.jspecify.annotations.Nullable;
+
+/** What may be asked of a node that stores partitions of the directory. */
+public final class DirectoryMessages {
+  private static final int BULK_BYTES = 32 * 1024;
+
+  private DirectoryMessages() {}
+
+  /**
+   * To a replica of the partitions of all these labels. It declines unless it has the whole range.
+   *
+   * @param labels 16 bytes each
+   * @param live answers wait for it; otherwise it belongs to a rebuild, and gives way
+   */
+  public record LookUp(long generation, StageRange range, byte[] labels, boolean live)
+      implements Request<LookedUp> {
+    @Override
+    public boolean bulk() {
+      return labels.length > BULK_BYTES;
+    }
+  }
+
+  /** The encoded {@link Entries}. */
+  public record LookedUp(byte[] entries) {}
+
+  /**
+   * From a replica that lacks a file, to another replica or to the host that exported the stage. A
+   * request for the first page may be answered with a merged run that contains the wanted one.
+   *
+   * @param export the layout whose export is wanted, or null for a replica's file
+   */
+  public record ReadPages(
+      ForestFileId file, @Nullable LayoutId export, long firstPage, int maxPages)
+      implements Request<Pages> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * Part of a file.
+   *
+   * @param length the pages of the whole file
+   */
+  public record Pages(ForestFileId file, long length, byte[] bytes) {}
+}

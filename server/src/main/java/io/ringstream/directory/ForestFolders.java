@@ -1,0 +1,71 @@
+package io.ringstream.directory;
+
+import io.ringstream.disk.Durably;
+import io.ringstream.plan.LayoutId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The folders of the forest in a node's data folder.
+ *
+ * <pre>
+ * forest/G/P/F-T.run, S-T.stage   the replica of partition P of generation G
+ * stages/G-S.journal              the journal of stage S, while the stage is in the ring
+ * stages/G-L-S.export/            the files that the host of stage S wrote in layout L
+ * </pre>
+ */
+public record ForestFolders(Path data) {
+  public Path forest() {
+    return data.resolve("forest");
+  }
+
+  public Path generation(long generation) {
+    return forest().resolve(Long.toString(generation));
+  }
+
+  public Path stages() {
+    return data.resolve("stages");
+  }
+
+  public Path journal(long generation, int stage) {
+    return stages().resolve(generation + "-" + stage + ".journal");
+  }
+
+  public Path export(LayoutId layout, int stage) {
+    return stages().resolve(layout.generation() + "-" + layout.layout() + "-" + stage + ".export");
+  }
+
+  /** Deletes whatever else the folder has, durably. */
+  public static void retain(Path folder, Set<Path> wanted) {
+    list(folder).stream().filter(path -> !wanted.contains(path)).forEach(Durably::deleteTree);
+  }
+
+  public static List<Path> list(Path folder) {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.sorted().toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  static void delete(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  static long size(Path file) {
+    try {
+      return Files.size(file);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.ringstream.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.forest.DamagedPage;
+import io.ringstream.forest.Entries;
+import io.ringstream.forest.FilterCache;
+import io.ringstream.forest.ForestFileId;
+import io.ringstream.forest.Partitioning;
+import io.ringstream.forest.StageRange;
+import io.ringstream.net.PeerFailure;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's partitions of one generation. They share one cache of filters, so one lock guards
+ * them all. Each generation has a lock of its own, so a rebuild's lookups never hold up those of
+ * the serving ring.
+ */
+final class GenerationStore {
+  private final long generation;
+  private final Partitioning partitioning;
+  private final Path folder;
+  private final FilterCache filters;
+  private final Map<Integer, PartitionStore> partitions = new TreeMap<>();
+
+  GenerationStore(long generation, Partitioning partitioning, Path folder, long filterBytes) {
+    this.generation = generation;
+    this.partitioning = partitioning;
+    this.folder = folder;
+    this.filters = new FilterCache(filterBytes);
+  }
+
+  Partitioning partitioning() {
+    return partitioning;
+  }
+
+  synchronized void open(int partition) {
+    partitions.put(
+        partition,
+        new PartitionStore(
+            generation,
+            partition,
+            partitioning.partitions(),
+            folder.resolve(Integer.toString(partition)),
+            filters));
+  }
+
+  /** Leaves the files on disk. */
+  synchronized void close(int partition) {
+    requireNonNull(partitions.remove(partition)).close();
+  }
+
+  /** Every partition must have been closed. */
+  synchronized void close() {
+    filters.close();
+  }
+
+  /** Runs {@code action} under the lock. It declines if the partition is not here. */
+  synchronized <T> T get(int partition, Function<PartitionStore, T> action) {
+    PartitionStore store = partitions.get(partition);
+    if (store == null) {
+      throw PeerFailure.declined("this node has no replica of partition " + partition);
+    }
+    try {
+      return action.apply(store);
+    } catch (DamagedPage damage) {
+      throw discard(damage);
+    }
+  }
+
+  synchronized void add(ForestFileId file) {
+    requireNonNull(partitions.get(file.partition())).add(file);
+  }
+
+  /** Deletes the damaged file, and returns the failure for the request that found it. */
+  synchronized PeerFailure discard(DamagedPage damage) {
+    PartitionStore store = partitions.get(damage.file().partition());
+    if (store != null) {
+      store.discard(damage);
+    }
+    return PeerFailure.declined(String.valueOf(damage.getMessage()));
+  }
+
+  Entries lookUp(long[] labels, StageRange range) {
+    var byPartition = new IntStream.@Nullable Builder[partitioning.partitions()];
+    for (int place = 0; place < labels.length / 2; place++) {
+      int partition = partitioning.ofLabel(labels[2 * place + 1]);
+      IntStream.Builder group = byPartition[partition];
+      byPartition[partition] = (group == null ? IntStream.builder() : group).add(place);
+    }
+    var found = new Entries(labels.length / 2);
+    for (int partition = 0; partition < byPartition.length; partition++) {
+      IntStream.Builder group = byPartition[partition];
+      if (group != null) {
+        int[] places = group.build().toArray();
+        get(
+            partition,
+            store -> {
+              store.lookUp(labels, places, range, found);
+              return found;
+            });
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,108 @@
+package io.ringstream.forest;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/**
+ * One sorted run of a directory partition: an entry for every block that some consecutive stages
+ * have in that partition. Keys are uniform, so a label's bucket is computed, not searched for. A
+ * bucket's line holds both its Bloom filter and its place in the file. A lookup therefore reads one
+ * cache line for a label that is absent, and one range of the file for a label that is present.
+ *
+ * <pre>
+ * header  = records | buckets | partitions
+ * line    = first record (40 bits) and count (24) | filter: 7 words, of which a label sets one bit each
+ * record  = label (16 bytes) | entry (see {@link Entries}); sorted by key
+ * payload = header page | a line for each bucket | from the next page: the records
+ * </pre>
+ *
+ * With 32 records a bucket, the lines take two bytes a record and let about 0.3% of absent labels
+ * through. They are read on demand into a {@link FilterCache}.
+ */
+public final class DirectoryRun implements AutoCloseable {
+  static final int RECORD_BYTES = 16 + Entries.ENTRY_BYTES;
+  static final int RECORDS_PER_BUCKET = 32;
+  static final int LINE_BYTES = 64;
+  static final int FILTER_WORDS = 7;
+  static final int COUNT_BITS = 24;
+  static final long LINES_OFFSET = PagedFile.PAYLOAD_BYTES;
+
+  private static final int RECORDS_PER_READ = 128;
+
+  private final ForestFileId id;
+  private final PagedFile file;
+  private final int buckets;
+  private final Partitioning partitioning;
+  private final FilterCache cache;
+  private final FilterCache.Table lines;
+  private final ByteBuffer records = ByteBuffer.allocate(RECORDS_PER_READ * RECORD_BYTES);
+
+  public DirectoryRun(Path path, ForestFileId id, FilterCache cache) {
+    this.id = id;
+    this.file = new PagedFile(path, id);
+    this.buckets = (int) file.field(1);
+    this.partitioning = new Partitioning((int) file.field(2));
+    this.cache = cache;
+    this.lines = cache.open(file, LINES_OFFSET, (long) buckets * LINE_BYTES);
+  }
+
+  public ForestFileId id() {
+    return id;
+  }
+
+  /**
+   * Looks up those of the labels at {@code places} that have no entry in {@code found} yet.
+   *
+   * @param labels two longs each
+   */
+  public void lookUp(long[] labels, int[] places, StageRange range, Entries found) {
+    for (int place : places) {
+      if (!found.isFound(place)) {
+        long high = labels[2 * place];
+        long low = labels[2 * place + 1];
+        long line = cache.locate(lines, (long) partitioning.bucket(low, buckets) * LINE_BYTES);
+        if (mayContain(line, high)) {
+          search(cache.word(line), high, low, place, range, found);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    cache.release(lines);
+    file.close();
+  }
+
+  static long recordsOffset(long buckets) {
+    return PagedFileWriter.align(LINES_OFFSET + buckets * LINE_BYTES);
+  }
+
+  /** The high half's lowest 42 bits choose the bits: its top bits are not uniform for a set. */
+  static long filterBit(long high, int word) {
+    return 1L << (high >>> (6 * word));
+  }
+
+  private boolean mayContain(long line, long high) {
+    long missing = 0;
+    for (int word = 0; word < FILTER_WORDS; word++) {
+      missing |= filterBit(high, word) & ~cache.word(line + (word + 1L) * Long.BYTES);
+    }
+    return missing == 0;
+  }
+
+  private void search(
+      long bucket, long high, long low, int place, StageRange range, Entries found) {
+    long first = bucket >>> COUNT_BITS;
+    long end = first + (bucket & ((1 << COUNT_BITS) - 1));
+    for (long next = first; next < end; next += RECORDS_PER_READ) {
+      int bytes = (int) Math.min(RECORDS_PER_READ, end - next) * RECORD_BYTES;
+      file.read(recordsOffset(buckets) + next * RECORD_BYTES, records.array(), bytes);
+      for (int at = 0; at < bytes; at += RECORD_BYTES) {
+        if (records.getLong(at) == high && records.getLong(at + Long.BYTES) == low) {
+          found.offer(place, records, at + 2 * Long.BYTES, range);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.ringstream.forest;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Finds a block or a join in a stage's journal by its number. The index has a <i>landmark</i> about
+ * every 2,000 bytes: the offset of a frame, and how many blocks and joins come before it.
+ */
+abstract class JournalIndex {
+  private final Records frame = new Records();
+
+  // The numbers of the first block and join of the frame that was decoded last.
+  private int firstBlock;
+  private int firstJoin;
+
+  abstract int landmarks();
+
+  abstract int blocksBefore(int landmark);
+
+  abstract int joinsBefore(int landmark);
+
+  /** The contents of the frames from that landmark to the next. */
+  abstract List<ByteBuffer> framesAt(int landmark);
+
+  /** The address of the block's entity, or minus the size of an earlier stage's set. */
+  final long origin(int block) {
+    return frame.origin(seekBlock(block));
+  }
+
+  final Label label(int block) {
+    int place = seekBlock(block);
+    return new Label(frame.high(place), frame.low(place));
+  }
+
+  final Records.Join join(int number) {
+    if (number < firstJoin || number >= firstJoin + frame.joins()) {
+      seek(number, false);
+    }
+    return frame.join(number - firstJoin);
+  }
+
+  private int seekBlock(int block) {
+    if (block < firstBlock || block >= firstBlock + frame.blocks()) {
+      seek(block, true);
+    }
+    return block - firstBlock;
+  }
+
+  private void seek(int number, boolean isBlock) {
+    int landmark = 0;
+    for (int high = landmarks() - 1; landmark < high; ) {
+      int middle = (landmark + high + 1) >>> 1;
+      if ((isBlock ? blocksBefore(middle) : joinsBefore(middle)) <= number) {
+        landmark = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    int blocks = blocksBefore(landmark);
+    int joins = joinsBefore(landmark);
+    for (ByteBuffer contents : framesAt(landmark)) {
+      int blocksAfter = blocks + Records.blocksIn(contents);
+      int joinsAfter = joins + Records.joinsIn(contents);
+      if (number < (isBlock ? blocksAfter : joinsAfter)) {
+        frame.read(contents);
+        firstBlock = blocks;
+        firstJoin = joins;
+        return;
+      }
+      blocks = blocksAfter;
+      joins = joinsAfter;
+    }
+    throw new IllegalArgumentException("the journal has no record " + number);
+  }
+}
