@@ -25,9 +25,13 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Machine} under Ratis, and decides when to take snapshots and trim the log. */
 final class RatisMachine<R> extends BaseStateMachine {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisMachine.class);
 
   static final long ERASE_DELAY_MILLIS = 300;
   private static final long ENTRY_OVERHEAD_BYTES = 256;
@@ -148,6 +152,12 @@ final class RatisMachine<R> extends BaseStateMachine {
     bytesSinceSnapshot = 0;
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    int group = (int) getGroupId().getUuid().getLeastSignificantBits();
+    LOG.info("Node {} leads {}", getId(), group < 0 ? "control" : "shard " + group);
   }
 
   @Override
