@@ -1,7 +1,9 @@
 package io.ringstream.forest;
 
+import io.ringstream.kernel.Readahead;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /**
  * One sorted run of a directory partition: an entry for every block that some consecutive stages
@@ -28,9 +30,16 @@ public final class DirectoryRun implements AutoCloseable {
   static final long LINES_OFFSET = PagedFile.PAYLOAD_BYTES;
 
   private static final int RECORDS_PER_READ = 128;
+  private static final int MIN_READAHEAD_BUCKETS = 4;
+
+  /** Buckets this close are requested as one read, which costs an SSD little more than one page. */
+  private static final int READAHEAD_GAP_RECORDS = 400;
+
+  private static final int MAX_READAHEAD_RECORDS = 3_000;
 
   private final ForestFileId id;
   private final PagedFile file;
+  private final Readahead readahead;
   private final int buckets;
   private final Partitioning partitioning;
   private final FilterCache cache;
@@ -40,6 +49,7 @@ public final class DirectoryRun implements AutoCloseable {
   public DirectoryRun(Path path, ForestFileId id, FilterCache cache) {
     this.id = id;
     this.file = new PagedFile(path, id);
+    this.readahead = new Readahead(path);
     this.buckets = (int) file.field(1);
     this.partitioning = new Partitioning((int) file.field(2));
     this.cache = cache;
@@ -51,26 +61,30 @@ public final class DirectoryRun implements AutoCloseable {
   }
 
   /**
-   * Looks up those of the labels at {@code places} that have no entry in {@code found} yet.
+   * Looks up those of the labels at {@code places} that have no entry in {@code found} yet. It
+   * first finds all buckets that must be read, so that the disk can work on them at once.
    *
    * @param labels two longs each
    */
   public void lookUp(long[] labels, int[] places, StageRange range, Entries found) {
-    for (int place : places) {
-      if (!found.isFound(place)) {
-        long high = labels[2 * place];
-        long low = labels[2 * place + 1];
-        long line = cache.locate(lines, (long) partitioning.bucket(low, buckets) * LINE_BYTES);
-        if (mayContain(line, high)) {
-          search(cache.word(line), high, low, place, range, found);
-        }
-      }
+    long[] wanted = passFilter(labels, places, found);
+    long[] spans = new long[wanted.length];
+    for (int i = 0; i < wanted.length; i++) {
+      spans[i] = cache.word(line((int) (wanted[i] >>> Integer.SIZE)));
+    }
+    if (spans.length >= MIN_READAHEAD_BUCKETS) {
+      readAhead(spans);
+    }
+    for (int i = 0; i < wanted.length; i++) {
+      int place = (int) wanted[i];
+      search(spans[i], labels[2 * place], labels[2 * place + 1], place, range, found);
     }
   }
 
   @Override
   public void close() {
     cache.release(lines);
+    readahead.close();
     file.close();
   }
 
@@ -83,6 +97,51 @@ public final class DirectoryRun implements AutoCloseable {
     return 1L << (high >>> (6 * word));
   }
 
+  /** Returns the bucket and the place of each label that may be here, in the order of the file. */
+  private long[] passFilter(long[] labels, int[] places, Entries found) {
+    long[] wanted = new long[places.length];
+    int count = 0;
+    for (int place : places) {
+      if (!found.isFound(place)) {
+        int bucket = partitioning.bucket(labels[2 * place + 1], buckets);
+        wanted[count] = (long) bucket << Integer.SIZE | place;
+        count += mayContain(line(bucket), labels[2 * place]) ? 1 : 0;
+      }
+    }
+    Arrays.sort(wanted, 0, count);
+    return Arrays.copyOf(wanted, count);
+  }
+
+  private void readAhead(long[] spans) {
+    for (int i = 0; i < spans.length; ) {
+      long first = firstOf(spans[i]);
+      long end = endOf(spans[i++]);
+      while (i < spans.length
+          && firstOf(spans[i]) - end <= READAHEAD_GAP_RECORDS
+          && endOf(spans[i]) - first <= MAX_READAHEAD_RECORDS) {
+        end = endOf(spans[i++]);
+      }
+      long from = PagedFile.pageStart(offsetOf(first));
+      readahead.request(from, PagedFile.pageStart(offsetOf(end) - 1) + PagedFile.PAGE_BYTES - from);
+    }
+  }
+
+  private long line(int bucket) {
+    return cache.locate(lines, (long) bucket * LINE_BYTES);
+  }
+
+  private long offsetOf(long record) {
+    return recordsOffset(buckets) + record * RECORD_BYTES;
+  }
+
+  private static long firstOf(long span) {
+    return span >>> COUNT_BITS;
+  }
+
+  private static long endOf(long span) {
+    return firstOf(span) + (span & ((1 << COUNT_BITS) - 1));
+  }
+
   private boolean mayContain(long line, long high) {
     long missing = 0;
     for (int word = 0; word < FILTER_WORDS; word++) {
@@ -91,13 +150,11 @@ public final class DirectoryRun implements AutoCloseable {
     return missing == 0;
   }
 
-  private void search(
-      long bucket, long high, long low, int place, StageRange range, Entries found) {
-    long first = bucket >>> COUNT_BITS;
-    long end = first + (bucket & ((1 << COUNT_BITS) - 1));
-    for (long next = first; next < end; next += RECORDS_PER_READ) {
+  private void search(long span, long high, long low, int place, StageRange range, Entries found) {
+    long end = endOf(span);
+    for (long next = firstOf(span); next < end; next += RECORDS_PER_READ) {
       int bytes = (int) Math.min(RECORDS_PER_READ, end - next) * RECORD_BYTES;
-      file.read(recordsOffset(buckets) + next * RECORD_BYTES, records.array(), bytes);
+      file.read(offsetOf(next), records.array(), bytes);
       for (int at = 0; at < bytes; at += RECORD_BYTES) {
         if (records.getLong(at) == high && records.getLong(at + Long.BYTES) == low) {
           found.offer(place, records, at + 2 * Long.BYTES, range);

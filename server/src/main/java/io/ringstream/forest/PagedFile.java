@@ -110,6 +110,11 @@ public final class PagedFile implements AutoCloseable {
     }
   }
 
+  /** Where in the file the page begins that has that byte of payload. */
+  static long pageStart(long offset) {
+    return offset / PAYLOAD_BYTES * PAGE_BYTES;
+  }
+
   static int seedOf(ForestFileId id) {
     return id.path().hashCode();
   }

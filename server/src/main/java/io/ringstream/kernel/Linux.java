@@ -33,11 +33,6 @@ public final class Linux {
     static final MethodHandle NICE = link("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     static final MethodHandle SET_SCHEDULER =
         link("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
-
-    private static MethodHandle link(String name, FunctionDescriptor signature) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-    }
   }
 
   private Linux() {}
@@ -79,7 +74,12 @@ public final class Linux {
     }
   }
 
-  private static @Nullable Object call(MethodHandle function, Object... arguments) {
+  static MethodHandle link(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+  }
+
+  static @Nullable Object call(MethodHandle function, Object... arguments) {
     try {
       return function.invokeWithArguments(arguments);
     } catch (Throwable impossible) {

@@ -13,13 +13,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A whole ring on one thread: stages in a row, with a new one whenever the last is sealed. */
-final class Forest implements AutoCloseable {
-  static final Label KEY = new Label(7, 11);
+public final class Forest implements AutoCloseable {
+  public static final Label KEY = new Label(7, 11);
 
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   private final int capacity;
@@ -27,7 +28,7 @@ final class Forest implements AutoCloseable {
   private final List<Journal> journals = new ArrayList<>();
   private final List<Link> stored = new ArrayList<>();
 
-  Forest(int capacity) {
+  public Forest(int capacity) {
     this.capacity = capacity;
     open();
   }
@@ -36,7 +37,7 @@ final class Forest implements AutoCloseable {
     return new Link(name(src), name(dst), Instant.EPOCH, "", List.of());
   }
 
-  static List<Link> randomLinks(RandomGenerator random, int entities, int count) {
+  public static List<Link> randomLinks(RandomGenerator random, int entities, int count) {
     return Stream.generate(() -> link(random.nextInt(entities), random.nextInt(entities)))
         .limit(count)
         .toList();
@@ -52,7 +53,7 @@ final class Forest implements AutoCloseable {
     return bundler.bundle();
   }
 
-  static String name(int entity) {
+  public static String name(int entity) {
     return "host:" + entity;
   }
 
@@ -60,7 +61,7 @@ final class Forest implements AutoCloseable {
     return disk.getPath("/" + stage + ".journal");
   }
 
-  Stage stage(int index) {
+  public Stage stage(int index) {
     return stages.get(index);
   }
 
@@ -69,10 +70,16 @@ final class Forest implements AutoCloseable {
   }
 
   /** Sends the links round as one bundle, encoded between stages as it is on the wire. */
-  void add(List<Link> links) {
+  public void add(List<Link> links) {
+    add(links, 0, _ -> {});
+  }
+
+  /** The same, but {@code resolver} stands in for the stages before {@code firstStage}. */
+  void add(List<Link> links, int firstStage, Consumer<Bundle> resolver) {
     Bundle bundle = bundle(Address.of(3, stored.size()), links);
     stored.addAll(links);
-    for (int index = 0; bundle.links() > 0; index++) {
+    resolver.accept(bundle);
+    for (int index = firstStage; bundle.links() > 0; index++) {
       if (index == stages.size()) {
         open();
       }

@@ -1,0 +1,80 @@
+package io.ringstream.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Status;
+import io.ringstream.plan.DirectoryLayout;
+import io.ringstream.plan.Plan;
+import io.ringstream.plan.Plans;
+import io.ringstream.plan.SlowNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A directory of one partition, on nodes 0 to 2 of four, with five stages sealed and two retired.
+ */
+class DirectoryReconcilerTest {
+  private static final Duration REPLACE_AFTER = Duration.ofSeconds(60);
+
+  private long nowMillis;
+  private final Roster roster = new Roster(() -> nowMillis);
+  private final DirectoryReconciler reconciler = new DirectoryReconciler(roster, REPLACE_AFTER);
+  private Plan plan = Plans.laidOut(4, 0);
+  private DirectoryLayout directory = new DirectoryLayout(List.of(List.of(0, 1, 2)), 5, 2);
+
+  @Test
+  void aStageRetiresWhenEveryReplicaThatKeepsUpHasIt() {
+    report(5, 4, 3);
+
+    assertThat(reconcile().retired()).isEqualTo(3);
+  }
+
+  @Test
+  void retiringWaitsNeitherForAWipedReplicaNorForASlowOne() {
+    plan = plan.withSlow(List.of(new SlowNode(1, SlowNode.Cause.DISK)));
+    report(5, 2, 0);
+
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void nothingRetiresWhileNoReplicaHasAllEarlierStages() {
+    report(1, 0, 1);
+
+    assertThat(reconcile().retired()).isEqualTo(2);
+    assertThat(reconciler.isAvailable(plan.serving().with(directory))).isFalse();
+  }
+
+  @Test
+  void aLostReplicaIsGivenUpOnlyWhenItsReplacementIsComplete() {
+    report(5, 5, 5);
+    nowMillis += REPLACE_AFTER.toMillis();
+    report(-1, 5, 5, 0);
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2, 0);
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2, 0);
+
+    report(-1, 5, 5, 5);
+
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2);
+  }
+
+  private DirectoryLayout reconcile() {
+    directory = reconciler.reconcile(plan, plan.serving().with(directory));
+    return directory;
+  }
+
+  /** The stages that each node has; a node with a negative number is silent. */
+  private void report(int... stages) {
+    for (int node = 0; node < stages.length; node++) {
+      if (stages[node] >= 0) {
+        var replica = new Vitals.Partition(plan.serving().id(), 0, stages[node], 0, false);
+        var disk = new Vitals.Disk(0, false);
+        roster.heard(
+            node,
+            new Vitals(
+                1, 1, disk, 4, 0, List.of(), List.of(), List.of(replica), Status.Delays.NONE));
+      }
+    }
+  }
+}

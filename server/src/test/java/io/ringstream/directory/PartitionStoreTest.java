@@ -1,0 +1,199 @@
+package io.ringstream.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.collect.Lists;
+import com.google.common.jimfs.Jimfs;
+import io.ringstream.disk.Durably;
+import io.ringstream.forest.DamagedPage;
+import io.ringstream.forest.Entries;
+import io.ringstream.forest.FilterCache;
+import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.Forest;
+import io.ringstream.forest.ForestFileId;
+import io.ringstream.forest.Label;
+import io.ringstream.forest.PagedFile;
+import io.ringstream.forest.PagedFileWriter;
+import io.ringstream.forest.Partitioning;
+import io.ringstream.forest.RunMerge;
+import io.ringstream.forest.StageExport;
+import io.ringstream.forest.StageRange;
+import io.ringstream.net.PeerFailure;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One partition's files, made by real stages of a few blocks each. */
+class PartitionStoreTest {
+  private static final long GENERATION = 1;
+  private static final Partitioning ONE_PARTITION = new Partitioning(1);
+
+  private final FileSystem disk = Jimfs.newFileSystem();
+  private final Path folder = disk.getPath("partition");
+  private final Path exports = disk.getPath("exports");
+  private final FilterCache filters = new FilterCache(0);
+  private final Forest forest = new Forest(40);
+  private PartitionStore store = open();
+
+  @BeforeEach
+  void buildAndExport() {
+    Lists.partition(Forest.randomLinks(new SplittableRandom(1), 900, 900), 30).forEach(forest::add);
+    Durably.createDirectories(exports);
+    for (int stage = 0; stage < 20; stage++) {
+      try (StageExport export = forest.stage(stage).export(GENERATION, ONE_PARTITION, exports)) {
+        while (!export.step()) {}
+      }
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    forest.close();
+    disk.close();
+  }
+
+  @Test
+  void mergingLeavesFewRunsAndChangesNoAnswer() throws IOException {
+    fetchThrough(20);
+    List<String> before = answers();
+
+    mergeAll();
+
+    assertThat(runs()).containsExactlyInAnyOrder("0-16.run", "16-20.run");
+    assertThat(answers()).isEqualTo(before).isEqualTo(answersOfTheStages());
+  }
+
+  @Test
+  void aReplicaDeclinesALookupThatReachesBeyondItsStages() throws IOException {
+    fetchThrough(3);
+
+    assertThat(store.completeStages()).isEqualTo(3);
+    assertThatThrownBy(() -> lookUp(StageRange.newestBefore(4))).isInstanceOf(PeerFailure.class);
+  }
+
+  @Test
+  void aDamagedRunIsNeverReadAndBecomesTheFirstFileToFetch() throws IOException {
+    fetchThrough(6);
+    mergeAll();
+    Path run = folder.resolve("0-4.run");
+    byte[] bytes = Files.readAllBytes(run);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(run, bytes);
+
+    store.discard(
+        catchThrowableOfType(DamagedPage.class, () -> lookUp(StageRange.newestBefore(1))));
+
+    assertThat(store.completeStages()).isZero();
+    assertThat(store.firstMissing().name()).isEqualTo("0-1.run");
+    assertThat(run).doesNotExist();
+  }
+
+  @Test
+  void aSoundFileUnderAnotherNameIsNotBelieved() throws IOException {
+    fetchThrough(1);
+    Files.copy(folder.resolve("0-1.run"), folder.resolve("1-2.run"));
+
+    store = open();
+
+    assertThat(runs()).containsExactly("0-1.run");
+  }
+
+  @Test
+  void whatACrashLeavesOfAMergeIsDeletedOnOpening() throws IOException {
+    fetchThrough(4);
+    mergeAll();
+    Files.copy(exports.resolve("0.2-3.run"), folder.resolve("2-3.run"));
+    Files.copy(exports.resolve("0.0-1.run"), folder.resolve("0-1.run"));
+    Files.writeString(folder.resolve("4-5.run.fetch.tmp"), "half");
+
+    store = open();
+
+    assertThat(ForestFolders.list(folder).stream().map(file -> file.getFileName().toString()))
+        .containsExactly("0-1.stage", "0-4.run", "1-2.stage", "2-3.stage", "3-4.stage");
+  }
+
+  private PartitionStore open() {
+    return new PartitionStore(GENERATION, 0, 1, folder, filters);
+  }
+
+  private void fetchThrough(int stages) throws IOException {
+    while (store.completeStages() < stages) {
+      ForestFileId file = store.firstMissing();
+      Files.copy(exports.resolve(file.exportName()), store.path(file));
+      store.add(file);
+    }
+  }
+
+  private void mergeAll() {
+    while (store.nextMerge().isPresent()) {
+      ForestFileId merged = store.nextMerge().get();
+      List<PagedFile> inputs =
+          store.runsIn(merged).stream().map(run -> new PagedFile(store.path(run), run)).toList();
+      var output =
+          new PagedFileWriter(
+              store.path(merged), merged, "test", PagedFileWriter.Durability.SYNCED);
+      try (var merge = new RunMerge(inputs, output)) {
+        while (!merge.step()) {}
+      }
+      store.add(merged);
+    }
+  }
+
+  private List<String> runs() {
+    return store.files().stream()
+        .filter(file -> file.kind() == ForestFileId.Kind.RUN)
+        .map(ForestFileId::name)
+        .toList();
+  }
+
+  /** Some of the names are in no link. */
+  private static long[] labels() {
+    var fingerprints = new Fingerprints(Forest.KEY);
+    return Label.flatten(
+        IntStream.range(0, 1_000).mapToObj(Forest::name).map(fingerprints::of).toList());
+  }
+
+  private static Stream<StageRange> ranges() {
+    return Stream.of(
+        StageRange.newestBefore(20),
+        StageRange.newestBefore(7),
+        StageRange.newestIn(5, 18),
+        StageRange.oldestBefore(20));
+  }
+
+  private Entries lookUp(StageRange range) {
+    var found = new Entries(1_000);
+    store.lookUp(labels(), IntStream.range(0, 1_000).toArray(), range, found);
+    return found;
+  }
+
+  private List<String> answers() {
+    return ranges().map(range -> HexFormat.of().formatHex(lookUp(range).encode())).toList();
+  }
+
+  private List<String> answersOfTheStages() {
+    return ranges()
+        .map(
+            range -> {
+              var found = new Entries(1_000);
+              for (int stage = 0; stage < 20; stage++) {
+                byte[] entries = forest.stage(stage).lookUp(labels());
+                found.merge(entries, IntStream.range(0, 1_000).toArray(), range);
+              }
+              assertThat(found.encode()).isNotEmpty();
+              return HexFormat.of().formatHex(found.encode());
+            })
+        .toList();
+  }
+}

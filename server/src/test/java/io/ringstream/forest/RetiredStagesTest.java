@@ -1,0 +1,132 @@
+package io.ringstream.forest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.ringstream.api.Link;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds what is read from a stage's files to what the same stage says in memory. */
+class RetiredStagesTest {
+  /** Labels are resolved through more stages than their parcel skips, as when a stage retires. */
+  @Property(tries = 100)
+  void aForestThatResolvesLinksInTheDirectoryEqualsOneThatDoesNot(@ForAll long seed)
+      throws IOException {
+    var random = new SplittableRandom(seed);
+    int entities = random.nextInt(2, 150);
+    int capacity = random.nextInt(2, 30);
+    try (var plain = new Forest(capacity);
+        var retiring = new Forest(capacity);
+        var cache = new LabelCache(random.nextInt(1, 4_000))) {
+      int skipped = 0;
+      for (int round = 0; round < 25; round++) {
+        List<Link> links = Forest.randomLinks(random, entities, random.nextInt(1, 12));
+        int sealed = retiring.tallies().size() - 1;
+        skipped = random.nextInt(skipped, sealed + 1);
+        int retired = random.nextInt(skipped, sealed + 1);
+
+        plain.add(links);
+        retiring.add(links, skipped, bundle -> resolve(retiring, bundle, cache, retired));
+      }
+
+      for (int entity = 0; entity < entities; entity++) {
+        Sighting expected = plain.sight(Forest.name(entity));
+        Sighting seen = retiring.sight(Forest.name(entity));
+        assertThat(seen.label()).isEqualTo(expected.label());
+        assertThat(seen.size()).isEqualTo(expected.size());
+      }
+      assertThat(ForestTotals.EMPTY.plus(retiring.tallies()))
+          .usingRecursiveComparison()
+          .ignoringFields("stages", "blocks")
+          .isEqualTo(ForestTotals.EMPTY.plus(plain.tallies()));
+    }
+  }
+
+  /** It is large enough for every part of the export to take several steps. */
+  @Test
+  void aLargeStageSaysTheSameOnDisk(@TempDir Path folder) throws IOException {
+    int entities = 400_000;
+    var partitioning = new Partitioning(3);
+    try (var forest = new Forest(300_000);
+        var filters = new FilterCache(64 * 1024)) {
+      Lists.partition(Forest.randomLinks(new SplittableRandom(1), entities, 220_000), 4_000)
+          .forEach(forest::add);
+      Stage stage = forest.stage(0);
+      try (StageExport export = stage.export(1, partitioning, folder)) {
+        while (!export.step()) {}
+      }
+
+      var fingerprints = new Fingerprints(Forest.KEY);
+      long[] labels =
+          Label.flatten(
+              IntStream.range(0, entities).mapToObj(Forest::name).map(fingerprints::of).toList());
+      var found = new Entries(entities);
+      for (int partition = 0; partition < partitioning.partitions(); partition++) {
+        var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, 0);
+        int[] places =
+            IntStream.range(0, entities)
+                .filter(i -> partitioning.ofLabel(labels[2 * i + 1]) == id.partition())
+                .toArray();
+        try (var run = new DirectoryRun(folder.resolve(id.exportName()), id, filters)) {
+          run.lookUp(labels, places, StageRange.newestBefore(1), found);
+        }
+      }
+      assertThat(found.encode()).isEqualTo(stage.lookUp(labels));
+
+      var id = ForestFileId.ofStage(1, 0, ForestFileId.Kind.STAGE, 0);
+      try (var file = new StageFile(folder.resolve(id.exportName()), id)) {
+        Sets sets = stage.setsAt(stage.mark());
+        for (long minSize : new long[] {1, 20, 500}) {
+          assertThat(allRoots(minSize, file::find))
+              .isNotEmpty()
+              .isEqualTo(allRoots(minSize, search -> sets.find(search).orElseThrow()));
+        }
+        Sighting largest =
+            IntStream.range(0, 100)
+                .mapToObj(entity -> forest.sight(Forest.name(entity)))
+                .max(Comparator.comparingLong(Sighting::size))
+                .orElseThrow();
+        var members = new Portion.Run(0, largest.first(), largest.size());
+        assertThat(file.evidence().unfold(members, 5_000, true))
+            .isEqualTo(stage.evidence().unfold(members, 5_000, true));
+        assertThat(file.evidence().path(largest.block(), Evidence.ROOT, 1_000))
+            .isNotEmpty()
+            .isEqualTo(stage.evidence().path(largest.block(), Evidence.ROOT, 1_000));
+      }
+    }
+  }
+
+  private static void resolve(Forest forest, Bundle bundle, LabelCache cache, int retired) {
+    var resolver = new BundleResolver(List.of(bundle), cache, retired);
+    for (long[] labels = resolver.nextLookup(); labels.length > 0; labels = resolver.nextLookup()) {
+      var found = new Entries(labels.length / 2);
+      int[] places = IntStream.range(0, labels.length / 2).toArray();
+      for (int stage = 0; stage < retired; stage++) {
+        found.merge(forest.stage(stage).lookUp(labels), places, StageRange.newestBefore(retired));
+      }
+      resolver.accept(found);
+    }
+    resolver.finish();
+  }
+
+  private static List<Integer> allRoots(long minSize, Function<Sets.Search, Candidates> find) {
+    var roots = new ArrayList<Integer>();
+    for (int block = 0; block != Candidates.END; ) {
+      Candidates page = find.apply(new Sets.Search(block, minSize, Long.MAX_VALUE, 1_000));
+      IntStream.of(page.roots()).forEach(roots::add);
+      block = page.reached();
+    }
+    return roots;
+  }
+}
