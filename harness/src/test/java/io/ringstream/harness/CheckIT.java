@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Order;
-import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,8 +29,19 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class CheckIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  private static final String RUN = "\\d+-\\d+\\.run";
+  private static final String RETIRED_STAGE = "\\d+-\\d+\\.stage";
   private static final List<String> KINDS =
-      List.of("identity", "plan", "purged", "snapshot.*", "log_.*", ".*\\.segment", ".*\\.journal");
+      List.of(
+          "identity",
+          "plan",
+          "purged",
+          "snapshot.*",
+          "log_.*",
+          ".*\\.segment",
+          ".*\\.journal",
+          RUN,
+          RETIRED_STAGE);
 
   private static LocalCluster cluster;
   private static Answer.Summary summary;
@@ -38,13 +49,18 @@ class CheckIT {
 
   @BeforeAll
   static void fillAndKill() {
-    cluster = clusters.start(ClusterSpec.ofNodes(3));
+    cluster = clusters.start(Ring.withTinyStages(3));
     Client client = cluster.client();
     for (int batch = 0; batch < 30; batch++) {
       client.save(Handmade.lines(1_000, i -> Handmade.line("a" + i, "b" + i)));
     }
+    client.save(Handmade.lines(Ring.TINY_STAGE + 5_000, i -> Handmade.line("hub", "c" + i)));
     client.orderCut("one", "src == 'a1'");
     client.awaitCut("one", Order::purged);
+    Await.until(
+        "one retired stage, and only the builder in memory",
+        client::status,
+        status -> status.whole() && Ring.serving(status).stages().getFirst().index() == 1);
     summary = client.summary();
     whileRunning = check();
     cluster.killAll();
@@ -74,7 +90,14 @@ class CheckIT {
   void namesAnyFileThatIsCutShort() throws IOException {
     for (String kind :
         List.of(
-            "plan", "raft-meta", "raft-meta.conf", "snapshot.*", ".*\\.segment", ".*\\.journal")) {
+            "plan",
+            "raft-meta",
+            "raft-meta.conf",
+            "snapshot.*",
+            ".*\\.segment",
+            ".*\\.journal",
+            RUN,
+            RETIRED_STAGE)) {
       Path file = largest(kind);
       assertDamage(
           checkWith(file, bytes -> Arrays.copyOf(bytes, bytes.length - 3)), file + " is damaged");

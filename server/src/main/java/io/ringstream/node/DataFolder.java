@@ -114,7 +114,8 @@ final class DataFolder {
 
   /**
    * A cut needs room for a second forest, which counts as used. A disk is full a margin before that
-   * room is all that is left: the margin is for stages that are retiring, and a segment or two.
+   * room is all that is left: the margin is for stages that are retiring, and a segment or two. It
+   * is at most a tenth of the disk, so that the warning and aging come first on a small disk too.
    * Unlike a FileStore, a File needs no table of mounts, which a chroot lacks.
    */
   static Vitals.Disk measure(File folder, NodeConfig config) {
@@ -133,7 +134,7 @@ final class DataFolder {
     }
     free -= cutReserve(new ForestFolders(config.data()).forest().toFile());
     long margin =
-        Math.min(total / 4, MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
+        Math.min(total / 10, MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
     return new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < margin);
   }
 

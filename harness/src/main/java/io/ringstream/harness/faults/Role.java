@@ -13,8 +13,8 @@ public enum Role {
   SHARD_LEADER,
   CONTROL_LEADER,
   HEAD,
-  /** It hosts a stage that is sealed and not yet retired, which lasts only a second or two. */
-  SEALED_STAGE,
+  /** It serves retired stages. Every node does; this one has the least part in the ring. */
+  DIRECTORY,
   BUILDER,
   /** It keeps a copy of the builder's journal. */
   KEEPER;
@@ -38,17 +38,22 @@ public enum Role {
               status.nodes().stream()
                   .map(Status.Node::id)
                   .filter(node -> !node.equals(status.controlLeader()))
-                  .sorted(
-                      Comparator.comparing(
-                          node -> hosts(ring).contains(node) || node.equals(ring.head())));
+                  .sorted(Comparator.comparing(node -> isInRing(ring, node)));
           case SHARD_LEADER -> Stream.ofNullable(status.shards().getLast().leader());
           case CONTROL_LEADER -> Stream.ofNullable(status.controlLeader());
           case HEAD -> Stream.ofNullable(ring.head());
-          case SEALED_STAGE -> stages.stream().filter(Status.Stage::sealed).map(Status.Stage::host);
+          case DIRECTORY ->
+              status.nodes().reversed().stream()
+                  .map(Status.Node::id)
+                  .sorted(Comparator.comparing(node -> isInRing(ring, node)));
           case BUILDER -> hosts(ring).reversed().stream();
           case KEEPER -> stages.reversed().stream().flatMap(stage -> stage.keepers().stream());
         };
     return players.findFirst();
+  }
+
+  private static boolean isInRing(Status.Generation ring, Integer node) {
+    return hosts(ring).contains(node) || node.equals(ring.head());
   }
 
   static List<Integer> hosts(Status.Generation ring) {

@@ -1,5 +1,7 @@
 package io.ringstream.harness.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
@@ -42,17 +44,13 @@ class BadNetworkIT {
   @Test
   void theRingFindsAWayRoundOneBrokenLink() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      for (Role role : List.of(Role.SEALED_STAGE, Role.BUILDER)) {
-        int stage = drill.find(role);
+      // The second time, the link is broken in the layout that got round the first.
+      for (int time = 0; time < 2; time++) {
+        drill.awaitWhole();
         Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
-        List<Integer> hosts = Role.hosts(ring);
-        // One node may host two stages in a row, and there is no link between those to cut.
-        int next =
-            IntStream.range(1, hosts.size())
-                .map(step -> hosts.get((hosts.lastIndexOf(stage) + step) % hosts.size()))
-                .filter(host -> host != stage)
-                .findFirst()
-                .orElseThrow();
+        int stage = ring.stages().getLast().host();
+        int next = ring.head();
+        assertThat(next).as("the head").isNotEqualTo(stage);
         drill.network.cut(
             (from, to) -> (from == stage && to == next) || (from == next && to == stage));
         drill.nodes.note("the link between nodes " + stage + " and " + next + " is cut");

@@ -62,7 +62,7 @@ class CutStepsIT {
       strike(drill, Step.HALF_BUILT, Role.HEAD, true);
       strike(drill, Step.HALF_BUILT, Role.KEEPER, true);
       strike(drill, Step.ABOUT_TO_SWITCH, Role.BUILDER, true);
-      strike(drill, Step.ABOUT_TO_SWITCH, Role.SEALED_STAGE, false);
+      strike(drill, Step.ABOUT_TO_SWITCH, Role.DIRECTORY, false);
       strike(drill, Step.SWITCHED, Role.BUILDER, true);
       drill.finish();
     }

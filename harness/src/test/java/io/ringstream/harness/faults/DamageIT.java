@@ -3,6 +3,7 @@ package io.ringstream.harness.faults;
 import io.ringstream.api.Freshness;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,7 +23,7 @@ class DamageIT {
     try (var drill = Drill.underLoad(clusters, THREE_NODES.withSetting("scrub-every=2s"))) {
       drill.closeSegments();
       for (FileKind kind : FileKind.values()) {
-        int victim = drill.find(kind == FileKind.JOURNAL ? Role.HEAD : Role.SHARD_LEADER);
+        int victim = drill.find(kind == FileKind.JOURNAL ? Role.BUILDER : Role.SHARD_LEADER);
         drill.await(
             "a " + kind, () -> kind.in(drill.nodes.data(victim)), files -> !files.isEmpty());
         drill.nodes.kill(victim);
@@ -39,9 +40,11 @@ class DamageIT {
     try (var drill = Drill.underLoad(clusters, THREE_NODES)) {
       for (Damage damage : Damage.values()) {
         drill.closeSegments();
-        int head = drill.find(Role.HEAD);
-        damage.strike(drill, head, FileKind.SEGMENT);
-        damage.strike(drill, head, FileKind.JOURNAL);
+        int builder = drill.find(Role.BUILDER);
+        for (FileKind kind :
+            List.of(FileKind.SEGMENT, FileKind.JOURNAL, FileKind.RUN, FileKind.RETIRED_STAGE)) {
+          damage.strike(drill, builder, kind);
+        }
         drill.recorder.audit(Freshness.FRESH);
       }
       drill.finish();

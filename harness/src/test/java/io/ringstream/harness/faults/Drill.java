@@ -35,7 +35,9 @@ import java.util.function.Supplier;
  * five kinds of question, fresh and stale, of every node. Two watches raise alerts.
  */
 final class Drill implements AutoCloseable {
-  /** Three stages of a possible four are in use, and every node is a member of control. */
+  /**
+   * About nine stages have retired once it is under load, and every node is a member of control.
+   */
   static final ClusterSpec FIVE_NODES = ClusterSpec.ofNodes(5).withForestMemory("8m");
 
   /** Two nodes are not members of control, and some members of control share no shard. */
@@ -45,7 +47,7 @@ final class Drill implements AutoCloseable {
   static final Duration VIGIL = Duration.ofSeconds(10);
 
   static final Question FRESH_SUMMARY = Question.summary(Freshness.FRESH);
-  static final String REBUILT_FROM_SHARDS = "no copy of a stage is left";
+  static final String REBUILT_FROM_SHARDS = "is missing, so a replacement is built";
 
   private static final int ANALYSTS = 12;
   private static final int WATCHED_BATCHES = 12_000;

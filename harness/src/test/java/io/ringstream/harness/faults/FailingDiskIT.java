@@ -73,6 +73,8 @@ class FailingDiskIT {
               "/current/log_inprogress",
               "/control/log/",
               ".journal",
+              ".run",
+              ".stage",
               "/data/plan",
               "/links/",
               "/snapshot")) {

@@ -9,6 +9,8 @@ import java.util.Map;
 enum FileKind {
   SEGMENT("shard-\\d+/links/.*\\.segment"),
   JOURNAL("stages/.*\\.journal"),
+  RUN("forest/.*\\.run"),
+  RETIRED_STAGE("forest/.*\\.stage"),
   SHARD_LOG("shard-\\d+/log/.*/log_.*"),
   CONTROL_LOG("control/log/.*/log_.*"),
   SNAPSHOT("[^/]+/log/.*/snapshot\\.\\d+_\\d+"),

@@ -9,10 +9,11 @@ import java.util.SplittableRandom;
 
 /**
  * A tangle that fills some stages at once and then grows slowly, so that a test may take its time
- * without filling the ring. Most later batches repeat an earlier one, with another time and sensor.
+ * without making its cuts slow. Most later batches repeat an earlier one, with another time and
+ * sensor.
  */
 final class Grind implements Workload {
-  /** With a forest of 8m, these fill two stages and a third of another. */
+  /** With a forest of 8m, these fill about nine stages. */
   static final int OPENING_BATCHES = 1_620;
 
   private static final int LATER_BATCHES = 48_000;

@@ -28,7 +28,7 @@ class PartitionIT {
     }
   }
 
-  /** With a ring of one stage, the head needs no other node to answer. */
+  /** No stage retires here, so the head and the builder together are all that an answer needs. */
   @Test
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {

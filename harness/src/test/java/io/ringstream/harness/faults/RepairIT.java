@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,23 +54,12 @@ class RepairIT {
   }
 
   @Test
-  void aStageWithNoCopyLeftIsRebuiltFromTheShards() {
+  void aStageOrAPartitionWithNoCopyLeftIsRebuiltFromTheShards() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      for (int index : List.of(1, 0)) {
-        Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
-        Status.Stage stage = ring.stages().get(index);
-        List<Integer> holders =
-            Stream.concat(Stream.of(stage.host()), stage.keepers().stream()).toList();
-        long rebuilds = drill.nodes.logged(Drill.REBUILT_FROM_SHARDS);
-        holders.forEach(drill.nodes::kill);
-        for (int node : drill.nodes.all()) {
-          Folders.delete(
-              drill.nodes.data(node).resolve("stages/%d-%d.journal".formatted(ring.id(), index)));
-        }
-        holders.forEach(drill.nodes::restart);
-        drill.awaitWhole();
-        assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isGreaterThan(rebuilds);
-      }
+      loseEverywhere(
+          drill,
+          ring -> "stages/%d-%d.journal".formatted(ring.id(), ring.stages().getLast().index()));
+      loseEverywhere(drill, ring -> "forest/%d/1".formatted(ring.id()));
       drill.finish();
     }
   }
@@ -174,10 +163,27 @@ class RepairIT {
     }
   }
 
+  private static void loseEverywhere(Drill drill, Function<Status.Generation, String> path) {
+    Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
+    Function<Integer, Path> copy = node -> drill.nodes.data(node).resolve(path.apply(ring));
+    List<Integer> holders =
+        drill.nodes.all().stream().filter(node -> Files.exists(copy.apply(node))).toList();
+    assertThat(holders).hasSize(3);
+    long rebuilds = drill.nodes.logged(Drill.REBUILT_FROM_SHARDS);
+    holders.forEach(drill.nodes::kill);
+    drill.nodes.all().stream().map(copy).forEach(Folders::delete);
+    holders.forEach(drill.nodes::restart);
+
+    drill.awaitWhole();
+    assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isGreaterThan(rebuilds);
+    assertThat(Ring.serving(drill.client().status()).id()).isGreaterThan(ring.id());
+  }
+
   static boolean hasAllCopiesWithout(List<Integer> gone, Status status) {
     return status.nodes().stream()
             .allMatch(node -> gone.contains(node.id()) ? !node.control() : node.caughtUp())
         && status.shards().stream().allMatch(shard -> shard.copies() == 3)
+        && Ring.serving(status).directory().replicasMissing() == 0
         && Ring.serving(status).stages().stream()
             .allMatch(
                 stage ->

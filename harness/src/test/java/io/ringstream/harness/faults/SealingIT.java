@@ -6,11 +6,12 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
 import io.ringstream.harness.workload.Workload;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -20,20 +21,23 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SealingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  /** A stage holds about 70,000 entities. */
+  private static final ClusterSpec SPEC = ClusterSpec.ofNodes(6).withForestMemory("17m");
+
   /** A tangle has three new entities to every four links. */
-  private static final int LINKS_PER_STAGE = Ring.TINY_STAGE * 4 / 3;
+  private static final int LINKS_PER_STAGE = 70_000 * 4 / 3;
 
   private static final double STAGES = 4.4;
 
   @Test
   void aSealOutlivesEachNodeThatHasAPartInIt() {
     Workload tangle = Traffic.TANGLE.of(6, (long) (STAGES * LINKS_PER_STAGE));
-    try (var drill = new Drill(clusters, Ring.withTinyStages(6), tangle)) {
+    try (var drill = new Drill(clusters, SPEC, tangle)) {
       drill.recorder.hireAnalysts(8);
-      strike(drill, 1, status -> hosts(status).getFirst());
-      strike(drill, 2, status -> hosts(status).getLast());
-      strike(drill, 3, status -> Ring.serving(status).stages().get(2).keepers().getFirst());
-      strike(drill, 4, status -> Role.CONTROL_LEADER.in(status).orElseThrow());
+      strike(drill, 1, (full, _) -> full.host());
+      strike(drill, 2, (_, status) -> Ring.builder(status).host());
+      strike(drill, 3, (full, _) -> full.keepers().getFirst());
+      strike(drill, 4, (_, status) -> Role.CONTROL_LEADER.in(status).orElseThrow());
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
       drill.finish();
     }
@@ -42,7 +46,7 @@ class SealingIT {
   @Test
   void aBuilderMayDieWhenItIsAllButFull() {
     Workload tangle = Traffic.TANGLE.of(7, (long) (STAGES * LINKS_PER_STAGE));
-    try (var drill = new Drill(clusters, Ring.withTinyStages(6), tangle)) {
+    try (var drill = new Drill(clusters, SPEC, tangle)) {
       drill.recorder.hireAnalysts(8);
       for (int seal = 1; seal <= 2; seal++) {
         drill.recorder.sendUpTo((seal - 0.2) / STAGES, Pace.of(50_000));
@@ -50,19 +54,22 @@ class SealingIT {
         int stages = seal;
         Status status =
             drill.awaitStatus("a nearly full builder", seen -> fill(seen, stages - 1) > 0.92);
-        assertThat(hosts(status)).as("stages when it was killed").hasSize(stages);
-        killAndBringBack(drill, hosts(status).getLast());
+        assertThat(Ring.builder(status).index()).as("when it was killed").isEqualTo(stages - 1);
+        killAndBringBack(drill, Ring.builder(status).host());
       }
       drill.finish();
     }
   }
 
   /** The next stage is named before the seal has been copied, so that is the sign to strike. */
-  private static void strike(Drill drill, int seal, Function<Status, Integer> victim) {
+  private static void strike(
+      Drill drill, int seal, BiFunction<Status.Stage, Status, Integer> victim) {
     drill.awaitWhole();
+    Status.Stage sealing = Ring.builder(drill.awaitStatus("a whole cluster", Status::whole));
+    assertThat(sealing.index()).as("the builder").isEqualTo(seal - 1);
     drill.recorder.sendUpTo((seal + 0.3) / STAGES, Pace.of(15_000));
-    Status status = drill.awaitStatus("seal " + seal, seen -> hosts(seen).size() > seal);
-    killAndBringBack(drill, victim.apply(status));
+    Status status = drill.awaitStatus("seal " + seal, seen -> Ring.builder(seen).index() >= seal);
+    killAndBringBack(drill, victim.apply(sealing, status));
   }
 
   private static void killAndBringBack(Drill drill, int victim) {
@@ -73,13 +80,7 @@ class SealingIT {
   }
 
   private static double fill(Status status, int index) {
-    List<Status.Stage> stages = Ring.serving(status).stages();
-    return index < stages.size()
-        ? (double) stages.get(index).blocks() / stages.get(index).capacity()
-        : 0;
-  }
-
-  private static List<Integer> hosts(Status status) {
-    return Role.hosts(Ring.serving(status));
+    Status.Stage builder = Ring.builder(status);
+    return builder.index() == index ? (double) builder.blocks() / builder.capacity() : 0;
   }
 }

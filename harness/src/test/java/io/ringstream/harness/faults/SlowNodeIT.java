@@ -27,11 +27,11 @@ class SlowNodeIT {
       drill.network.heal();
       awaitReturn(drill, distant);
 
-      int head = drill.find(Role.HEAD);
-      drill.nodes.slowSyncs(head, true);
-      awaitRelief(drill, head, "disk");
-      drill.nodes.slowSyncs(head, false);
-      awaitReturn(drill, head);
+      int builder = drill.find(Role.BUILDER);
+      drill.nodes.slowSyncs(builder, true);
+      awaitRelief(drill, builder, "disk");
+      drill.nodes.slowSyncs(builder, false);
+      awaitReturn(drill, builder);
 
       int starved = drill.find(Role.CONTROL_LEADER);
       drill.nodes.stutter(starved, () -> awaitRelief(drill, starved, "cpu"));
@@ -48,6 +48,7 @@ class SlowNodeIT {
                 seen.nodes().get(node).slow()
                     && seen.controlLeader() != node
                     && !leadsAShard(seen, node)
+                    && Ring.serving(seen).head() != node
                     && !Role.hosts(Ring.serving(seen)).contains(node));
     assertThat(status.nodes().get(node).slowCause()).isEqualTo(cause);
     assertThat(status.warnings()).anyMatch(text -> text.startsWith("Node " + node + " is slow"));

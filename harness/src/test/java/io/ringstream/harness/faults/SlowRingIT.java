@@ -29,10 +29,12 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SlowRingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  private static final ClusterSpec SPEC = ClusterSpec.ofNodes(5).withForestMemory("40m");
+  /** One stage holds the whole scan, so the builder stays behind the narrow connection. */
+  private static final ClusterSpec SPEC = ClusterSpec.ofNodes(5).withMemory("2g");
+
   private static final int LINKS = 1_800_000;
 
-  /** This share seals the head, so that later links have to travel on to the builder. */
+  /** This share is sent before the connection is narrowed. */
   private static final double OPENING = 0.47;
 
   /** Enough for about a third of {@link #FLOOD}. */
