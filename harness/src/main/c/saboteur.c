@@ -1,11 +1,14 @@
 /*
  * Preloaded into the nodes of the fault tests, so that the product needs no switches for them. It
- * acts only in a process whose working folder is named node-N, and there it does four things:
+ * acts only in a process whose working folder is named node-N, and there it does six things:
  *
  *  - A connection to port P goes to port P + 20 * (N + 1) instead, where Network.java listens.
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
+ *  - While a file named "slow-read" exists, every large read of a journal takes 600 ms longer.
+ *  - The first node whose next call, as "write PATH" or "sync PATH", matches the target of the
+ *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
  *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
  *      W inode size-before offset length    B inode thread (a sync begins)    E inode thread (ends)
  */
@@ -13,8 +16,10 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <limits.h>
 #include <netinet/in.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -24,6 +29,8 @@
 
 #define PORTS_PER_NODE 20
 #define SLOW_SYNC_MICROS 450000
+#define SLOW_READ_MICROS 600000
+#define LARGE_READ_BYTES 100000
 #define REAL(name) \
   static __typeof__(name) *real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
@@ -54,10 +61,36 @@ int connect(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
   return real(fd, (struct sockaddr *)&copy, length);
 }
 
+/* Whether "CALL PATH" matches the pattern, where PATH is that of the open file. */
+static int matches(const char *pattern, const char *call, int fd) {
+  char text[PATH_MAX] = "", link[32];
+  int start = snprintf(text, sizeof text, "%s ", call);
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  return readlink(link, text + start, sizeof text - start - 1) > 0 && fnmatch(pattern, text, 0) == 0;
+}
+
+static void stop_if_wanted(const char *call, int fd) {
+  char pattern[PATH_MAX];
+  ssize_t length = readlink("../stop-at", pattern, sizeof pattern - 1);
+  if (length <= 0) return;
+  pattern[length] = 0;
+  if (matches(pattern, call, fd) && rename("../stop-at", "stopped") == 0) raise(SIGSTOP);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+  REAL(pread64);
+  if (node >= 0 && length >= LARGE_READ_BYTES && access("slow-read", F_OK) == 0 &&
+      matches("read *.journal", "read", fd)) {
+    usleep(SLOW_READ_MICROS);
+  }
+  return real(fd, bytes, length, offset);
+}
+
 /* An offset of -1 stands for the file's own position. */
 static void note_write(int fd, off_t offset, size_t length) {
   struct stat file;
   if (node < 0 || fd <= STDERR_FILENO || fstat(fd, &file) || !S_ISREG(file.st_mode)) return;
+  stop_if_wanted("write", fd);
   if (offset < 0) offset = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
   NOTE("W %lu %ld %ld %zu\n", file.st_ino, file.st_size, offset, length);
 }
@@ -97,6 +130,7 @@ static int sync_with(int (*real)(int), int fd) {
     errno = EIO;
     return -1;
   }
+  stop_if_wanted("sync", fd);
   NOTE("B %lu %d\n", file.st_ino, gettid());
   if (access("slow-sync", F_OK) == 0) usleep(SLOW_SYNC_MICROS);
   int result = real(fd);

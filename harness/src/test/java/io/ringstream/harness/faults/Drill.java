@@ -8,6 +8,7 @@ import io.ringstream.api.Status;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Promises;
+import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
@@ -162,6 +163,12 @@ final class Drill implements AutoCloseable {
           () -> recorder.askAt(node, FRESH_SUMMARY),
           Reply::isSuccess);
     }
+  }
+
+  /** Waits until the cluster is whole, and describes the generation that answers. */
+  Status.Generation serving() {
+    awaitWhole();
+    return Ring.serving(awaitStatus("a whole cluster", Status::whole));
   }
 
   /** Starts a node, and asks it questions from its first moment until it has caught up. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -152,6 +153,30 @@ final class Nodes {
     note("the syncs of node " + node + (slow ? " are slow" : " are quick again"));
   }
 
+  void slowJournalReads(int node, boolean slow) {
+    Path flag = folder(node).resolve("slow-read");
+    Io.run(slow ? () -> Files.createFile(flag) : () -> Files.delete(flag));
+    note("node " + node + " reads journals " + (slow ? "slowly" : "quickly again"));
+  }
+
+  /** Has the first node pause just before a call like "sync *.run", or like "write *.journal". */
+  void pauseNextAt(String call) {
+    Io.run(() -> Files.createSymbolicLink(cluster.dir().resolve("stop-at"), Path.of(call)));
+  }
+
+  /** Returns the node that has reached the call given to {@link #pauseNextAt}. */
+  int awaitPaused() {
+    int node =
+        Await.until(
+                "a node to reach the call",
+                () -> all().stream().filter(it -> Files.isSymbolicLink(stopMark(it))).findAny(),
+                Optional::isPresent)
+            .orElseThrow();
+    note("node " + node + " paused at " + Io.get(() -> Files.readSymbolicLink(stopMark(node))));
+    Io.run(() -> Files.delete(stopMark(node)));
+    return node;
+  }
+
   /** Stops the node for 400 ms of every 500, for as long as {@code meanwhile} runs. */
   void stutter(int node, Runnable meanwhile) {
     note("node " + node + " stutters");
@@ -187,6 +212,10 @@ final class Nodes {
   /** A restart would hide a crash, so this comes before each. */
   void requireNoCrash() {
     assertThat(cluster.crashed()).as("nodes that crashed in %s", cluster.dir()).isSubsetOf(mayStop);
+  }
+
+  private Path stopMark(int node) {
+    return folder(node).resolve("stopped");
   }
 
   private Path ledger(int node) {

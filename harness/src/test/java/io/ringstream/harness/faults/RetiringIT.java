@@ -1,0 +1,134 @@
+package io.ringstream.harness.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Ring;
+import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.history.Instruction;
+import io.ringstream.harness.recorder.Pace;
+import io.ringstream.harness.workload.Traffic;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A node fails at each step of retiring a stage. The node pauses itself at a system call of that
+ * step, so the fault strikes exactly there.
+ */
+@Tag("long")
+class RetiringIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final List<Fault> FAULTS =
+      List.of(Fault.POWER_LOSS, Fault.PAUSE, Fault.CUT_OFF, Fault.OLDER_DISK);
+
+  /** A stage seals about every second and a half. */
+  private static final Pace SCANNING = Pace.of(12_000).withoutProbes();
+
+  private enum Step {
+    /** The host has exported some of the stage's files. */
+    EXPORTING("write */stages/%d-*.export/3.*.run.export.tmp"),
+    /** A replica has fetched a run, and has not synced it. */
+    FETCHING_RUN("sync */forest/%d/*.run.fetch.tmp"),
+    /** A replica has fetched the stage's tree links, and has not synced them. */
+    FETCHING_STAGE("sync */forest/%d/*.stage.fetch.tmp"),
+    /** A replica has given a file its final name, and has not told control. */
+    STORED("sync */forest/%d/[0-9]"),
+    /** A replica has merged some runs, and still has those. */
+    MERGING("sync */forest/%d/*.run.merge.tmp");
+
+    private final String call;
+
+    Step(String call) {
+      this.call = call;
+    }
+
+    String callIn(long generation) {
+      return call.formatted(generation);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"POWER_LOSS", "PAUSE", "CUT_OFF", "OLDER_DISK"})
+  void stagesGoOnRetiringThoughANodeFailsAtEachStep(Fault fault) {
+    try (var drill = new Drill(clusters, Ring.withTinyStages(5), Traffic.SCAN.of(71, 6_000_000))) {
+      drill.recorder.hireAnalysts(8);
+      drill.recorder.sendUpTo(1, SCANNING);
+      drill.awaitStatus("a retired stage", status -> Ring.retiredStages(status) > 0);
+      List<Path> disks = drill.nodes.all().stream().map(drill.nodes::copyDisk).toList();
+      long generation = drill.serving().id();
+
+      for (Step step : Step.values()) {
+        drill.nodes.pauseNextAt(step.callIn(generation));
+        int victim = drill.nodes.awaitPaused();
+        Runnable end = strike(drill, fault, victim, disks);
+
+        List<Integer> absent = List.of(victim);
+        drill.awaitServiceWithout(absent);
+        int unfinished = Ring.builder(drill.awaitStatus("a status", absent, _ -> true)).index();
+        drill.awaitStatus(
+            "stage " + unfinished + " to retire without node " + victim,
+            absent,
+            status -> Ring.retiredStages(status) > unfinished);
+        drill.recorder.interrogate(victim);
+        end.run();
+        drill.recorder.interrogate(victim);
+        assertThat(drill.serving().id()).as("the generation").isEqualTo(generation);
+      }
+      assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
+      drill.finish();
+    }
+  }
+
+  /** The faults take turns. An older disk still has a generation that was purged since. */
+  @Test
+  void aCutFinishesThoughANodeFailsAtEachStepOfRetiringItsStages() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      List<Path> disks = drill.nodes.all().stream().map(drill.nodes::copyDisk).toList();
+      int turn = 0;
+      for (Step step : Step.values()) {
+        long old = drill.serving().id();
+        drill.nodes.pauseNextAt(step.callIn(old + 1));
+        Instruction cut = drill.routine.nextCut();
+        drill.recorder.order(cut);
+        int victim = drill.nodes.awaitPaused();
+        Runnable end = strike(drill, FAULTS.get(turn++ % FAULTS.size()), victim, disks);
+
+        drill.awaitDone(cut);
+        drill.recorder.interrogate(victim);
+        end.run();
+        drill.recorder.interrogate(victim);
+        drill.awaitPurged(cut);
+
+        assertThat(drill.serving().id()).as("the generation that the cut began").isEqualTo(old + 1);
+        assertThat(drill.nodes.all().stream().flatMap(node -> forestFiles(drill, node)))
+            .as("the forest's files after the purge")
+            .isNotEmpty()
+            .allMatch(file -> file.matches("(forest|stages)/" + (old + 1) + "[/-].*"));
+      }
+      drill.finish();
+    }
+  }
+
+  /** The victim is paused. If the fault is in the network, it runs on. */
+  private static Runnable strike(Drill drill, Fault fault, int victim, List<Path> olderDisks) {
+    Runnable end = fault.begin(drill, victim, olderDisks.get(victim));
+    if (fault == Fault.CUT_OFF) {
+      drill.nodes.resume(victim);
+    }
+    return end;
+  }
+
+  private static Stream<String> forestFiles(Drill drill, int node) {
+    Path data = drill.nodes.data(node);
+    return Folders.files(data).keySet().stream()
+        .map(file -> data.relativize(file).toString())
+        .filter(file -> file.startsWith("forest/") || file.startsWith("stages/"));
+  }
+}
