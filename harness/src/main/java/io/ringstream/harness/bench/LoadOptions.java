@@ -109,8 +109,8 @@ final class LoadOptions {
       paramLabel = "NODE",
       converter = Victim.Converter.class,
       description =
-          "Kills that node: a number, or whichever is then head, builder, sealed (and not the"
-              + " head), keeper, control-leader, shard-leader or gateway.")
+          "Kills that node: a number, or whichever is then head, builder, directory (outside the"
+              + " ring), keeper, control-leader, shard-leader or gateway.")
   @Nullable Victim kill;
 
   @Option(names = "--kill-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
