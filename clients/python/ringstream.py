@@ -13,7 +13,7 @@ import time
 import urllib.parse
 import warnings
 
-__all__ = ["Client", "Refusal", "UnknownEntity"]
+__all__ = ["Client", "Refusal", "UnknownEntity", "to_networkx"]
 
 _BATCH_BYTES = 1 << 20
 _REPLY_SECONDS = 8  # A node needs at most 5.
@@ -21,6 +21,9 @@ _SHUN_SECONDS = 10
 _POLL_SECONDS = 0.2
 _PREFIXES = ("", "host:", "domain:", "account:")
 _NAME_BYTES = 512
+_LINK = ("src", "dst", "time", "sensor", "tags", "kind", "sender", "received")
+_GROUP = ("group", "size", "member")
+_TIMES = {"time", "received", "first", "last"}
 
 
 class UnknownEntity(UserWarning):
@@ -51,6 +54,8 @@ class Refusal(Exception):
 class Client:
     """A cluster, reached through any of its nodes. Threads may share it.
 
+    With `frame=True`, a question returns its rows as a pandas frame. That needs pandas.
+
     `watermark` is the highest that this client has been given. No answer is below it, so none is
     older than an earlier answer, or than a batch that it has seen saved.
 
@@ -73,7 +78,7 @@ class Client:
         self.watermark = 0
 
     def send(self, links, *, sensor=None, tags=()):
-        """Saves links, each a dict or a (src, dst) pair, and returns how many.
+        """Saves links, each a dict, a (src, dst) pair or a row of a pandas frame, and returns how many.
 
         They go in batches of 1 MiB, each of which counts once however often it is tried. If one is
         refused, those before it stay saved.
@@ -109,16 +114,66 @@ class Client:
         return self.ask("summary", **options)
 
     def path(self, a, b, **options):
+        """A chain of links. "shortest" says whether it is proven; `where` limits it to some links."""
         return self.ask("path", a=a, b=b, **options)
 
-    def members(self, entity, *, page_size=1000):
+    def lookup(self, entities, *, frame=False, **options):
+        """The group and size of up to 10,000 entities, at one watermark."""
+        query = {"min_watermark": self.watermark, **options}
+        answer = self._call("POST", "/v1/lookup", query, _encode({"entities": list(entities)}))
+        return _rows(answer, "entities", frame, ("entity", "group", "size"))
+
+    def members(self, entity, *, page_size=1000, frame=False, **options):
         """Yields every member of the entity's group, all as of one watermark."""
-        page = self.ask("members", entity=entity, limit=page_size)
-        yield from page["members"]
-        while page["next"] is not None:
-            query = {"cursor": page["next"], "min_watermark": page["watermark"]}
-            page = self.ask("members", entity=entity, limit=page_size, **query)
-            yield from page["members"]
+        names = self._listing("members", "members", entity=entity, limit=page_size, **options)
+        return _frame(names, ("entity",)) if frame else names
+
+    def tree(self, entity, *, page_size=1000, frame=False, **options):
+        """Yields stored links that join all members of the entity's group."""
+        links = self._listing("tree", "links", entity=entity, limit=page_size, **options)
+        return _frame(links, _LINK) if frame else links
+
+    def neighbors(self, entity, *, page_size=1000, frame=False, **options):
+        """Yields each neighbour once, with its number of links and their first and last time.
+
+        Like all questions about links, it takes `where`, a CEL predicate, and `muted=True`.
+        """
+        rows = self._listing("neighbors", "neighbors", entity=entity, limit=page_size, **options)
+        return _frame(rows, ("entity", "links", "first", "last")) if frame else rows
+
+    def links(self, entity=None, other=None, *, page_size=1000, frame=False, **options):
+        """Yields the stored links of an entity, of a pair, or, with only `where`, all that match."""
+        query = {"entity": entity, "other": other, "limit": page_size, **options}
+        links = self._listing("links", "links", **query)
+        return _frame(links, _LINK) if frame else links
+
+    def reach(self, entity, hops=2, *, frame=False, **options):
+        """What lies within some hops, not going on from entities with over `max_degree` neighbours.
+
+        Look at "complete". `to_networkx` makes a graph of the answer.
+        """
+        answer = self.ask("reach", entity=entity, hops=hops, **options)
+        return _rows(answer, "entities", frame, ("entity", "hops", "via"))
+
+    def search(self, pattern, *, frame=False, **options):
+        """Names by their beginning, by "*.example.com", or by "10.1.2.0/24". Look at "complete"."""
+        return _rows(self.ask("search", q=pattern, **options), "entities", frame, ("entity",))
+
+    def hubs(self, *, frame=False, **options):
+        """The entities with most distinct neighbours."""
+        return _rows(self.ask("hubs", **options), "hubs", frame, ("entity", "neighbors", "links"))
+
+    def largest_groups(self, *, frame=False, **options):
+        return _rows(self.ask("groups", **options), "groups", frame, _GROUP)
+
+    def small_groups(self, max_size, *, page_size=1000, frame=False, **options):
+        """Yields every group that has at most so many members."""
+        groups = self._listing("groups", "groups", max_size=max_size, limit=page_size, **options)
+        return _frame(groups, _GROUP) if frame else groups
+
+    def histogram(self, *, frame=False, **options):
+        columns = ("min_size", "max_size", "groups")
+        return _rows(self.ask("histogram", **options), "buckets", frame, columns)
 
     def ask(self, question, **query):
         """The whole answer to GET /v1/QUESTION. `allow_stale=True` takes an older graph."""
@@ -154,14 +209,39 @@ class Client:
         It waits up to `wait` seconds for the cut to end, so look at its "state". The same call
         again finds the same cut. If it would drop more than `max_dropped`, it fails and drops nothing.
         """
-        path = "/v1/cuts/" + urllib.parse.quote(id, safe="")
-        deadline = time.monotonic() + wait
         limit = {} if max_dropped is None else {"max_dropped": max_dropped}
-        cut = self._call("PUT", path, body=_encode({"drop": drop} | limit))
-        while cut["state"] in ("queued", "running") and time.monotonic() < deadline:
-            time.sleep(_POLL_SECONDS)
-            cut = self._call("GET", path)
-        return cut
+        return self._order("PUT", "cuts", id, {"drop": drop} | limit, wait)
+
+    def mute(self, id, where, *, wait=3600):
+        """Keeps matching links, past and future, out of the groups. It waits as `cut` does."""
+        return self._order("PUT", "mutes", id, {"where": where}, wait)
+
+    def tag(self, id, tag, where, *, wait=3600):
+        """Adds a tag to the matching links saved so far. It waits as `cut` does."""
+        return self._order("PUT", "taggings", id, {"tag": tag, "where": where}, wait)
+
+    def withdraw(self, kind, id, *, wait=3600):
+        """Cancels an order that has not taken effect, or lifts a mute that has.
+
+        `kind` is "cuts", "mutes" or "taggings", as for `orders` and `order`.
+        """
+        return self._order("DELETE", kind, id, None, wait)
+
+    def orders(self, kind):
+        return self._call("GET", "/v1/" + kind)[kind]
+
+    def order(self, kind, id):
+        return self._call("GET", _path(kind, id))
+
+    def policies(self):
+        return self._call("GET", "/v1/policies")["policies"]
+
+    def set_policy(self, id, policy):
+        """Sets a policy, a dict as the API describes, and returns all policies."""
+        return self._call("PUT", _path("policies", id), body=_encode(policy))["policies"]
+
+    def remove_policy(self, id):
+        return self._call("DELETE", _path("policies", id))["policies"]
 
     def holds(self):
         """The holds that are in force, by id."""
@@ -214,6 +294,23 @@ class Client:
                 return
             if not page:
                 time.sleep(_POLL_SECONDS)
+
+    def _order(self, method, kind, id, terms, wait):
+        deadline = time.monotonic() + wait
+        order = self._call(method, _path(kind, id), body=terms and _encode(terms))
+        while order["state"] in ("queued", "running") and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+            order = self.order(kind, id)
+        return order
+
+    def _listing(self, question, field, **query):
+        """A page may be empty, so only a `next` of None ends it."""
+        page = self.ask(question, **query)
+        yield from page[field]
+        while page["next"] is not None:
+            later = {"cursor": page["next"], "min_watermark": page["watermark"]}
+            page = self.ask(question, **(query | later))
+            yield from page[field]
 
     def _become_producer(self):
         """Once in each process: a forked one's batches must not pass for its parent's retries."""
@@ -294,7 +391,60 @@ def _names(names):
     return [names] if isinstance(names, str) else list(names)
 
 
+def to_networkx(reach):
+    """The answer of `Client.reach` as a NetworkX graph. Needs networkx.
+
+    Each node has its `hops`, and an edge to the neighbour by which it was reached.
+    """
+    import networkx
+
+    graph = networkx.Graph(watermark=reach["watermark"], complete=reach["complete"])
+    for row in reach["entities"]:
+        graph.add_node(row["entity"], hops=row["hops"])
+        if row["via"] is not None:
+            graph.add_edge(row["via"], row["entity"])
+    return graph
+
+
+def _rows(answer, field, frame, columns):
+    """The answer; or a frame of its rows, with its other fields in `attrs`."""
+    if not frame:
+        return answer
+    table = _frame(answer[field], columns)
+    table.attrs.update((name, value) for name, value in answer.items() if name != field)
+    return table
+
+
+def _frame(rows, columns):
+    import pandas
+
+    table = pandas.DataFrame(list(rows), columns=columns)
+    for column in _TIMES.intersection(columns):
+        # One at a time: some times have fractions and others none, which to_datetime refuses.
+        table[column] = pandas.to_datetime(list(map(pandas.Timestamp, table[column])), utc=True)
+    return table
+
+
+def _links_in(table):
+    """A missing value leaves its field out, so that the cluster's default applies."""
+    import pandas
+
+    columns = [column for column in _LINK if column in table.columns]
+    for values in table[columns].itertuples(index=False):
+        yield {
+            column: list(value) if pandas.api.types.is_list_like(value) else value
+            for column, value in zip(columns, values)
+            if pandas.api.types.is_list_like(value) or not pandas.isna(value)
+        }
+
+
+def _path(collection, id):
+    return f"/v1/{collection}/" + urllib.parse.quote(id, safe="")
+
+
 def _batches(links):
+    if hasattr(links, "itertuples"):
+        links = _links_in(links)
     batch = bytearray()
     for link in links:
         if not isinstance(link, dict):

@@ -1,4 +1,7 @@
-"""Runs against the cluster that RINGSTREAM_URL and RINGSTREAM_TOKEN name. Needs openssl."""
+"""Runs against the cluster that RINGSTREAM_URL and RINGSTREAM_TOKEN name.
+
+Needs openssl, pandas and networkx.
+"""
 
 import contextlib
 import datetime
@@ -15,7 +18,10 @@ import tempfile
 import threading
 import unittest
 
-from ringstream import Client, Refusal, UnknownEntity
+import networkx
+import pandas
+
+from ringstream import Client, Refusal, UnknownEntity, to_networkx
 
 NODE = os.environ["RINGSTREAM_URL"].split(",")[0]
 
@@ -61,6 +67,59 @@ class ClientTest(unittest.TestCase):
     def test_a_time_in_seconds_is_warned_of(self):
         with self.assertWarnsRegex(UserWarning, "look like seconds"):
             self.client.send([{"src": self.hub, "dst": self.hub, "time": 1767225600}])
+
+    def test_an_investigation_sees_tags_mutes_and_filters(self):
+        a, b, c = (self.hub + name for name in "abc")
+        self.client.send([(a, self.hub), (c, self.hub), (a, b), (b, a)])
+        self.client.send([{"src": b, "dst": c, "kind": "logon"}])
+        order = secrets.token_hex(4)
+        to_hub = f"dst == '{self.hub}'"
+
+        self.assertEqual(self.client.tag(order, "noise", to_hub)["matched"], 2)
+        self.assertEqual(len(list(self.client.links(a, where="'noise' in tags"))), 1)
+        self.assertEqual(len(list(self.client.links(a, b, page_size=1))), 2)
+        rows = [(row["entity"], row["links"]) for row in self.client.neighbors(a, page_size=1)]
+        self.assertEqual(rows, [(self.hub, 1), (b, 2)])
+        self.assertEqual(self.client.search(self.hub)["entities"], [self.hub, a, b, c])
+
+        self.assertEqual(self.client.mute(order, to_hub)["state"], "done")
+        self.assertEqual(self.client.search(self.hub)["entities"], [a, b, c])
+        path = self.client.path(a, c)
+        self.assertEqual((path["shortest"], path["links"][1]["kind"]), (True, "logon"))
+        self.assertFalse(self.client.path(a, c, where="kind == ''")["connected"])
+        self.assertTrue(self.client.path(a, c, where="kind == ''", muted=True)["connected"])
+
+        self.assertEqual(self.client.withdraw("mutes", order)["state"], "done")
+        self.assertIn(order, [each["id"] for each in self.client.orders("taggings")])
+        self.assertEqual(len(list(self.client.tree(a))), 3)
+        self.assertEqual(self.client.lookup([a])["entities"][0]["size"], 4)
+
+    def test_frames_go_in_and_come_out_and_a_reach_becomes_a_graph(self):
+        a, b, c = (self.hub + name for name in "abc")
+        times = [pandas.Timestamp("2026-01-01T12:00:00Z"), pandas.Timestamp("2026-01-02T00:00:00.5Z")]
+        sent = {"src": [a, b], "dst": [b, c], "time": times, "tags": [["x"], None], "note": [1, 2]}
+        self.assertEqual(self.client.send(pandas.DataFrame(sent)), 2)
+
+        links = self.client.links(b, frame=True)
+        self.assertEqual((list(links["time"]), list(links["tags"])), (times, [["x"], []]))
+        self.assertEqual(list(self.client.neighbors(b, frame=True)["first"]), times)
+        self.assertEqual(len(self.client.links(a, c, frame=True)), 0)
+        self.assertEqual(self.client.send(links), 2)
+        reach = self.client.reach(a, frame=True)
+        self.assertEqual((list(reach["hops"]), reach.attrs["complete"]), ([0, 1, 2], True))
+        for question in (self.client.hubs, self.client.largest_groups, self.client.histogram):
+            self.assertFalse(question(frame=True).isna().any(axis=None))
+        self.assertIn(3, list(self.client.small_groups(3, frame=True)["size"]))
+
+        graph = to_networkx(self.client.reach(a))
+        self.assertEqual(networkx.shortest_path(graph, a, c), [a, b, c])
+        self.assertEqual(graph.nodes[c]["hops"], 2)
+
+    def test_a_policy_is_set_and_removed(self):
+        policy = {"kind": "aging", "threshold": 0.99, "keep": 0.9, "except_tags": []}
+        self.assertIn("python", self.client.set_policy("python", policy))
+        self.assertIn("python", self.client.policies())
+        self.assertNotIn("python", self.client.remove_policy("python"))
 
     def test_a_name_without_its_prefix_is_warned_of(self):
         self.client.send([{"src": "host:" + self.hub, "dst": self.hub + "b"}])

@@ -11,9 +11,13 @@ import io.ringstream.cli.ask.ExportCommand;
 import io.ringstream.cli.ask.GroupCommand;
 import io.ringstream.cli.ask.GroupsCommand;
 import io.ringstream.cli.ask.HubsCommand;
+import io.ringstream.cli.ask.LinksCommand;
 import io.ringstream.cli.ask.LookupCommand;
 import io.ringstream.cli.ask.MembersCommand;
+import io.ringstream.cli.ask.NeighborsCommand;
 import io.ringstream.cli.ask.PathCommand;
+import io.ringstream.cli.ask.ReachCommand;
+import io.ringstream.cli.ask.SearchCommand;
 import io.ringstream.cli.ask.StatusCommand;
 import io.ringstream.cli.ask.SummaryCommand;
 import io.ringstream.cli.demo.DemoCommand;
@@ -76,6 +80,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
       GroupCommand.class,
       LookupCommand.class,
       MembersCommand.class,
+      SearchCommand.class,
+      NeighborsCommand.class,
+      LinksCommand.class,
+      ReachCommand.class,
       PathCommand.class,
       SummaryCommand.class,
       GroupsCommand.class,

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -27,8 +28,38 @@ record CsvExport(Consumer<String> lines) implements Export {
 
   @Override
   public void tree(Stream<Answer.Tree> pages) {
+    links(pages.flatMap(page -> page.links().stream()));
+  }
+
+  @Override
+  public void names(List<String> names) {
+    lines.accept("entity");
+    names.forEach(this::row);
+  }
+
+  @Override
+  public void links(Stream<Link> links) {
     lines.accept("src,dst,time,sensor,tags,kind,sender,received");
-    pages.forEach(page -> page.links().forEach(this::link));
+    links.forEach(this::link);
+  }
+
+  @Override
+  public void neighbors(String entity, Stream<Answer.Neighbor> neighbors) {
+    lines.accept("entity,links,first,last");
+    neighbors.forEach(
+        one ->
+            row(
+                one.entity(),
+                Long.toString(one.links()),
+                one.first().toString(),
+                one.last().toString()));
+  }
+
+  @Override
+  public void reach(List<Answer.Reached> rows) {
+    lines.accept("entity,hops,via");
+    rows.forEach(
+        one -> row(one.entity(), Integer.toString(one.hops()), Objects.toString(one.via(), "")));
   }
 
   private void link(Link link) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -22,6 +24,10 @@ record GraphMlExport(Consumer<String> lines) implements Export {
       <key id="kind" for="edge" attr.name="kind" attr.type="string"/>
       <key id="sender" for="edge" attr.name="sender" attr.type="string"/>
       <key id="received" for="edge" attr.name="received" attr.type="string"/>
+      <key id="links" for="edge" attr.name="links" attr.type="long"/>
+      <key id="first" for="edge" attr.name="first" attr.type="string"/>
+      <key id="last" for="edge" attr.name="last" attr.type="string"/>
+      <key id="hops" for="node" attr.name="hops" attr.type="int"/>
       <graph edgedefault="undirected">""";
   private static final String CLOSING = "</graph></graphml>";
 
@@ -43,8 +49,66 @@ record GraphMlExport(Consumer<String> lines) implements Export {
     lines.accept(CLOSING);
   }
 
+  @Override
+  public void names(List<String> names) {
+    OPENING.lines().forEach(lines);
+    names.forEach(this::node);
+    lines.accept(CLOSING);
+  }
+
+  @Override
+  public void links(Stream<Link> links) {
+    OPENING.lines().forEach(lines);
+    var declared = new HashSet<String>();
+    links.forEach(
+        link -> {
+          Stream.of(link.src(), link.dst()).filter(declared::add).forEach(this::node);
+          edge(link);
+        });
+    lines.accept(CLOSING);
+  }
+
+  @Override
+  public void neighbors(String entity, Stream<Answer.Neighbor> neighbors) {
+    OPENING.lines().forEach(lines);
+    node(entity);
+    neighbors.forEach(
+        one -> {
+          if (!one.entity().equals(entity)) {
+            node(one.entity());
+          }
+          edge(
+              entity,
+              one.entity(),
+              data("links", Long.toString(one.links()))
+                  + data("first", one.first().toString())
+                  + data("last", one.last().toString()));
+        });
+    lines.accept(CLOSING);
+  }
+
+  @Override
+  public void reach(List<Answer.Reached> rows) {
+    OPENING.lines().forEach(lines);
+    for (Answer.Reached row : rows) {
+      node(row.entity(), data("hops", Integer.toString(row.hops())));
+      if (row.via() != null) {
+        edge(row.via(), row.entity(), "");
+      }
+    }
+    lines.accept(CLOSING);
+  }
+
   private void node(String name) {
-    lines.accept("<node id=\"" + id(name) + "\">" + data("label", name) + "</node>");
+    node(name, "");
+  }
+
+  private void node(String name, String data) {
+    lines.accept("<node id=\"" + id(name) + "\">" + data("label", name) + data + "</node>");
+  }
+
+  private void edge(String from, String to, String data) {
+    lines.accept("<edge source=\"%s\" target=\"%s\">%s</edge>".formatted(id(from), id(to), data));
   }
 
   private void edge(Link link) {

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import org.jspecify.annotations.Nullable;
 
 /** A request that is not yet addressed to a node. One thread makes it up, and then sends it. */
 final class Request {
@@ -30,6 +31,10 @@ final class Request {
     target.append(target.indexOf("?") < 0 ? '?' : '&');
     target.append(name).append('=').append(escape(value.toString()));
     return this;
+  }
+
+  Request queryIfGiven(String name, @Nullable Object value) {
+    return value == null ? this : query(name, value);
   }
 
   Request header(String name, String value) {

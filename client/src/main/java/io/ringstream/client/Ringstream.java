@@ -4,6 +4,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
+import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
@@ -186,10 +187,14 @@ public final class Ringstream implements AutoCloseable {
         previous, previous.next(), page("/v1/members", entity, limit), Answer.Members.class);
   }
 
-  /** One chain of evidence, which may not be the shortest. */
-  public Answer.Chain path(String a, String b, int limit) {
-    var request = get("/v1/path").query("a", a).query("b", b).query("limit", limit);
-    return ask(request, Answer.Chain.class);
+  /** A chain of links. The answer says whether it is proven to be a shortest one. */
+  public Answer.Path path(String a, String b, int limit) {
+    return linkQueries(LinkFilter.NONE).path(a, b, limit);
+  }
+
+  /** Neighbours, links, reach, search, paths and hubs, among the links that pass the filter. */
+  public LinkQueries linkQueries(LinkFilter filter) {
+    return new LinkQueries(this, filter);
   }
 
   /** The first page of the spanning tree of the entity's group. */
@@ -256,9 +261,9 @@ public final class Ringstream implements AutoCloseable {
     return ask(get("/v1/histogram"), Answer.Histogram.class);
   }
 
-  /** The entities that most links name. The answer says whether it is an estimate. */
+  /** The entities with most distinct neighbours. The answer says whether it is an estimate. */
   public Answer.Hubs hubs(int limit) {
-    return ask(get("/v1/hubs").query("limit", limit), Answer.Hubs.class);
+    return linkQueries(LinkFilter.NONE).hubs(limit);
   }
 
   public Status status() {
@@ -359,7 +364,7 @@ public final class Ringstream implements AutoCloseable {
     transport.close();
   }
 
-  private <T extends Answer> T ask(Request question, Class<T> type) {
+  <T extends Answer> T ask(Request question, Class<T> type) {
     return ask(question, type, transport.watermark());
   }
 
@@ -370,8 +375,7 @@ public final class Ringstream implements AutoCloseable {
     return answer;
   }
 
-  private <T extends Answer> T after(
-      T previous, @Nullable String next, Request page, Class<T> type) {
+  <T extends Answer> T after(T previous, @Nullable String next, Request page, Class<T> type) {
     String cursor = Objects.requireNonNull(next, "That was the last page.");
     return ask(page.query("cursor", cursor), type, previous.watermark());
   }

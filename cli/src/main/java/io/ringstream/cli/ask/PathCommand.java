@@ -6,7 +6,9 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Spelling;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -15,9 +17,9 @@ import picocli.CommandLine.Parameters;
     name = "path",
     description = {
       "Show why two entities are connected.",
-      "This is one chain of evidence, and may not be the shortest."
+      "It is a shortest chain of stored links, unless it says that it may not be."
     })
-public final class PathCommand extends Question {
+public final class PathCommand extends LinkQuestion {
   @Parameters(index = "0", paramLabel = "A", description = "Where the chain starts.")
   private String a;
 
@@ -25,16 +27,30 @@ public final class PathCommand extends Question {
   private String b;
 
   @Option(names = "--limit", paramLabel = "N", description = "Links at most. Default: 100.")
-  private int limit = 100;
+  private @Nullable Integer limit;
+
+  @Mixin private final FormatOption export = new FormatOption();
 
   @Override
   int ask(Ringstream cluster) {
-    Answer.Chain chain = cluster.path(a, b, limit);
-    show(chain, terminal -> draw(cluster, chain, terminal));
-    return Exit.yesIf(chain.connected());
+    Answer.Path chain = queries(cluster).path(a, b, export.limit(limit, 100, 1_000));
+    Boolean connected = chain.connected();
+    if (export.format == null) {
+      show(chain, terminal -> draw(cluster, chain, terminal));
+    } else {
+      export.format.writeLinks(chain.links().stream(), remote.terminal()::print);
+      remote.terminal().note((chain.truncated() ? "The chain is longer. " : "") + standing(chain));
+    }
+    return connected == null || (export.format != null && chain.truncated())
+        ? Exit.UNAVAILABLE
+        : Exit.yesIf(connected);
   }
 
-  private void draw(Ringstream cluster, Answer.Chain chain, Terminal terminal) {
+  private void draw(Ringstream cluster, Answer.Path chain, Terminal terminal) {
+    if (chain.connected() == null) {
+      terminal.print("The search ran out of time or memory, so they may or may not be connected.");
+      return;
+    }
     if (!chain.connected()) {
       printApart(cluster, chain, chain.unknown(), terminal);
       return;
@@ -49,10 +65,13 @@ public final class PathCommand extends Question {
     if (chain.truncated()) {
       terminal.print("  :  and on to " + b + "; a higher --limit shows more");
     }
-    terminal.note("This is one chain of evidence, and may not be the shortest.");
+    terminal.note(
+        chain.shortest()
+            ? "No chain is shorter."
+            : "This is one chain of evidence, and may not be the shortest.");
   }
 
-  private static String evidence(Link link) {
+  static String evidence(Link link) {
     return Spelling.time(link.time())
         + (link.kind().isEmpty() ? "" : "  " + link.kind())
         + (link.sensor().isEmpty() ? "" : "  seen by " + link.sensor())

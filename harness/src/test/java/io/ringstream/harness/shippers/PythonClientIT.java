@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Needs python3 and openssl. */
+/** Needs openssl, and the system's python3 with its packages of pandas and NetworkX. */
 @Tag("long")
 class PythonClientIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -33,7 +33,7 @@ class PythonClientIT {
                 "env",
                 "RINGSTREAM_URL=" + urls,
                 "RINGSTREAM_TOKEN=" + cluster.token(),
-                "python3",
+                "/usr/bin/python3",
                 "-B",
                 "-m",
                 "unittest",

@@ -1,0 +1,80 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.LinkFilter;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Questions about the stored links that pass one filter. A listing is a lazy stream of pages, all
+ * of one watermark, of which some may be empty. If a cut overtakes it, it throws a refusal with the
+ * code {@code CURSOR_EXPIRED}.
+ */
+public final class LinkQueries {
+  private final Ringstream cluster;
+  private final LinkFilter filter;
+
+  LinkQueries(Ringstream cluster, LinkFilter filter) {
+    this.cluster = cluster;
+    this.filter = filter;
+  }
+
+  /** Each neighbour once, in the order of their names. */
+  public Stream<Answer.Neighbors> neighbors(String entity, int pageSize) {
+    return pages(
+        () -> request("neighbors", pageSize).query("entity", entity),
+        Answer.Neighbors.class,
+        Answer.Neighbors::next);
+  }
+
+  /** The links of an entity, of a pair, or, with neither, all that pass the filter. */
+  public Stream<Answer.Links> links(@Nullable String entity, @Nullable String other, int pageSize) {
+    return pages(
+        () ->
+            request("links", pageSize).queryIfGiven("entity", entity).queryIfGiven("other", other),
+        Answer.Links.class,
+        Answer.Links::next);
+  }
+
+  /** What lies within some hops, without going on from entities with more neighbours than that. */
+  public Answer.Reach reach(String entity, int hops, @Nullable Integer maxDegree, int limit) {
+    Request request = request("reach", limit).query("entity", entity).query("hops", hops);
+    return cluster.ask(request.queryIfGiven("max_degree", maxDegree), Answer.Reach.class);
+  }
+
+  /** Names by their beginning, by {@code *.example.com}, or by {@code 10.1.2.0/24}. */
+  public Answer.Search search(String pattern, int limit) {
+    return cluster.ask(request("search", limit).query("q", pattern), Answer.Search.class);
+  }
+
+  /** A chain of links. The answer says whether it is proven to be a shortest one. */
+  public Answer.Path path(String a, String b, int limit) {
+    return cluster.ask(request("path", limit).query("a", a).query("b", b), Answer.Path.class);
+  }
+
+  /** The entities with most distinct neighbours. The answer says whether it is an estimate. */
+  public Answer.Hubs hubs(int limit) {
+    return cluster.ask(request("hubs", limit), Answer.Hubs.class);
+  }
+
+  private <T extends Answer> Stream<T> pages(
+      Supplier<Request> request, Class<T> type, Function<T, @Nullable String> next) {
+    return Stream.iterate(
+        cluster.ask(request.get(), type),
+        Objects::nonNull,
+        page ->
+            next.apply(page) == null
+                ? null
+                : cluster.after(page, next.apply(page), request.get(), type));
+  }
+
+  private Request request(String question, int limit) {
+    return new Request("GET", "/v1/" + question)
+        .query("limit", limit)
+        .queryIfGiven("where", filter.where())
+        .queryIfGiven("muted", filter.muted() ? "true" : null);
+  }
+}
