@@ -77,6 +77,33 @@ class CommandsIT {
   }
 
   @Test
+  void theLinksOfAnEntityCanBeListedFilteredAndExported() throws IOException {
+    ok("printf 'host:10.88.0.1 dc\\nhost:10.88.0.2 dc\\n' | ringstream send --format edges");
+    ok(
+        "yes 'host:10.88.0.1 host:10.88.0.2' | head -120 | ringstream send --format edges --tag rdp");
+
+    assertThat(ok("ringstream search 10.88.0.0/24")).contains("host:10.88.0.1\nhost:10.88.0.2\n");
+    assertThat(ok("ringstream neighbors host:10.88.0.1")).containsPattern("120 .* host:10.88.0.2");
+    assertThat(ok("ringstream links host:10.88.0.1")).contains("100 links; --all lists the rest");
+    assertThat(ok("ringstream links --where '\"rdp\" in tags' --format csv 2>/dev/null").lines())
+        .hasSize(121);
+    assertThat(ok("ringstream path host:10.88.0.1 host:10.88.0.2"))
+        .contains("tagged rdp", "No chain is shorter")
+        .doesNotContain("dc");
+    assertThat(ok("ringstream path host:10.88.0.1 host:10.88.0.2 --where 'size(tags) == 0'"))
+        .contains("dc");
+    assertThat(ok("ringstream reach dc --hops 1")).contains("1  host:10.88.0.2  via dc", "3 rows.");
+    for (String question : List.of("neighbors dc", "links dc", "reach dc")) {
+      assertThat(ok("ringstream " + question + " --format graphml").lines())
+          .filteredOn(line -> line.startsWith("<node ") || line.startsWith("<edge "))
+          .hasSize(5);
+      assertThat(shell("ringstream " + question.replace("dc", "10.88.0.1")).output())
+          .contains("Did you mean host:10.88.0.1?");
+    }
+    assertThat(shell("ringstream search 10.88 --limit 1 --format ndjson").exitCode()).isEqualTo(3);
+  }
+
+  @Test
   void groupsCanBeListedAndExported() throws IOException {
     ok("printf '=x <y>\\n' | ringstream send --format edges");
     assertThat(ok("ringstream groups --max-size 2 --all")).containsAnyOf("  =x\n", "  <y>\n");

@@ -11,6 +11,7 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Dice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -63,6 +65,21 @@ class DeletionIT {
     assertThat(client.summary().links()).isEqualTo(20);
     assertThat(client.group("spared-name").size()).isEqualTo(21);
     assertThat(DOOMED.filesUnder(cluster.dir())).as("after a restart").isEmpty();
+  }
+
+  @Test
+  void oncePurgedNoIndexHoldsADroppedName() {
+    LocalCluster cluster = clusters.start(Ring.withTinyStages(1));
+    Client client = cluster.client();
+    client.save(doomed(0, 10_000) + line("spared-name", "host:1", day(30), "tap"));
+    Predicate<Path> isRun = file -> file.toString().endsWith(".run");
+    Await.until("an index", () -> cluster.files(".run"), runs -> !runs.isEmpty());
+    assertThat(DOOMED.filesUnder(cluster.dir())).anyMatch(isRun);
+
+    purgeOldLinks(client, "old");
+
+    assertThat(DOOMED.filesUnder(cluster.dir())).isEmpty();
+    assertThat(client.send(Request.get("/v1/search?q=spared")).body()).contains("spared-name");
   }
 
   @Test

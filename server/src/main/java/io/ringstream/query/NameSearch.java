@@ -5,13 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Answer;
 import io.ringstream.question.Snapshot;
 import io.ringstream.search.NamePattern;
+import io.ringstream.shard.query.ScanMessages.Budget;
 import io.ringstream.shard.query.ScanMessages.FindNames;
 import io.ringstream.shard.query.ScanMessages.FoundNames;
+import io.ringstream.shard.query.ScanMessages.Scan;
+import io.ringstream.shard.query.ScanMessages.Scope;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Merges the names that each shard finds, and settles those that no shard could verify quickly. */
@@ -35,9 +39,7 @@ final class NameSearch {
   CompletableFuture<Answer.Search> find(
       Function<List<String>, CompletableFuture<Snapshot>> forest, boolean withMuted) {
     return context
-        .forEachShard(
-            shard ->
-                context.ask(shard, (scope, budget) -> new FindNames(scope, budget, pattern, limit)))
+        .forEachShard(this::findOn)
         .thenApply(this::merge)
         .thenCompose(
             unverified ->
@@ -57,9 +59,21 @@ final class NameSearch {
             });
   }
 
+  private CompletableFuture<FoundNames> findOn(int shard) {
+    BiFunction<Scope, Budget, Scan<FoundNames>> request =
+        (scope, budget) -> new FindNames(scope, budget, pattern, limit);
+    return context
+        .ask(shard, request)
+        .thenCompose(
+            found ->
+                found.finished() || !context.hasTime()
+                    ? completedFuture(found)
+                    : context.askWithAllTime(shard, request));
+  }
+
   private List<String> merge(List<FoundNames> shards) {
     shards.forEach(shard -> names.addAll(shard.names()));
-    complete = shards.stream().allMatch(FoundNames::complete);
+    complete = shards.stream().allMatch(shard -> shard.finished() && !shard.truncated());
     List<String> unverified =
         shards.stream()
             .flatMap(shard -> shard.unverified().stream())

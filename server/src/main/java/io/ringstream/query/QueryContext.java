@@ -137,6 +137,16 @@ final class QueryContext {
 
   /** Asks the shard's replicas in turn, again and again, until one replies or time is up. */
   <R> CompletableFuture<R> ask(int shard, BiFunction<Scope, Budget, Scan<R>> request) {
+    return ask(shard, CALL_MILLIS, request);
+  }
+
+  /** For a request that cannot be continued, once a replica has shown that it is alive. */
+  <R> CompletableFuture<R> askWithAllTime(int shard, BiFunction<Scope, Budget, Scan<R>> request) {
+    return ask(shard, Long.MAX_VALUE, request);
+  }
+
+  private <R> CompletableFuture<R> ask(
+      int shard, long maxMillis, BiFunction<Scope, Budget, Scan<R>> request) {
     long nowMillis = endpoint.loop().nowMillis();
     if (nowMillis >= limits.refuseAtMillis()) {
       return failedFuture(
@@ -146,7 +156,7 @@ final class QueryContext {
         new Scope(shard, end(shard), snapshot.watermark(), snapshot.planVersion(), where, muted);
     var budget =
         new Budget(
-            Math.clamp(limits.workUntilMillis() - nowMillis, CALL_MILLIS / 6, CALL_MILLIS),
+            Math.clamp(limits.workUntilMillis() - nowMillis, CALL_MILLIS / 6, maxMillis),
             (int) Math.max(MIN_REPLY_BYTES, limits.bytes() / Math.max(4, shards())));
     long timeoutMillis =
         Math.min(budget.millis() + SLACK_MILLIS, limits.refuseAtMillis() - nowMillis);

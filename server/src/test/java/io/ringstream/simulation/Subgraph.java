@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** The links that one question considers, and the plainest answers about them. */
-final class Subgraph {
+public final class Subgraph {
   private final List<Link> links;
   private final Map<String, Map<String, Answer.Neighbor>> neighbors = new TreeMap<>();
 
-  Subgraph(List<Link> links) {
+  public Subgraph(List<Link> links) {
     this.links = links;
     for (Link link : links) {
       count(link.src(), link.dst(), link);
@@ -34,12 +34,12 @@ final class Subgraph {
   }
 
   /** In the order of their names. */
-  Map<String, Answer.Neighbor> neighborsOf(String entity) {
+  public Map<String, Answer.Neighbor> neighborsOf(String entity) {
     return neighbors.getOrDefault(entity, Map.of());
   }
 
   /** The fewest hops to each entity, never going on from one with too many neighbours. */
-  Map<String, Integer> hopsFrom(String start, int maxDegree) {
+  public Map<String, Integer> hopsFrom(String start, int maxDegree) {
     var hops = new HashMap<>(Map.of(start, 0));
     for (var queue = new ArrayDeque<>(List.of(start)); !queue.isEmpty(); ) {
       String at = queue.remove();

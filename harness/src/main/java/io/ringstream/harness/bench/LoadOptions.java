@@ -63,7 +63,7 @@ final class LoadOptions {
       names = "--ask",
       split = ",",
       description = "Some of connected, group, summary, members and path. Default: all.")
-  List<Question.Kind> kinds = List.of(Question.Kind.values());
+  List<Question.Kind> kinds = Question.Kind.ABOUT_GROUPS;
 
   @Option(
       names = "--connections",

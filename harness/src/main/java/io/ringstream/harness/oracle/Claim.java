@@ -45,6 +45,11 @@ record Claim(Question question, List<Page> pages) {
       case SUMMARY -> Answer.Summary.class;
       case MEMBERS -> Answer.Members.class;
       case PATH -> Answer.Chain.class;
+      case NEIGHBORS -> Answer.Neighbors.class;
+      case LINKS -> Answer.Links.class;
+      case REACH -> Answer.Reach.class;
+      case SEARCH -> Answer.Search.class;
+      case FILTERED_PATH -> Answer.Path.class;
     };
   }
 }

@@ -43,12 +43,16 @@ final class Examiner {
     verdict.countAnswer();
     expect(claim, "mutes", claim.answer().mutes().stream().sorted().toList(), graph.mutes());
     examineUnknown(claim);
+    graph
+        .storedLinks()
+        .ifPresent(stored -> new LinkExaminer(workload, stored, verdict, claim).examine());
     switch (claim.answer()) {
       case Answer.Connected answer -> examineConnected(claim, answer.connected());
       case Answer.Group answer -> examineGroup(claim, answer.group(), answer.size());
       case Answer.Summary answer -> examineSummary(claim, answer);
       case Answer.Members answer -> examineMembers(claim, answer);
       case Answer.Chain answer -> examinePath(claim, answer);
+      case Answer.Neighbors _, Answer.Links _, Answer.Reach _, Answer.Search _, Answer.Path _ -> {}
       default -> throw new IllegalArgumentException("No recorder asks for that: " + claim);
     }
   }

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The true graph, moving forward through the watermarks. Whenever an order takes effect, it starts
@@ -25,6 +27,8 @@ final class Graph {
   private final Groups groups;
   private final Set<Link> citedLinks = new HashSet<>();
   private final long[] droppedBy;
+  private @Nullable StoredLinks stored;
+  private long storedThrough;
   private Rules rules;
   private long effectsInForce;
   private int batchesTaken;
@@ -44,7 +48,18 @@ final class Graph {
     this.rules = new Rules(effects, Long.MIN_VALUE);
   }
 
+  /** Also keeps every link, up to that watermark. Call it before the graph advances. */
+  void storeLinksThrough(long watermark) {
+    stored = new StoredLinks(workload.entities());
+    storedThrough = watermark;
+  }
+
+  Optional<StoredLinks> storedLinks() {
+    return Optional.ofNullable(stored);
+  }
+
   void advanceTo(long watermark) {
+    stored = watermark > storedThrough ? null : stored;
     long inForce = effects.stream().filter(effect -> effect.watermark() <= watermark).count();
     if (inForce != effectsInForce) {
       effectsInForce = inForce;
@@ -61,6 +76,9 @@ final class Graph {
           .mapToObj(this::gain)
           .toList()
           .forEach(this::add);
+      for (int i = batchesTaken; i < next && stored != null; i++) {
+        store(batches[i], stored);
+      }
       batchesTaken = next;
     }
   }
@@ -90,6 +108,7 @@ final class Graph {
   private void startAgain(long watermark) {
     rules = new Rules(effects, watermark);
     groups.clear();
+    storedLinks().ifPresent(StoredLinks::clear);
     citedLinks.clear();
     Arrays.fill(droppedBy, 0);
     batchesTaken = 0;
@@ -117,6 +136,17 @@ final class Graph {
     }
     int kept = batch.size() - (int) Arrays.stream(dropped).sum();
     return new Gain(Arrays.copyOf(ends, endsUsed), kept, dropped, cited);
+  }
+
+  private void store(int index, StoredLinks into) {
+    Batch batch = workload.batch(index);
+    long[] dropped = new long[effects.size()];
+    for (int row = 0; row < batch.size(); row++) {
+      int tags = rules.tags(batch, row, acks.watermark(index), dropped);
+      if (tags != Rules.DROPPED) {
+        into.add(batch, row, tags, rules.isMuted(batch, row, tags));
+      }
+    }
   }
 
   private void add(Gain gain) {

@@ -9,6 +9,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Order.Kind;
 import io.ringstream.harness.history.History;
+import io.ringstream.harness.history.Question;
 import io.ringstream.harness.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
@@ -71,6 +72,11 @@ public final class Oracle {
     }
     List<Effect> effects = orders.effects();
     var graph = new Graph(workload, acks, effects, evidence);
+    claims.stream()
+        .filter(claim -> Question.Kind.ABOUT_LINKS.contains(claim.question().kind()))
+        .mapToLong(Claim::watermark)
+        .max()
+        .ifPresent(graph::storeLinksThrough);
     var examiner = new Examiner(workload, graph, verdict);
     alerts.prepare(orders);
     for (Claim claim : claims) {

@@ -42,6 +42,14 @@ public enum Promise {
   ALERTS_ARE_NOT_LOST,
   /** A name alerts again only after an order has ended its match. */
   ALERTS_ARE_NOT_REPEATED,
+  /** Pages of neighbours or links are of one watermark, and together have each true row once. */
+  LISTINGS_ARE_COMPLETE,
+  /** Each row of a reach has its fewest hops, and a complete reach leaves no entity out. */
+  REACH_IS_EXACT,
+  /** A search finds only entities that match, and a complete one finds them all. */
+  SEARCH_IS_EXACT,
+  /** No chain is shorter than one that is called shortest. */
+  PATHS_ARE_SHORTEST,
   /** A path is stored links of the graph, in order, and visits no entity twice. */
   PATHS_ARE_REAL
 }

@@ -5,6 +5,7 @@ import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History.Asking;
 import io.ringstream.harness.history.History.Probe;
 import io.ringstream.harness.history.History.Sending;
+import io.ringstream.harness.history.LinkScope;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Await;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
@@ -45,7 +47,12 @@ final class Analysts implements AutoCloseable {
 
   void hire(List<Kind> kinds, IntSupplier batchesSent) {
     RandomGenerator random = seeds.split();
-    wanderers.start(() -> wander(kinds, batchesSent, random));
+    wanderers.start(() -> wander(kinds, batchesSent, random, () -> true));
+  }
+
+  /** Asks about the links for as long as that is {@code wanted}. It draws on no other's seed. */
+  void hireInvestigator(IntSupplier batchesSent, BooleanSupplier wanted) {
+    wanderers.start(() -> wander(Kind.ABOUT_LINKS, batchesSent, new SplittableRandom(2), wanted));
   }
 
   /** Asks until the reply is final, and follows a list of members for up to that many pages. */
@@ -100,6 +107,16 @@ final class Analysts implements AutoCloseable {
           case 2, 3, 4 -> batch.dst()[random.nextInt(batch.size())];
           default -> pick(batchesSent, random).src()[row];
         };
+    if (Kind.ABOUT_LINKS.contains(kind)) {
+      int limit = 1 + random.nextInt(random.nextBoolean() ? 8 : 1_000);
+      return new Question(
+          kind,
+          a,
+          kind == Kind.LINKS && random.nextBoolean() ? a : b,
+          limit,
+          freshness,
+          LinkScope.random(random));
+    }
     return new Question(kind, a, b, 1 + random.nextInt(random.nextBoolean() ? 4 : 60), freshness);
   }
 
@@ -119,9 +136,10 @@ final class Analysts implements AutoCloseable {
     probers.busy();
   }
 
-  private void wander(List<Kind> kinds, IntSupplier batchesSent, RandomGenerator random) {
+  private void wander(
+      List<Kind> kinds, IntSupplier batchesSent, RandomGenerator random, BooleanSupplier wanted) {
     long highestSeen = 0;
-    while (!Thread.currentThread().isInterrupted()) {
+    while (!Thread.currentThread().isInterrupted() && wanted.getAsBoolean()) {
       Await.sleep(Duration.ofMillis(random.nextInt(2 * MEAN_THOUGHT_MILLIS)));
       var freshness = new Freshness(random.nextInt(4) == 0, random.nextBoolean() ? highestSeen : 0);
       Kind kind = kinds.get(random.nextInt(kinds.size()));

@@ -18,5 +18,5 @@ public record Habits(
     List<Kind> kinds, Duration patience, boolean wary, boolean compressing, Share share) {
 
   static final Habits OF_TESTS =
-      new Habits(List.of(Kind.values()), Recorder.PATIENCE, false, false, Share.ALL);
+      new Habits(Kind.ABOUT_GROUPS, Recorder.PATIENCE, false, false, Share.ALL);
 }

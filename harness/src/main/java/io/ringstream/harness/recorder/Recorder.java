@@ -41,8 +41,12 @@ public final class Recorder implements AutoCloseable {
   private static final int AUDIT_PAGE = 10_000;
   private static final int AUDIT_PAGES = 100;
 
+  /** The oracle needs about 60 bytes a link to judge questions about the links. */
+  private static final long MAX_INVESTIGATED_LINKS = 10_000_000;
+
   private final Workload workload;
   private final List<Kind> kinds;
+  private final boolean isTest;
   private final Wire wire;
   private final Sensors sensors;
   private final Analysts analysts;
@@ -56,6 +60,7 @@ public final class Recorder implements AutoCloseable {
   public Recorder(Client cluster, Workload workload, Habits habits) {
     this.workload = workload;
     this.kinds = habits.kinds();
+    this.isTest = habits.equals(Habits.OF_TESTS);
     this.wire = new Wire(cluster.nodes(), habits.patience(), new Lookout(cluster.nodes()));
     this.analysts = new Analysts(workload, wire);
     this.sensors = new Sensors(workload, habits, wire, analysts::probe);
@@ -70,11 +75,15 @@ public final class Recorder implements AutoCloseable {
     return workload;
   }
 
-  /** Each asks about five questions a second until the run ends, a quarter of them stale. */
+  /**
+   * Each asks about five questions a second until the run ends, a quarter of them stale. In a test,
+   * one more asks about the links.
+   */
   public void hireAnalysts(int count) {
     for (int i = 0; i < count; i++) {
       analysts.hire(kinds, sensors::started);
     }
+    analysts.hireInvestigator(sensors::started, this::investigates);
   }
 
   /** Returns once the watch is accepted. Its alerts are read until the run ends. */
@@ -180,6 +189,11 @@ public final class Recorder implements AutoCloseable {
       int entity = workload.batch(Math.max(0, sensors.started() - 1)).src()[0];
       demand(new Question(Kind.MEMBERS, entity, entity, AUDIT_PAGE, freshness), AUDIT_PAGES);
     }
+    for (int round = 0; round < AUDIT_ROUNDS / 2 && investigates(); round++) {
+      for (Kind kind : Kind.ABOUT_LINKS) {
+        demand(analysts.invent(kind, sensors.started(), freshness, random), AUDIT_ROUNDS);
+      }
+    }
     demand(Question.summary(freshness), 1);
     operators.revisitCuts();
   }
@@ -223,6 +237,10 @@ public final class Recorder implements AutoCloseable {
       throw new IllegalStateException(
           "No answer to " + question.request(workload) + ": " + asking.exchanges().getLast());
     }
+  }
+
+  private boolean investigates() {
+    return isTest && (long) sensors.started() * workload.linksPerBatch() <= MAX_INVESTIGATED_LINKS;
   }
 
   private int batchesIn(double share) {

@@ -99,7 +99,8 @@ final class FindNamesTask implements ScanTask<FoundNames> {
     return new FoundNames(
         List.copyOf(found.values()),
         List.copyOf(unverified),
-        isDone() && ceiling == null && !overflowed);
+        isDone(),
+        ceiling != null || overflowed);
   }
 
   private void listSome(RunCursor cursor, List<byte[]> names) throws IOException {

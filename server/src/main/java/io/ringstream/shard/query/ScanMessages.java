@@ -124,9 +124,11 @@ public final class ScanMessages {
    *
    * @param names each has a link in the scope
    * @param unverified each has many links, of which the first few are muted or cut
-   * @param complete no other name matches
+   * @param finished otherwise the time ran out
+   * @param truncated further names match, and did not fit
    */
-  public record FoundNames(List<String> names, List<String> unverified, boolean complete) {}
+  public record FoundNames(
+      List<String> names, List<String> unverified, boolean finished, boolean truncated) {}
 
   /** The names with most distinct neighbours, in a sample of the links. */
   public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}
