@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +18,7 @@ class DemoIT {
   @TempDir Path home;
 
   @Test
-  void showsACutSplittingAGroupAndLeavesNothingBehind() throws Exception {
+  void followsAnIntrusionFromItsAlertsAndLeavesNothingBehind() throws Exception {
     Path dir = home.resolve("demo");
     Path output = home.resolve("output");
     try (var ports = PortBlock.claim()) {
@@ -39,13 +38,18 @@ class DemoIT {
     assertThat(dir).doesNotExist();
     assertThat(read(output))
         .containsSubsequence(
-            "Not connected.", "account:contractor", "links dropped", "tagged incident-7")
+            "threat-feed: domain:update-check.example was seen",
+            "Not connected.",
+            "crown-jewels: domain:update-check.example is connected to host:10.1.0.9",
+            "host:10.2.0.4",
+            "account:svc-backup@depot",
+            "host:10.5.0.5",
+            "tcp/3389",
+            "38 links matched",
+            "links dropped",
+            "7 of them by a hold")
         .containsPattern("console is at http://127.0.0.1:\\d+/#ticket=\\w")
         .doesNotContain("Exception");
-    List<String> groups = groupsNamedIn(read(output));
-    assertThat(groups).hasSize(4);
-    assertThat(groups.get(0)).isEqualTo(groups.get(1));
-    assertThat(groups.get(2)).isNotEqualTo(groups.get(3));
   }
 
   @Test
@@ -54,11 +58,6 @@ class DemoIT {
     Command demo = Script.run("demo", "--dir", home, "--exit");
     assertThat(demo.exitCode()).as(demo.output()).isEqualTo(2);
     assertThat(precious).exists();
-  }
-
-  private static List<String> groupsNamedIn(String output) {
-    var mention = Pattern.compile("is in group (\\S+),");
-    return mention.matcher(output).results().map(match -> match.group(1)).toList();
   }
 
   private static String read(Path file) {

@@ -81,12 +81,13 @@ public final class DemoCommand implements Callable<Integer> {
       throws InterruptedException {
     String where = dir.equals(Remote.demoDir()) ? "" : " --dir " + dir;
     terminal.print("");
-    terminal.print("Traffic is still flowing. Open the console in a browser:");
+    terminal.print(
+        "Traffic is still flowing. Open the console, and follow the alerts under Watches:");
     terminal.print("  " + console);
     terminal.print("That address signs in once. For another, run: bin/ringstream console" + where);
     terminal.print("Or in another terminal, try:");
     terminal.print("  bin/ringstream status" + where);
-    terminal.print("  bin/ringstream members " + Traffic.BAD_DOMAIN + where);
+    terminal.print("  bin/ringstream alerts --follow" + where);
     terminal.print("  bin/ringstream cut list" + where);
     terminal.print("Ctrl-C stops the cluster and deletes its data.");
     try {

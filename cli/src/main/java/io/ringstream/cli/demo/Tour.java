@@ -1,12 +1,12 @@
 package io.ringstream.cli.demo;
 
-import static io.ringstream.cli.demo.Traffic.BAD_DOMAIN;
-import static io.ringstream.cli.demo.Traffic.BEACONING_HOST;
-import static io.ringstream.cli.demo.Traffic.FINANCE_LAPTOP;
-import static io.ringstream.cli.demo.Traffic.INCIDENT;
-import static io.ringstream.cli.demo.Traffic.LAB_SERVER;
+import static io.ringstream.cli.demo.Intrusion.BUILD_SERVER;
+import static io.ringstream.cli.demo.Intrusion.COMMAND_SERVER;
+import static io.ringstream.cli.demo.Intrusion.STOLEN_ACCOUNT;
+import static io.ringstream.cli.demo.Intrusion.TAG;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Spelling;
@@ -15,6 +15,7 @@ import io.ringstream.client.Producer;
 import io.ringstream.client.Ringstream;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
@@ -27,6 +28,7 @@ final class Tour {
   private static final int FIRST_STEP_LINKS = 1000;
   private static final int LIVE_LINKS_PER_TICK = 100;
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final int MOST_TICKS_FOR_AN_ALERT = 600;
   private static final String ROW = "  %10s %10s %10s %10s";
 
   private final Ringstream cluster;
@@ -54,7 +56,7 @@ final class Tour {
     var background = Executors.newVirtualThreadPerTaskExecutor();
     try {
       Future<?> stream = background.submit(this::streamLive);
-      joinTwoSites();
+      intrude();
       cut();
       encore.play(stream);
     } finally {
@@ -77,25 +79,47 @@ final class Tour {
     }
   }
 
-  private void joinTwoSites() throws InterruptedException {
-    tell(
-        "Live traffic flows from now on. Is a laptop in finance connected to a server in the lab?");
-    run("connected", FINANCE_LAPTOP, LAB_SERVER);
-    tell("A sensor catches up, and reports a contractor's logons from 35 days ago.");
-    try (Producer producer = cluster.producer("demo")) {
-      Traffic.story(Instant.now()).forEach(producer::send);
-    }
-    run("path", FINANCE_LAPTOP, LAB_SERVER);
-    run("group", FINANCE_LAPTOP, LAB_SERVER);
+  private void intrude() throws InterruptedException {
+    var intrusion = new Intrusion(Instant.now().truncatedTo(ChronoUnit.SECONDS));
+    send(intrusion.routine());
+    tell("Live traffic flows from now on. A threat feed lists a domain, so set two watches.");
+    run("watch", "add", "threat-feed", "--name", COMMAND_SERVER);
+    run("watch", "add", "crown-jewels", "--name", COMMAND_SERVER, "--to", BUILD_SERVER);
+
+    tell("The sales sensor catches up: a laptop has been calling that domain for three hours.");
+    send(intrusion.foothold());
+    awaitAlert(1);
+    run("alerts");
+    run("connected", COMMAND_SERVER, BUILD_SERVER);
+
+    tell("Then the intruder moves on, with a stolen account.");
+    send(intrusion.lateralMovement());
+    awaitAlert(2);
+    run("alerts", "--after", "1");
+    run("path", COMMAND_SERVER, BUILD_SERVER);
   }
 
   private void cut() throws InterruptedException {
-    tell("A cut drops all that is over 30 days old, except evidence. Nothing stops for it.");
-    run("cut", "--older-than", "30d", "--except-tag", INCIDENT, "--yes");
-    tell("The contractor's logons are gone, so the group has split.");
-    run("group", FINANCE_LAPTOP, LAB_SERVER);
-    tell("This link is just as old, but its tag has kept it.");
-    run("path", BEACONING_HOST, BAD_DOMAIN);
+    tell("Keep all that the account has ever done as evidence: tag it, and put the tag on hold.");
+    run("tag", TAG, "--entity", STOLEN_ACCOUNT);
+    run("hold", "set", TAG, "--tag", TAG);
+    tell("A cut drops what is over 30 days old, and spares the evidence. Nothing stops for it.");
+    run("cut", "--older-than", "30d", "--yes");
+  }
+
+  private void send(List<Link> links) {
+    try (Producer producer = cluster.producer("demo")) {
+      links.forEach(producer::send);
+    }
+  }
+
+  private void awaitAlert(long number) throws InterruptedException {
+    for (int tick = 0; cluster.watches().alerts(number).newest() < number; tick++) {
+      if (tick == MOST_TICKS_FOR_AN_ALERT) {
+        throw new Failure("The demo cannot go on, because no alert came.");
+      }
+      Thread.sleep(TICK);
+    }
   }
 
   private Void streamLive() throws InterruptedException {
