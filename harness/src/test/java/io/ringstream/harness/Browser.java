@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -19,6 +20,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -29,6 +31,8 @@ import org.openqa.selenium.logging.LogType;
 /** Headless Chromium. It finds things by CSS selector, and waits for them to appear. */
 final class Browser implements AutoCloseable {
   private static final int MOST_TABS = 200;
+  private static final String CANVAS =
+      "const cy = document.querySelector('.drawing:not([aria-busy]) .canvas')?.cytoscape;";
 
   /** A canvas cannot be read back, so each page notes the text that it paints. */
   private static final String NOTE_PAINTED_TEXT =
@@ -141,6 +145,64 @@ final class Browser implements AutoCloseable {
       assertThat(tabs).as("presses of Tab to reach %s", selector).isLessThan(MOST_TABS);
       press(Keys.TAB);
     }
+  }
+
+  /** Clicks the entity or fold with that label on the canvas, or the edge that leads to it. */
+  void clickOnCanvas(String label, boolean isEdge) {
+    pointAt(label, isEdge).click().perform();
+  }
+
+  void doubleClickOnCanvas(String label) {
+    pointAt(label, false).doubleClick().perform();
+  }
+
+  void dragOnCanvas(String label, int right, int down) {
+    pointAt(label, false)
+        .clickAndHold()
+        .moveByOffset(8, 8)
+        .moveByOffset(right, down)
+        .release()
+        .perform();
+  }
+
+  /** Drags across a match, between two shares of its width. */
+  void dragAcross(String selector, double from, double to) {
+    await(selector, found -> !found.isEmpty());
+    WebElement element = driver.findElement(By.cssSelector(selector));
+    int width = element.getRect().getWidth();
+    new Actions(driver)
+        .moveToElement(element, (int) ((from - 0.5) * width), 0)
+        .clickAndHold()
+        .moveByOffset((int) ((to - from) * width), 0)
+        .release()
+        .perform();
+  }
+
+  /** Waits until the canvas has exactly these labels. */
+  void awaitOnCanvas(String... labels) {
+    Await.until(
+        "a canvas of " + List.of(labels),
+        this::onCanvas,
+        all -> Set.copyOf(all).equals(Set.of(labels)));
+  }
+
+  List<String> onCanvas() {
+    return strings(
+        run(CANVAS + "return cy?.container() ? cy.nodes().map((node) => node.data('label')) : []"));
+  }
+
+  private Actions pointAt(String label, boolean isEdge) {
+    Await.until(label + " on the canvas", this::onCanvas, all -> all.contains(label));
+    String locate =
+        """
+        const [label, isEdge] = arguments;
+        const { x, y } = cy.nodes().filter((node) => node.data("label") === label).renderedPosition();
+        const box = cy.container().getBoundingClientRect();
+        return [box.x + x - (isEdge ? 16 * cy.zoom() : 0), box.y + y].map(Math.round);
+        """;
+    List<String> point = strings(run(CANVAS + locate, label, isEdge));
+    return new Actions(driver)
+        .moveToLocation(Integer.parseInt(point.get(0)), Integer.parseInt(point.get(1)));
   }
 
   /** Chooses files in a file input, as its dialog would. */

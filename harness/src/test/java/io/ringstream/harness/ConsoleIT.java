@@ -123,7 +123,7 @@ class ConsoleIT {
     assertThat(rows.get(0))
         .containsSubsequence("p:laptop", "12:00:00", "tap-1", "case-1", "case-2");
     assertThat(rows.get(1)).containsSubsequence("p:server", "2026-03-01 12:01:01", "tap-2");
-    assertThat(browser.await(".stamp", "watermark")).contains("fresh");
+    assertThat(browser.await(".stamp", "as of")).contains("fresh");
     browser.awaitPainted(
         "p:laptop", "p:account", "p:server", "2026-03-01 12:01:01", "tap-2", "#case-1 #case-2");
 
@@ -155,13 +155,18 @@ class ConsoleIT {
 
   @Test
   @Tag("long")
-  void aGroupTooLargeToFetchIsStillDrawnAroundTheEntityAskedFor() {
+  void aLargeGroupIsDrawnAroundTheEntityAskedForAndAllItsMembersAreExported() throws IOException {
     client.save(lines(12_000, i -> line("g:" + i / 100, "g:" + (i + 1))));
 
-    for (String entity : List.of("g:130", "g:6000", "g:12000")) {
-      open("#/look?a=" + entity);
-      assertThat(browser.await(LINKS, rows -> rows.size() > 2).getFirst()).contains(entity);
+    for (int entity : List.of(130, 6_000, 12_000)) {
+      open("#/look?a=g:" + entity);
+      browser.awaitPainted("g:" + entity, "g:" + (entity - 1) / 100);
+      browser.await(LINKS, "g:" + entity);
     }
+
+    browser.click("[aria-label='Download members.csv']");
+    Path file = Await.until("the file", () -> downloads.resolve("members.csv"), Files::exists);
+    assertThat(Files.readAllLines(file)).hasSize(1 + 12_001).doesNotHaveDuplicates();
   }
 
   @Test

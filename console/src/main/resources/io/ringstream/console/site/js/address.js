@@ -10,9 +10,17 @@ export function address(view, terms = {}) {
   return `#/${view}${query && "?"}${query.replaceAll("%3A", ":").replaceAll("%40", "@")}`;
 }
 
-/** A question that follows from the one on the screen, and accepts stale answers if that does. */
-export function lookAt(a, b) {
-  return address("look", { a, b, stale: here().terms.stale });
+/** A question that follows from the one on the screen, with its filter and its freshness. */
+export function lookAt(a, b, more) {
+  const { view, terms } = here();
+  const { stale, from, to, kinds, not } = view === "look" ? terms : {};
+  return address("look", { a, b, stale, from, to, kinds, not, ...more });
+}
+
+/** Brings the address up to date with a step of an investigation, without asking anything again. */
+export function stayAt(target) {
+  history.replaceState(null, "", target);
+  document.querySelector("[data-view=look]").href = target;
 }
 
 /** Going where one already is asks the question again. */

@@ -23,14 +23,19 @@ export class Refusal extends Error {
 let newest = { token: null, watermark: 0 };
 
 /** A question about the graph. Its answer is never older than one that this tab has had. */
-export async function ask(question, terms = {}, tries = USUAL_TRIES) {
+export async function ask(question, terms = {}, tries = USUAL_TRIES, body = undefined) {
   const path = () => {
     if (newest.token !== token()) newest = { token: token(), watermark: 0 };
     return `${question}?${new URLSearchParams({ min_watermark: newest.watermark, ...terms })}`;
   };
-  const answer = await request("GET", path, undefined, tries);
+  const asked = new Date().toISOString();
+  const answer = await request(body ? "POST" : "GET", path, body, tries);
   newest.watermark = Math.max(newest.watermark, answer.watermark);
-  return { ...answer, received: new Date().toISOString() };
+  return { ...answer, asked };
+}
+
+export function lookup(entities, terms) {
+  return ask("lookup", terms, USUAL_TRIES, { entities });
 }
 
 export function call(method, path, body, tries = USUAL_TRIES) {
@@ -39,7 +44,9 @@ export function call(method, path, body, tries = USUAL_TRIES) {
 
 /** Saves a file as one batch. It has a producer of its own, so that a retry counts once. */
 export function upload(file, format) {
-  const producer = `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
+  // The producer is also the sensor of links that name none, so it begins with the file's name.
+  const [unique] = crypto.getRandomValues(new BigUint64Array(1));
+  const producer = `${file.name.replace(/[^!-~]/g, "_").slice(0, 100)}~${unique.toString(36)}`;
   const headers = { "ringstream-producer": producer, "ringstream-sequence": 0 };
   return request("POST", () => `links?format=${format}`, new Upload(file, headers), USUAL_TRIES);
 }

@@ -14,6 +14,10 @@ const SHORTCUTS = {
   "[": click("#previous-page"),
   "]": click("#next-page"),
   d: () => document.querySelector(".canvas")?.focus(),
+  h: click("#hide"),
+  p: click("#pin"),
+  x: click("#exclude"),
+  u: click("#undo"),
   t: click("#theme"),
   "?": click("#show-keys"),
 };

@@ -35,7 +35,7 @@ function show() {
   tab.setAttribute("aria-current", "page");
   // An investigation is still there after a look at the orders or the ring.
   if (view === "look") tab.href = location.hash;
-  document.title = `${disarm(terms.a ?? tab.firstChild.textContent)} · Ringstream`;
+  document.title = `${disarm((view === "look" && terms.a) || tab.firstChild.textContent)} · Ringstream`;
 
   fill(main, VIEWS.get(view)(terms, showing.signal));
   main.focus({ preventScroll: true });

@@ -1,7 +1,7 @@
 // The small parts that all views are made of.
 import { lookAt } from "./address.js";
 import { el } from "./dom.js";
-import { SPELLING, count, csv, disarm, number, percent, time } from "./text.js";
+import { SPELLING, count, disarm, number, percent, time } from "./text.js";
 
 const PIECES = new RegExp(`(${SPELLING.source}|[^ -~‹]+)`);
 
@@ -78,7 +78,7 @@ export function freshness(answer) {
     : badge("good", "fresh", "It shows every link that had been saved when it was asked for");
 }
 
-/** Which graph an answer describes, and when it came, since it may stay on the screen for hours. */
+/** Which graph an answer describes, and when it was asked for, since it may stay on the screen for hours. */
 export function stamp(answer) {
   const mutes = answer.mutes;
   return el(
@@ -87,8 +87,10 @@ export function stamp(answer) {
     mutes.length > 0 && el("span", { title: mutes.join(", ") }, `${count(mutes.length, "mute")} ·`),
     el(
       "span",
-      { title: `Answered ${time(answer.received)} UTC. Press r to ask again.` },
-      `watermark ${number(answer.watermark)} · ${answer.received.slice(11, 16)}Z`,
+      {
+        title: `Watermark ${number(answer.watermark)}, asked for at ${time(answer.asked)} UTC. Press r to ask again.`,
+      },
+      `${answer.stale ? "from before" : "as of"} ${answer.asked.slice(11, 19)}Z`,
     ),
     freshness(answer),
   );
@@ -144,13 +146,4 @@ export function table(columns, rows, rowAttributes = () => ({})) {
       el("tbody", {}, rows.map(line)),
     ),
   );
-}
-
-export function download(file, rows) {
-  const save = () => {
-    const href = URL.createObjectURL(new Blob([csv(rows)], { type: "text/csv" }));
-    el("a", { href, download: file }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 10_000);
-  };
-  return button("CSV", save, { class: "quiet", "aria-label": `Download ${file}` });
 }

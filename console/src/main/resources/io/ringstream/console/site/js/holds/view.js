@@ -131,6 +131,10 @@ async function place(hold) {
     {},
     el("p", {}, el("strong", {}, hold.id), " is in force."),
     cancelled.length > 0 &&
-      el("p.warning", {}, `It cancelled ${count(cancelled.length, "cut")}: ${cancelled.join(", ")}.`),
+      el(
+        "p.warning",
+        {},
+        `It cancelled ${count(cancelled.length, "cut")}: ${cancelled.join(", ")}.`,
+      ),
   );
 }

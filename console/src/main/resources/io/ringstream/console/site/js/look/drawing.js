@@ -4,59 +4,71 @@ import { go, lookAt } from "../address.js";
 import { el, fill } from "../dom.js";
 import { button, entity, name } from "../parts.js";
 import { time, touching } from "../text.js";
-import { chainElements, treeElements } from "./layouts.js";
+import { chainElements } from "./layouts.js";
 import { looks } from "./looks.js";
 import { muteLink, orderLink } from "./links.js";
 
 const PADDING = 16;
 const MOST_ZOOM_TO_FIT = 1.1;
 const ZOOM_STEP = 1.4;
+const MANY = 300;
 
-/** Returns the `element`, and `point`, which lights up a link by its index. */
-export function drawChain(steps, signal) {
+/** Browsers refuse a canvas that is much larger. */
+const MOST_PICTURE_PIXELS = 8000;
+
+/** Adds `point` to the frame, which lights up a link by its index. `moreActions` is given an entity. */
+export function drawChain(steps, signal, moreActions) {
   const { rows, ...elements } = chainElements(steps);
-  const drawing = draw(elements, signal);
-  drawing.element.classList.add("chain");
-  drawing.element.style.setProperty("--rows", rows);
-  return drawing;
+  const frame = drawingFrame(elements, signal, (node) => go(lookAt(node.data("name"))));
+  const { cy, element, picked } = frame;
+  element.classList.add("chain");
+  element.style.setProperty("--rows", rows);
+  cy.on("select", ({ target }) =>
+    fill(
+      picked,
+      target.isNode()
+        ? describeEntity(target.data("name"), steps[0].from, moreActions)
+        : describeLink(target.data("link")),
+    ),
+  );
+  cy.nodes()[0].select();
+  const point = (index) => {
+    cy.elements().removeClass("pointed");
+    if (index !== null)
+      cy.$id(`e${index}`).addClass("pointed").connectedNodes().addClass("pointed");
+  };
+  return { ...frame, point };
 }
 
-export function drawTree(places, signal) {
-  return draw(treeElements(places), signal);
-}
-
-function draw(elements, signal) {
+/**
+ * A canvas with its keys and its toolbar. `activate` gets the node on a double click or Enter.
+ * The caller fills `picked`, and `picture` gives the whole drawing as a PNG.
+ */
+export function drawingFrame(elements, signal, activate) {
   const canvas = el("div.canvas", {
     tabindex: 0,
     role: "application",
-    "aria-label": "Drawing. The arrow keys pick an entity.",
+    "aria-label": "Drawing. The arrow keys pick an entity or an edge.",
   });
   const picked = el("div.picked", { "aria-live": "polite" });
   const cy = cytoscape({
     elements,
     styleEnabled: true,
     headless: true,
-    minZoom: 0.15,
+    minZoom: 0.05,
     maxZoom: 4,
     boxSelectionEnabled: false,
     layout: { name: "preset", fit: false },
   });
-  const subject = cy.nodes()[0];
-
-  cy.on("select", ({ target }) =>
-    fill(
-      picked,
-      target.isNode()
-        ? describeEntity(target.data("name"), subject.data("name"))
-        : describeLink(target.data("link")),
-    ),
-  );
+  // A canvas cannot be queried, so this is how a test finds where to click.
+  canvas.cytoscape = cy;
   cy.on("mouseover mouseout", "node, edge", ({ target, type }) =>
     target.toggleClass("pointed", type === "mouseover"),
   );
-  cy.on("dbltap", "node", ({ target }) => go(lookAt(target.data("name"))));
-  canvas.addEventListener("keydown", (event) => steer(cy, event));
-  subject.select();
+  // While a large drawing is moved, a picture of it moves. The option cannot be set any other way.
+  cy.on("tapstart scrollzoom", () => (cy.renderer().textureOnViewport = cy.nodes().length > MANY));
+  cy.on("dbltap", "node", ({ target }) => activate(target));
+  canvas.addEventListener("keydown", (event) => steer(cy, event, activate));
   mountOnceShown(cy, canvas, signal);
 
   const control = (label, title, action) =>
@@ -69,12 +81,13 @@ function draw(elements, signal) {
     control("Fit", "Show all", () => fit(cy)),
   );
   const element = el("div.drawing", {}, canvas, el("div.toolbar", {}, picked, zoomControls));
-  const point = (index) => {
-    cy.elements().removeClass("pointed");
-    if (index !== null)
-      cy.$id(`e${index}`).addClass("pointed").connectedNodes().addClass("pointed");
+  const picture = () => {
+    const { w, h } = cy.elements().boundingBox();
+    const scale = Math.min(2, MOST_PICTURE_PIXELS / Math.max(w, h));
+    const bg = getComputedStyle(element).getPropertyValue("--surface");
+    return cy.png({ output: "blob-promise", full: true, scale, bg });
   };
-  return { element, point };
+  return { cy, element, picked, picture };
 }
 
 /** To fit, it needs to know its room, and the size of its labels in their own font. */
@@ -99,9 +112,17 @@ function mountOnceShown(cy, canvas, signal) {
   else signal.addEventListener("abort", end);
 }
 
-function fit(cy) {
-  cy.fit(PADDING);
-  cy.zoom(Math.min(cy.zoom(), MOST_ZOOM_TO_FIT)).center();
+export function fit(cy) {
+  cy.zoom(zoomToFit(cy, cy.elements())).center();
+}
+
+export function zoomToFit(cy, elements) {
+  const { w, h } = elements.boundingBox();
+  return Math.min(
+    MOST_ZOOM_TO_FIT,
+    (cy.width() - 2 * PADDING) / w,
+    (cy.height() - 2 * PADDING) / h,
+  );
 }
 
 function zoom(cy, factor) {
@@ -112,19 +133,32 @@ function zoom(cy, factor) {
   });
 }
 
-function steer(cy, event) {
-  const nodes = cy.nodes();
-  const index = cy.$("node:selected").data("index") ?? 0;
-  const pick = (step) => {
-    cy.$(":selected").unselect();
-    const node = nodes[(index + step + nodes.length) % nodes.length].select();
-    const [{ x, y }, { x1, x2, y1, y2 }] = [node.position(), cy.extent()];
-    if (x < x1 || x > x2 || y < y1 || y > y2) cy.center(node);
+/** Left and right go through the entities; up and down through the edges of the last one picked. */
+function steer(cy, event, activate) {
+  const selected = cy.$(":selected");
+  const node =
+    selected.nodes()[0] ?? cy.scratch("last")?.filter((it) => it.inside())[0] ?? cy.nodes()[0];
+  if (!node) return;
+  const pick = (among, current, step) => {
+    const index = among.toArray().indexOf(current);
+    const next =
+      among[(index < 0 && step < 0 ? -1 : index + step + among.length) % among.length] ??
+      among.last();
+    selected.unselect();
+    cy.scratch("last", node);
+    next.select();
+    const [{ x, y }, { x1, x2, y1, y2 }] = [
+      next.isNode() ? next.position() : node.position(),
+      cy.extent(),
+    ];
+    if (x < x1 || x > x2 || y < y1 || y > y2) cy.center(next);
   };
   const action = {
-    ArrowRight: () => pick(1),
-    ArrowLeft: () => pick(-1),
-    Enter: () => go(lookAt(nodes[index].data("name"))),
+    ArrowRight: () => pick(cy.nodes(), node, 1),
+    ArrowLeft: () => pick(cy.nodes(), node, -1),
+    ArrowDown: () => pick(node.connectedEdges(), selected[0], 1),
+    ArrowUp: () => pick(node.connectedEdges(), selected[0], -1),
+    Enter: () => activate(node),
     "+": () => zoom(cy, ZOOM_STEP),
     "-": () => zoom(cy, 1 / ZOOM_STEP),
     0: () => fit(cy),
@@ -135,12 +169,13 @@ function steer(cy, event) {
   }
 }
 
-function describeEntity(text, subject) {
+function describeEntity(text, subject, moreActions) {
   return [
     entity(text),
     el(
       "span.actions",
       {},
+      moreActions(text),
       text !== subject && el("a.button.quiet", { href: lookAt(subject, text) }, "Path to here"),
       orderLink("Tag its links", { kind: "tagging", where: touching(text) }),
       muteLink(text),
@@ -156,6 +191,7 @@ function describeLink(link) {
     "→",
     entity(link.dst),
     el("time", {}, `${time(link.time)} UTC`),
+    name(link.kind),
     name(link.sensor),
     link.tags.map((tag) => el("span.tag", {}, name(tag))),
   );

@@ -1,11 +1,8 @@
-// Turns a chain or a tree into Cytoscape's elements, each in its place. Touches nothing.
+// Turns a chain into Cytoscape's elements, each in its place. Touches nothing.
 // Names go in only as data and labels, never as ids or selectors.
 import { disarm, time } from "../text.js";
 
 const CHAIN_STEP = { x: 230, y: 112 };
-const TREE_ROW = 21;
-const TREE_GUTTER = 44;
-const CHAR_WIDTH = 7;
 
 /** A chain winds from left to right and back, like a road up a hill. */
 export function chainElements(steps) {
@@ -25,38 +22,6 @@ export function chainElements(steps) {
   return { nodes, edges, rows: Math.ceil(names.length / perRow) };
 }
 
-/** A tree grows from left to right, with a row for each leaf and a column for each depth. */
-export function treeElements(places) {
-  const label = (place) => shorten(place.name, 30) + (place.hidden > 0 ? ` +${place.hidden}` : "");
-  const lefts = [0];
-  for (const column of Map.groupBy(places, (place) => place.depth).values()) {
-    const chars = Math.max(...column.map((place) => label(place).length));
-    lefts.push(lefts.at(-1) + CHAR_WIDTH * chars + TREE_GUTTER);
-  }
-  const [nodes, edges] = [[], []];
-  let leaves = 0;
-  const arrange = (place) => {
-    const index = places.indexOf(place);
-    const rows = place.children.map(arrange);
-    const row = rows.length > 0 ? rows[Math.floor((rows.length - 1) / 2)] : leaves++;
-    nodes[index] = node(
-      index,
-      place.name,
-      label(place),
-      { x: lefts[place.depth], y: TREE_ROW * row },
-      "branch",
-    );
-    for (const child of place.children) {
-      edges.push(
-        edge(places.indexOf(child) - 1, child.link, index, child.link.src === place.name, "branch"),
-      );
-    }
-    return row;
-  };
-  arrange(places[0]);
-  return { nodes, edges };
-}
-
 function node(index, name, label, position, kind) {
   return { data: { id: `n${index}`, index, name, label }, position, classes: [kind] };
 }
@@ -64,7 +29,7 @@ function node(index, name, label, position, kind) {
 /** Link `index` leads from node `from` to node `index + 1`, along its own direction or against it. */
 function edge(index, link, from, isAlong, kind) {
   const tags = link.tags.length > 0 && `#${link.tags.join(" #")}`;
-  const lines = [time(link.time), link.sensor, tags]
+  const lines = [time(link.time), link.kind || link.sensor, tags]
     .filter(Boolean)
     .map((line) => shorten(line, 24));
   return {
@@ -79,7 +44,10 @@ function edge(index, link, from, isAlong, kind) {
   };
 }
 
-function shorten(text, most) {
+/** It keeps the end, because that says whose domain it is. */
+export function shorten(text, most) {
   const chars = [...disarm(text)];
-  return chars.length > most ? `${chars.slice(0, most - 1).join("")}…` : chars.join("");
+  if (chars.length <= most) return chars.join("");
+  const tail = Math.floor(most / 2);
+  return `${chars.slice(0, most - tail - 1).join("")}…${chars.slice(-tail).join("")}`;
 }

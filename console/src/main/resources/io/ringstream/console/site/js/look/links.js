@@ -1,28 +1,34 @@
 // The links of a drawing as a table, which is also how a screen reader gets at them.
 import { address } from "../address.js";
 import { el } from "../dom.js";
-import { download, entity, name, panel, table } from "../parts.js";
-import { time, touching } from "../text.js";
+import { csvButton } from "../exports.js";
+import { entity, name, panel, table } from "../parts.js";
+import { disarm, time, touching } from "../text.js";
 
-export function linksPanel(links, drawing, ...actions) {
+/** `point` is told which row is pointed at, and `everyLink` gives those beyond the table too. */
+export function linksPanel(links, { point = () => {}, everyLink = () => links, actions, footer }) {
   const columns = [
     ["#", (_, index) => index + 1, "number faint"],
-    ["Source", (link) => entity(link.src)],
-    ["Destination", (link) => entity(link.dst)],
+    ["Source", (link) => entity(link.src), "roomy"],
+    ["Destination", (link) => entity(link.dst), "roomy"],
     ["Time (UTC)", (link) => el("time", { title: link.time }, time(link.time)), "tight"],
-    ["Kind", (link) => name(link.kind)],
-    ["Sensor", (link) => name(link.sensor)],
-    ["Sender", (link) => el("span", { title: `Received ${link.received}` }, name(link.sender))],
+    ["Kind", (link) => name(link.kind), "brief"],
+    ["Sensor", (link) => el("span", { title: disarm(link.sensor) }, name(link.sensor)), "brief"],
+    [
+      "Sender",
+      (link) => el("span", { title: `Received ${link.received}` }, name(link.sender)),
+      "brief",
+    ],
     ["Tags", (link) => link.tags.map((tag) => el("span.tag", {}, name(tag)))],
   ];
   const pointing = (_, index) => ({
-    onmouseenter: () => drawing.point(index),
-    onfocusin: () => drawing.point(index),
-    onmouseleave: () => drawing.point(null),
-    onfocusout: () => drawing.point(null),
+    onmouseenter: () => point(index),
+    onfocusin: () => point(index),
+    onmouseleave: () => point(null),
+    onfocusout: () => point(null),
   });
   // Tags go as JSON, because a tag may hold any separator.
-  const rows = links.map((link) => [
+  const cells = (link) => [
     link.src,
     link.dst,
     link.time,
@@ -31,10 +37,15 @@ export function linksPanel(links, drawing, ...actions) {
     link.kind,
     link.sender,
     link.received,
-  ]);
+  ];
   const header = ["src", "dst", "time", "sensor", "tags", "kind", "sender", "received"];
-  const file = download("links.csv", [header, ...rows]);
-  return panel("Links", el("span.actions", {}, actions, file), table(columns, links, pointing));
+  const file = csvButton("links.csv", async () => [header].concat((await everyLink()).map(cells)));
+  return panel(
+    "Links",
+    el("span.actions", {}, actions, file),
+    table(columns, links, pointing),
+    footer && el("footer", {}, footer),
+  );
 }
 
 /** Leads to the form, filled in. Nothing is ordered until someone has read it there. */

@@ -26,8 +26,10 @@ export function looks() {
     "text-background-padding": 2,
     "text-events": "yes",
     "overlay-opacity": 0,
+    "min-zoomed-font-size": 5,
   };
   const rules = {
+    core: { "outside-texture-bg-opacity": 0 },
     node: {
       ...text,
       shape: (node) => kind(node).shape,
@@ -64,9 +66,20 @@ export function looks() {
       "curve-style": "round-taxi",
       "taxi-direction": "rightward",
       "edge-distances": "node-position",
-      "taxi-turn": -20,
+      "taxi-turn": -58,
       "taxi-radius": 6,
     },
+    "edge.branch.counted": { "target-label": "data(label)", "target-text-offset": 26 },
+    "edge.spoke": { label: "", "curve-style": "haystack", "haystack-radius": 0, opacity: 0.25 },
+    "edge.across": {
+      "curve-style": "unbundled-bezier",
+      "control-point-distances": 36,
+      "line-style": "dashed",
+    },
+    "edge.across:loop": { "curve-style": "bezier", "control-point-step-size": 22 },
+    "node.open": { "font-weight": "bold" },
+    "node.pinned": { "outline-width": 2, "outline-offset": 2, "outline-color": colour("--warn") },
+    "node.fold": { shape: "tag", "background-color": colour("--edge"), color: colour("--accent") },
     ".tagged": { ...stroke(2, "--warn"), "z-index": 1 },
     "#n0": { "font-weight": "bold" },
     "node:selected, node.pointed": {

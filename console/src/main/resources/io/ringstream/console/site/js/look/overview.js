@@ -61,7 +61,8 @@ function largest({ groups, truncated }) {
 function busiest({ hubs, approximate, sampled_links }) {
   const columns = [
     ["Entity", (hub) => entity(hub.entity)],
-    ...measure("Links", hubs, (hub) => hub.links),
+    ...measure("Neighbours", hubs, (hub) => hub.neighbors),
+    ["Links", (hub) => number(hub.links), "number"],
     ["", (hub) => muteLink(hub.entity), "number"],
   ];
   return [

@@ -2,42 +2,74 @@
 import { lookAt } from "../address.js";
 import { ask } from "../api.js";
 import { el } from "../dom.js";
-import { entity, figure, name, note, panel, stamp } from "../parts.js";
+import { exportButton } from "../exports.js";
+import { badge, entity, figure, name, note, panel, stamp } from "../parts.js";
 import { count, quote } from "../text.js";
 import { answered } from "./answered.js";
 import { drawChain } from "./drawing.js";
+import { filterTerms, where } from "./filter.js";
 import { linksPanel, orderLink } from "./links.js";
+import { investigate } from "./listing.js";
 import { unknownPanel } from "./unknown.js";
 
 const MOST_LINKS = 200;
+const MOST_TO_EXPAND = 12;
 
-export function pair(a, b, freshness, signal) {
+export function pair(a, b, filter, freshness, signal) {
   return answered("Path", async () => {
-    const chain = await ask("path", { a, b, limit: MOST_LINKS, ...freshness });
+    const terms = { a, b, limit: MOST_LINKS, ...where(filter), ...freshness };
+    const chain = await investigate("path", terms, signal);
     if (chain.unknown.length > 0) {
       const instead = (typed, meant) => lookAt(a === typed ? meant : a, b === typed ? meant : b);
       return unknownPanel(chain.unknown, chain, instead);
     }
-    if (!chain.connected) return apart(a, b, chain, freshness);
+    if (chain.connected === null) {
+      const advice = "The search ran out of time. Exclude some hubs, or narrow the range of time.";
+      return panel("Not known whether they are connected", stamp(chain), note(advice));
+    }
+    if (!chain.connected) return apart(a, b, chain, Boolean(terms.where), freshness);
     if (a === b)
       return panel("Connected", stamp(chain), note("These are one and the same entity."));
     const steps = walk(a, chain.links);
-    const drawing = drawChain(steps, signal);
+    const drawing = drawChain(steps, signal, (name) => excluding(a, b, filter, name));
     const length = `${chain.truncated ? "more than " : ""}${count(steps.length, "link")}`;
     const tag = orderLink("Tag these links", { kind: "tagging", where: exactly(chain.links) });
+    const picture = exportButton("PNG", "path.png", drawing.picture);
     return [
       panel(
         `Connected by ${length}`,
-        stamp(chain),
+        el("span.stamp", {}, stamp(chain), el("span.actions", {}, onCanvas(steps), picture)),
         drawing.element,
         note(
-          "This is one chain of evidence. There may be others, and shorter ones.",
+          chain.shortest ? badge("good", "shortest") : badge("warn", "may not be the shortest"),
+          chain.shortest
+            ? ` No shorter chain ${terms.where ? "passes your filter" : "exists"}, though others may be as short.`
+            : " The search for a shorter chain ran out of time.",
+          " Its links need not be in order of time.",
           chain.truncated && " Only its beginning is shown.",
         ),
       ),
-      linksPanel(steps, drawing, tag),
+      linksPanel(steps, { point: drawing.point, actions: tag }),
     ];
   });
+}
+
+function excluding(a, b, filter, name) {
+  const href = lookAt(a, b, filterTerms({ ...filter, not: [...filter.not, name] }));
+  return (
+    name !== a &&
+    name !== b &&
+    el("a.button.quiet", { id: "exclude", href }, "Find a way around it")
+  );
+}
+
+function onCanvas(steps) {
+  const [open, last] = [JSON.stringify(steps.map((step) => step.from)), steps.at(-1).to];
+  const href = lookAt(steps[0].from, null, { open, shown: JSON.stringify([last]), pick: last });
+  return (
+    steps.length <= MOST_TO_EXPAND &&
+    el("a.button.quiet", { id: "on-canvas", href }, "Open on the canvas")
+  );
 }
 
 /** Stored links point either way, so say from which end each is entered. */
@@ -56,7 +88,7 @@ function exactly(links) {
   return links.map(one).join("\n|| ");
 }
 
-function apart(a, b, chain, freshness) {
+function apart(a, b, chain, isFiltered, freshness) {
   const side = (end) =>
     answered("Group", async () => {
       const found = await ask("group", { entity: end, ...freshness });
@@ -75,9 +107,16 @@ function apart(a, b, chain, freshness) {
     chain.mutes.length > 0 && `, leaving aside the links muted by ${chain.mutes.join(", ")}`;
   return [
     panel(
-      "Not connected",
+      isFiltered ? "Not connected within your filter" : "Not connected",
       stamp(chain),
-      note("No chain of links joins ", name(a), " to ", name(b), unless, "."),
+      note(
+        `No chain of links ${isFiltered ? "that pass it " : ""}joins `,
+        name(a),
+        " to ",
+        name(b),
+        unless,
+        ".",
+      ),
     ),
     el("div.columns", {}, side(a), side(b)),
   ];

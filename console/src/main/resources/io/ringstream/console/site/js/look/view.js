@@ -1,42 +1,82 @@
-// Investigate: the shape of the graph, one entity's group, or the chain between two.
-import { address, go } from "../address.js";
+// Investigate: the shape of the graph, a search, one entity's surroundings, or a path between two.
+import { address, go, lookAt } from "../address.js";
 import { el } from "../dom.js";
+import { explore } from "../explore/view.js";
 import { disarm, rearm } from "../text.js";
-import { group } from "./group.js";
+import { filterBar, filterTerms, readFilter } from "./filter.js";
+import { indicators, matches } from "./matches.js";
 import { overview } from "./overview.js";
 import { pair } from "./pair.js";
+import { suggestions } from "./suggest.js";
 
 export function lookView(terms, signal) {
-  const { a, b } = terms;
   const freshness = { allow_stale: Boolean(terms.stale) };
-  if (!a) return [question(terms), overview(freshness)];
-  return [question(terms), b ? pair(a, b, freshness, signal) : group(a, freshness, signal)];
+  return [question(terms, freshness), answer(terms, freshness, signal)];
 }
 
-function question(terms) {
-  const field = (name, placeholder) =>
+function answer(terms, freshness, signal) {
+  const { a, b, q, list } = terms;
+  if (list) return indicators(list, freshness);
+  if (q) return matches(q, freshness);
+  if (!a) return overview(freshness);
+  if (!b) return explore(terms, freshness, signal);
+  const filter = readFilter(terms);
+  const bar = filterBar(filter, (next) => go(lookAt(a, b, filterTerms(next))));
+  return [bar, pair(a, b, filter, freshness, signal)];
+}
+
+/** A network, or a domain's suffix. */
+function isPattern(text) {
+  return /^\*\.|^[\d.]+\/\d+$|^[\da-f]*:[\da-f]*:[\da-f:.]*\/\d+$/i.test(text);
+}
+
+function question(terms, freshness) {
+  const field = (name, value, placeholder) =>
     el("input", {
       name,
       placeholder,
-      value: disarm(terms[name] ?? ""),
+      value: disarm(value ?? ""),
       spellcheck: "false",
       autocomplete: "off",
     });
-  const [a, b] = [
-    field("a", "host:10.1.2.3"),
-    field("b", "another entity, to see the chain between them"),
-  ];
+  const a = field("a", terms.a ?? terms.q, "10.1.2.3, 10.1.2.0/24, *.example.com, or paste a list");
+  const b = field("b", terms.b, "another entity, to see the path between them");
   const stale = el("input", { name: "stale", type: "checkbox", checked: Boolean(terms.stale) });
+  const submit = () => {
+    const [first, second] = [a, b].map((input) => rearm(input.value.trim())).filter(Boolean);
+    const more = { stale: stale.checked && "1" };
+    const isSearch = first && !second && isPattern(first);
+    go(isSearch ? address("look", { q: first, ...more }) : lookAt(first, second, more));
+  };
   const onsubmit = (event) => {
     event.preventDefault();
-    const [first, second] = [a, b].map((input) => rearm(input.value.trim())).filter(Boolean);
-    go(address("look", { a: first, b: second, stale: stale.checked && "1" }));
+    submit();
   };
+  a.addEventListener("paste", (event) => {
+    const lines = event.clipboardData
+      .getData("text")
+      .trim()
+      .split(/[\r\n]+/);
+    if (lines.length > 1) {
+      event.preventDefault();
+      go(address("look", { list: lines.join("\n"), stale: terms.stale }));
+    }
+  });
   return el(
     "form.question",
     { role: "search", onsubmit },
-    el("label.joined", {}, el("span", {}, "Entity"), a),
-    el("label.joined", {}, el("span", {}, "to"), b),
+    el(
+      "div.field",
+      {},
+      el("label.joined", {}, el("span", {}, "Entity"), a),
+      suggestions(a, freshness, submit),
+    ),
+    el(
+      "div.field",
+      {},
+      el("label.joined", {}, el("span", {}, "to"), b),
+      suggestions(b, freshness, submit),
+    ),
     el("button.primary", {}, "Look up"),
     el(
       "label.check",
@@ -44,6 +84,7 @@ function question(terms) {
       stale,
       "Accept stale",
     ),
-    terms.a && el("a", { href: address("look", { stale: terms.stale }) }, "Overview"),
+    (terms.a || terms.q || terms.list) &&
+      el("a", { href: address("look", { stale: terms.stale }) }, "Overview"),
   );
 }

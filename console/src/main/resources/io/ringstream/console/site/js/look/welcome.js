@@ -31,7 +31,9 @@ export function welcome() {
         "div.order",
         {},
         el("p", {}, "Files and folders of any size, compressed or not:"),
-        command(`export RINGSTREAM_URL=${location.origin} RINGSTREAM_TOKEN=…\nringstream send /var/log/zeek`),
+        command(
+          `export RINGSTREAM_URL=${location.origin} RINGSTREAM_TOKEN=…\nringstream send /var/log/zeek`,
+        ),
         el("p", {}, "A log as it grows:"),
         command("ringstream send --follow /var/log/suricata/eve.json"),
         el("p", {}, "One link, from any program:"),
@@ -64,7 +66,10 @@ function dropPanel() {
       const row = el("div", {}, el("p.hint", {}, "Sending ", name(file.name), "…"));
       results.append(row);
       if (await send(file, format.value, row)) {
-        fill(next, button("Show the graph", () => go(location.hash), { class: "primary", id: "show-graph" }));
+        fill(
+          next,
+          button("Show the graph", () => go(location.hash), { class: "primary", id: "show-graph" }),
+        );
       }
     }
   };
@@ -94,7 +99,8 @@ function dropPanel() {
 
 /** Shows the outcome in `row`, and says whether links were saved. */
 async function send(file, chosen, row) {
-  const say = (tone, ...words) => fill(row, el(`div.${tone}`, {}, el("p", {}, name(file.name), words)));
+  const say = (tone, ...words) =>
+    fill(row, el(`div.${tone}`, {}, el("p", {}, name(file.name), words)));
   if (file.size > MAX_FILE_BYTES) {
     say("warning", " is over 16 MiB. ", el("code", {}, "ringstream send"), " takes any size.");
     return false;

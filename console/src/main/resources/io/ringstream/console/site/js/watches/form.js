@@ -10,7 +10,11 @@ const PLAIN = { spellcheck: "false", autocomplete: "off" };
 export function watchForm(terms) {
   const result = el("div.result", { "aria-live": "polite" });
   const list = (name, attributes) =>
-    el("textarea", { name, ...PLAIN, ...attributes }, disarm(terms[name] ?? ""));
+    el(
+      "textarea",
+      { name, ...PLAIN, ...attributes },
+      (terms[name] ?? "").split("\n").map(disarm).join("\n"),
+    );
   const form = el(
     "form.order",
     {},
@@ -30,7 +34,12 @@ export function watchForm(terms) {
       "label",
       {},
       "Webhook (optional)",
-      el("input", { name: "webhook", type: "url", placeholder: "https://hooks.example/…", ...PLAIN }),
+      el("input", {
+        name: "webhook",
+        type: "url",
+        placeholder: "https://hooks.example/…",
+        ...PLAIN,
+      }),
     ),
     el("label", {}, "Id of the watch", idField(terms.id, { required: true })),
     el("div.actions", {}, el("button.primary", { id: "set-watch" }, "Set the watch")),

@@ -25,5 +25,8 @@ function show(newest) {
   // A lower number than was seen means that another cluster has this address now.
   if (newest < Number(localStorage.getItem(KEY))) localStorage.removeItem(KEY);
   const unseen = newest - Number(localStorage.getItem(KEY));
-  patch(document.getElementById("unseen"), unseen > 0 && badge("bad", number(unseen), "New alerts"));
+  patch(
+    document.getElementById("unseen"),
+    unseen > 0 && badge("bad", number(unseen), "New alerts"),
+  );
 }

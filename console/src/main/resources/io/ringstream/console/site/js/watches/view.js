@@ -20,7 +20,8 @@ export function watchesView(terms, signal) {
       "Its alerts stay. Those that its webhook has not taken yet are no longer posted.",
       "Remove it",
     );
-    if (agreed) fill(trouble, await call("DELETE", `watches/${watch.id}`).then(() => null, explain));
+    if (agreed)
+      fill(trouble, await call("DELETE", `watches/${watch.id}`).then(() => null, explain));
   };
   const before = Number(terms.before) >= 1 ? Math.floor(Number(terms.before)) : Infinity;
   poll(PERIOD_MILLIS, signal, async () => {
@@ -97,7 +98,8 @@ function watchesTable(watches, remove) {
     ["Webhook", (watch) => delivery(watch.webhook)],
     [
       "",
-      (watch) => button("Remove", () => remove(watch), { "aria-label": `Remove watch ${watch.id}` }),
+      (watch) =>
+        button("Remove", () => remove(watch), { "aria-label": `Remove watch ${watch.id}` }),
       "number",
     ],
   ];

@@ -1,0 +1,113 @@
+// The side panel: when the chosen entity was seen, its links over time, its neighbours and reach.
+import { lookAt } from "../address.js";
+import { ask } from "../api.js";
+import { el, fill } from "../dom.js";
+import { answered } from "../look/answered.js";
+import { NO_FILTER, kindName, toggled, where } from "../look/filter.js";
+import { button, entity, figure, note, panel, stamp } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, number, time } from "../text.js";
+import { histogram } from "./histogram.js";
+import { neighboursTable } from "./neighbours.js";
+import { reachTable } from "./reach.js";
+
+const CHARTED_LINKS = 10_000;
+const MOST_KINDS = 8;
+
+/** `work` is the Investigation. `signal` ends when another entity is chosen. */
+export function details(work, signal) {
+  const chosen = work.state.pick;
+  return answered("Entity", async () => {
+    const [neighbours, group] = await Promise.all([
+      work.neighbours(chosen),
+      ask("group", { entity: chosen, ...work.freshness }),
+    ]);
+    const chart = el("div.chart", {}, note("Reading its links…"));
+    charted(work).then(
+      (content) => fill(chart, content),
+      (refusal) => fill(chart, explain(refusal)),
+    );
+    return panel(
+      "Entity",
+      stamp(neighbours.answer),
+      el("p.chosen", {}, entity(chosen)),
+      facts(neighbours, group, chosen),
+      chart,
+      tabs(work, {
+        Neighbours: () => neighboursTable(work, neighbours),
+        Reach: () => reachTable(work, signal),
+      }),
+    );
+  });
+}
+
+function facts({ rows, isComplete }, group, chosen) {
+  const extreme = (field, sign) =>
+    rows
+      .map((row) => row[field])
+      .reduce((a, b) => (sign * (Date.parse(b) - Date.parse(a)) > 0 ? b : a));
+  const seen = (field, sign, doubt) =>
+    rows.length === 0 ? "–" : [time(extreme(field, sign)), !isComplete && el("small", {}, doubt)];
+  const links = rows.reduce((sum, row) => sum + row.links, 0);
+  const more = !isComplete && el("small", {}, "or more");
+  return el(
+    "dl.figures.facts",
+    {},
+    figure("First seen (UTC)", seen("first", -1, "or earlier")),
+    figure("Last seen", seen("last", 1, "or later")),
+    figure("Links", [number(links), more]),
+    figure("Group of", el("a", { href: lookAt(chosen), title: group.group }, number(group.size))),
+  );
+}
+
+/** The chart ignores the filter's range and kinds, since it is where they are chosen. */
+async function charted(work) {
+  const { pick, filter } = work.state;
+  const terms = { entity: pick, ...where({ ...NO_FILTER, not: filter.not }) };
+  const links = await work.listing("links", terms).atLeast(CHARTED_LINKS);
+  const isWanted = (link) => filter.kinds.length === 0 || filter.kinds.includes(link.kind);
+  const times = links.rows.filter(isWanted).map((link) => Date.parse(link.time));
+  const kinds = [...Map.groupBy(links.rows, (link) => link.kind)].sort(
+    (a, b) => b[1].length - a[1].length,
+  );
+  const chip = ([kind, its]) =>
+    button(
+      [kindName(kind), el("span.hint", {}, ` ${number(its.length)}`)],
+      () => work.change({ filter: { ...filter, kinds: toggled(filter.kinds, kind) } }),
+      { class: "chip", "aria-pressed": String(filter.kinds.includes(kind)), "data-kind": kind },
+    );
+  const rare = kinds.slice(MOST_KINDS);
+  return [
+    times.length > 0
+      ? histogram(times, filter, (from, to) => work.change({ filter: { ...filter, from, to } }))
+      : note("It has no such links."),
+    !links.isComplete &&
+      el(
+        "p.hint",
+        {},
+        `The chart and the kinds cover only its first ${count(links.rows.length, "link")}.`,
+      ),
+    el("div.kinds", { role: "group", "aria-label": "Kinds" }, kinds.slice(0, MOST_KINDS).map(chip)),
+    rare.length > 0 &&
+      el(
+        "details",
+        {},
+        el("summary.hint", {}, count(rare.length, "rarer kind")),
+        el("div.kinds", {}, rare.map(chip)),
+      ),
+  ];
+}
+
+function tabs(work, views) {
+  const body = el("div.tab");
+  const choices = Object.keys(views).map((title) =>
+    button(title, () => open(title), { class: "quiet", "data-tab": title }),
+  );
+  const open = (title) => {
+    work.tab = title;
+    choices.forEach((it) => it.setAttribute("aria-pressed", String(it.dataset.tab === title)));
+    fill(body, views[title]());
+  };
+  open(work.tab);
+  return [el("div.tabs", {}, choices), body];
+}

@@ -1,0 +1,96 @@
+// One investigation: its state, the steps that can be undone, and the answers that it has had.
+import { toggled, where } from "../look/filter.js";
+import { Listing } from "../look/listing.js";
+import { MOST_EXPANDED } from "./state.js";
+
+const FIRST_NEIGHBOURS = 10_000;
+const MOST_LISTINGS = 3 * MOST_EXPANDED;
+
+export class Investigation {
+  // What the side panel keeps from one entity to the next.
+  tab = "Neighbours";
+  sorting = { by: "first", sign: -1 };
+  reach = { hops: 2, max_degree: 50 };
+
+  #earlier = [];
+  #listings = new Map();
+
+  /** `changed` is called after each step, with the entity that should stay in view. */
+  constructor(state, freshness, signal, changed) {
+    Object.assign(this, { state, freshness, signal, changed });
+  }
+
+  get canUndo() {
+    return this.#earlier.length > 0;
+  }
+
+  change(parts, focus = this.state.pick) {
+    this.#earlier.push(this.state);
+    this.state = { ...this.state, ...parts };
+    this.changed(focus);
+  }
+
+  undo() {
+    if (this.canUndo) {
+      this.state = this.#earlier.pop();
+      this.changed(this.state.pick);
+    }
+  }
+
+  canExpand(name) {
+    return this.state.open.includes(name) || this.state.open.length < MOST_EXPANDED;
+  }
+
+  /** Collapsing an entity also folds its neighbours again. */
+  toggleOpen(name) {
+    const unfolded = this.state.unfolded.filter((other) => other !== name);
+    if (this.canExpand(name)) this.change({ open: toggled(this.state.open, name), unfolded }, name);
+  }
+
+  hide(name) {
+    this.change({ hidden: [...this.state.hidden, name], pick: this.state.subject }, null);
+  }
+
+  exclude(name) {
+    const { filter, subject } = this.state;
+    this.change({ filter: { ...filter, not: [...filter.not, name] }, pick: subject }, null);
+  }
+
+  /** Without a position, it unpins. */
+  pin(name, position) {
+    const others = this.state.pins.filter(([other]) => other !== name);
+    const pin = position && [name, Math.round(position.x), Math.round(position.y)];
+    this.change({ pins: pin ? [...others, pin] : others }, null);
+  }
+
+  /** Draws a chain of neighbours that starts on the canvas, and picks its last entity. */
+  draw(chain) {
+    const { open, shown, hidden } = this.state;
+    const pick = chain.at(-1);
+    const parts = {
+      open: [...new Set([...open, ...chain.slice(0, -1)])].slice(0, MOST_EXPANDED),
+      shown: [...new Set([...shown, pick])],
+      hidden: hidden.filter((name) => !chain.includes(name)),
+    };
+    this.change({ ...parts, pick }, pick);
+  }
+
+  neighbours(entity) {
+    return this.listing("neighbors", { entity, ...where(this.state.filter) }).atLeast(
+      FIRST_NEIGHBOURS,
+    );
+  }
+
+  /** A question is asked once, so that an undo needs no answer, and the drawing keeps still. */
+  listing(question, terms) {
+    const key = JSON.stringify([question, terms]);
+    const listing =
+      this.#listings.get(key) ??
+      new Listing(question, { ...terms, ...this.freshness }, this.signal);
+    this.#listings.delete(key);
+    this.#listings.set(key, listing);
+    if (this.#listings.size > MOST_LISTINGS)
+      this.#listings.delete(this.#listings.keys().next().value);
+    return listing;
+  }
+}

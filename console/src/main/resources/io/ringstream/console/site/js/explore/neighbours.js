@@ -1,0 +1,88 @@
+// An entity's neighbours as a table that sorts and filters. A fold opens as this table.
+import { el, fill } from "../dom.js";
+import { csvButton } from "../exports.js";
+import { button, name, note, table } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, number, rearm, time } from "../text.js";
+
+const ROWS_AT_A_TIME = 200;
+const MORE_NEIGHBOURS = 20_000;
+const COLUMNS = {
+  entity: { title: "Entity", key: (row) => row.entity },
+  links: { title: "Links", key: (row) => row.links },
+  first: { title: "First", key: (row) => Date.parse(row.first) },
+  last: { title: "Last", key: (row) => Date.parse(row.last) },
+};
+
+export function neighboursTable(work, list) {
+  const { pick } = work.state;
+  const body = el("div.rows");
+  let most = ROWS_AT_A_TIME;
+  const text = el("input", {
+    name: "neighbour",
+    placeholder: `Filter ${list.isComplete ? "" : "the first "}${count(list.rows.length, "neighbour")}`,
+    "aria-label": "Filter the neighbours",
+    autocomplete: "off",
+    oninput: () => show(),
+  });
+  const heading = (column) => {
+    const { by, sign } = work.sorting;
+    const sort = () => {
+      work.sorting = { by: column, sign: by === column ? -sign : column === "entity" ? 1 : -1 };
+      show();
+      body.querySelector(`[data-sort=${column}]`).focus();
+    };
+    const arrow = by === column ? (sign > 0 ? " ↑" : " ↓") : "";
+    return button(COLUMNS[column].title + arrow, sort, { class: "sort", "data-sort": column });
+  };
+  const readOn = () =>
+    list.atLeast(list.rows.length + MORE_NEIGHBOURS).then(
+      () => work.change({}),
+      (refusal) => fill(body, explain(refusal)),
+    );
+  const showMore = () => {
+    most += ROWS_AT_A_TIME;
+    show();
+  };
+  const show = () => {
+    const { by, sign } = work.sorting;
+    const [key, wanted] = [COLUMNS[by].key, rearm(text.value).toLowerCase()];
+    const rows = list.rows
+      .filter((row) => row.entity.toLowerCase().includes(wanted))
+      .sort((a, b) => sign * ((key(a) > key(b)) - (key(a) < key(b))));
+    const when = (field) => (row) =>
+      el("time", { title: row[field] }, time(row[field]).slice(5, 16));
+    const columns = [
+      [heading("entity"), (row) => drawButton(row.entity, () => work.draw([pick, row.entity]))],
+      [heading("links"), (row) => number(row.links), "number"],
+      [heading("first"), when("first"), "number"],
+      [heading("last"), when("last"), "number"],
+    ];
+    fill(
+      body,
+      rows.length > 0 ? table(columns, rows.slice(0, most)) : note("None."),
+      el(
+        "div.actions",
+        {},
+        rows.length > most &&
+          button(`Show more of ${number(rows.length)}`, showMore, { class: "quiet" }),
+        !list.isComplete && button("Fetch more neighbours", readOn, { class: "quiet" }),
+      ),
+    );
+  };
+  const everyRow = async () =>
+    [["entity", "links", "first", "last"]].concat(
+      (await list.all("neighbors")).map((row) => [
+        row.entity,
+        String(row.links),
+        row.first,
+        row.last,
+      ]),
+    );
+  show();
+  return [el("div.actions", {}, text, csvButton("neighbours.csv", everyRow)), body];
+}
+
+export function drawButton(entity, draw) {
+  return button(name(entity), draw, { class: "entity", title: "Show it on the canvas" });
+}

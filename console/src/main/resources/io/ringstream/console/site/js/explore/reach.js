@@ -1,0 +1,72 @@
+// What the chosen entity reaches within a few hops, along the links that pass the filter.
+import { lookAt } from "../address.js";
+import { el, fill } from "../dom.js";
+import { where } from "../look/filter.js";
+import { investigate } from "../look/listing.js";
+import { name, note, table } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count } from "../text.js";
+import { drawButton } from "./neighbours.js";
+
+const MOST_ENTITIES = 500;
+
+export function reachTable(work, signal) {
+  const { pick, filter } = work.state;
+  const body = el("div.rows");
+  const field = (term, label, most) => {
+    const onchange = ({ target }) => {
+      if (!target.reportValidity()) return;
+      work.reach = { ...work.reach, [term]: target.value };
+      show();
+    };
+    const limits = { min: 1, max: most, required: true };
+    const input = el("input", {
+      name: term,
+      type: "number",
+      value: work.reach[term],
+      ...limits,
+      onchange,
+    });
+    return el("label.check", {}, label, input);
+  };
+  const show = async () => {
+    const asked = work.reach;
+    fill(body, note("Asking…"));
+    const terms = {
+      entity: pick,
+      limit: MOST_ENTITIES,
+      ...asked,
+      ...where(filter),
+      ...work.freshness,
+    };
+    const content = await investigate("reach", terms, signal).then(describe, (refusal) =>
+      explain(refusal, show),
+    );
+    if (asked === work.reach) fill(body, content);
+  };
+  const describe = ({ entities, complete }) => {
+    const via = new Map(entities.map((row) => [row.entity, row.via]));
+    const chain = (entity) => (entity ? [...chain(via.get(entity)), entity] : []);
+    const rows = entities.filter((row) => row.hops > 0);
+    const columns = [
+      ["Hops", (row) => row.hops, "number"],
+      ["Entity", (row) => drawButton(row.entity, () => work.draw(chain(row.entity)))],
+      ["Through", (row) => row.hops > 1 && name(row.via)],
+      ["", (row) => el("a.quiet", { href: lookAt(pick, row.entity) }, "path"), "number"],
+    ];
+    return [
+      note(`It reaches ${complete ? "" : "at least "}${count(rows.length, "entity")}.`),
+      rows.length > 0 && table(columns, rows),
+    ];
+  };
+  show();
+  return [
+    el(
+      "div.actions",
+      {},
+      field("hops", "Hops", 20),
+      field("max_degree", "Stop at hubs of over", 1e6),
+    ),
+    body,
+  ];
+}

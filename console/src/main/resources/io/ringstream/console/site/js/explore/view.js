@@ -1,0 +1,212 @@
+// One entity's surroundings: a canvas that grows, a panel for the chosen entity, and stored links.
+import { go, here, lookAt, stayAt } from "../address.js";
+import { ask } from "../api.js";
+import { el, fill } from "../dom.js";
+import { csvButton, exportButton, graphml } from "../exports.js";
+import { answered } from "../look/answered.js";
+import { filterBar, where } from "../look/filter.js";
+import { linksPanel } from "../look/links.js";
+import { matchesPanel } from "../look/matches.js";
+import { membersPanel } from "../look/members.js";
+import { unknownPanel } from "../look/unknown.js";
+import { button, name, panel, stamp } from "../parts.js";
+import { explain } from "../refusal.js";
+import { count, number } from "../text.js";
+import { growingCanvas } from "./canvas.js";
+import { details } from "./details.js";
+import { Investigation } from "./investigation.js";
+import { arrange } from "./layout.js";
+import { readState, stateAddress } from "./state.js";
+import { edgeSummary, entityTools, foldTools } from "./toolbar.js";
+
+const LINKS_AT_A_TIME = 200;
+
+export function explore(terms, freshness, signal) {
+  return answered("Group", async () => {
+    const found = await ask("group", { entity: terms.a, ...freshness });
+    if (found.group !== null) return workspace(readState(here().terms), found, freshness, signal);
+    // It may be a bare address, or the beginning of several names.
+    const unknown = () => unknownPanel([terms.a], found, (_, meant) => lookAt(meant));
+    return matchesPanel(terms.a, freshness, (names) => names.length === 0 && unknown());
+  });
+}
+
+function workspace(state, group, freshness, signal) {
+  const [filter, status, trouble] = [el("div"), el("span.stamp"), el("div")];
+  const [side, below] = [el("div.side"), el("div.side")];
+  const work = new Investigation(state, freshness, signal, redraw);
+  const canvas = growingCanvas(
+    {
+      pick: (place) => pick(place.fold ?? place.name, place.fold && place),
+      pickEdge,
+      activate: (place) =>
+        place.fold ? side.querySelector("[name=neighbour]")?.focus() : work.toggleOpen(place.name),
+      drag: (entity, position) => work.pin(entity, position),
+    },
+    signal,
+  );
+  let [steps, choosing] = [0, new AbortController()];
+  signal.addEventListener("abort", () => choosing.abort());
+
+  async function redraw(focus) {
+    const [step, now] = [++steps, work.state];
+    if (signal.aborted) return;
+    stayAt(stateAddress(now));
+    refill(
+      filter,
+      filterBar(now.filter, (next) => work.change({ filter: next }, null)),
+    );
+    canvas.element.setAttribute("aria-busy", "true");
+    try {
+      const lists = await neighboursOfOpen(work);
+      if (step !== steps || signal.aborted) return;
+      const arrangement = arrange(now, lists);
+      const drawn = arrangement.places.filter((place) => !place.fold);
+      canvas.show(arrangement, focus);
+      refill(
+        status,
+        describe(work, drawn.length, [group, ...[...lists.values()].map((it) => it.answer)]),
+      );
+      fill(trouble);
+      const chosen = drawn.some((place) => place.name === work.state.pick)
+        ? work.state.pick
+        : now.subject;
+      canvas.select(chosen);
+      pick(chosen);
+      canvas.element.removeAttribute("aria-busy");
+    } catch (refusal) {
+      if (step === steps)
+        fill(
+          trouble,
+          explain(refusal, () => go(location.hash)),
+        );
+    }
+  }
+
+  function pick(entity, fold) {
+    work.state = { ...work.state, pick: entity };
+    if (fold) work.tab = "Neighbours";
+    stayAt(stateAddress(work.state));
+    choosing.abort();
+    choosing = new AbortController();
+    refill(canvas.picked, fold ? foldTools(work, fold) : entityTools(work, canvas.positionOf));
+    fill(side, details(work, choosing.signal));
+    fill(below, storedLinks(work, { entity }, name(entity)));
+  }
+
+  function pickEdge(edge) {
+    const [entity, other] = [edge.from.name, edge.to.name];
+    const summary = el("span.summary", {}, edgeSummary(edge));
+    const read = (links) => fill(summary, edgeSummary(edge, links));
+    fill(canvas.picked, summary);
+    fill(below, storedLinks(work, { entity, other }, [name(entity), " and ", name(other)], read));
+  }
+
+  redraw(state.pick);
+  return [
+    filter,
+    el(
+      "div.columns.explore",
+      {},
+      panel(
+        `Group of ${count(group.size, "entity")}`,
+        el("span.stamp", {}, status, exportButtons(work, canvas)),
+        trouble,
+        canvas.element,
+      ),
+      side,
+    ),
+    el("div.columns.explore.evidence", {}, below, membersPanel(state.subject, freshness)),
+  ];
+}
+
+/** Like `fill`, but whoever has just pressed a button keeps the focus. */
+function refill(parent, content) {
+  const focused = parent.contains(document.activeElement) && document.activeElement;
+  fill(parent, content);
+  const same =
+    focused && (focused.id ? `#${focused.id}` : focused.name && `[name=${focused.name}]`);
+  if (same) parent.querySelector(same)?.focus();
+}
+
+async function neighboursOfOpen(work) {
+  const { open, hidden, filter, subject } = work.state;
+  const names = open.filter(
+    (it) => it === subject || !(hidden.includes(it) || filter.not.includes(it)),
+  );
+  return new Map(await Promise.all(names.map(async (it) => [it, await work.neighbours(it)])));
+}
+
+/** Each expansion has its own watermark, so the drawing is only as new as the oldest. */
+function describe(work, drawn, answers) {
+  const oldest = answers.reduce((a, b) => (b.watermark < a.watermark ? b : a));
+  const { hidden } = work.state;
+  return [
+    el("span", { id: "drawn" }, `${number(drawn)} drawn ·`),
+    stamp({ ...oldest, stale: answers.some((answer) => answer.stale) }),
+    hidden.length > 0 &&
+      button(`Show ${number(hidden.length)} hidden`, () => work.change({ hidden: [] }), {
+        class: "quiet",
+      }),
+    button("Undo", () => work.undo(), {
+      id: "undo",
+      class: "quiet",
+      "aria-disabled": String(!work.canUndo),
+    }),
+  ];
+}
+
+function storedLinks(work, ends, about, read = () => {}) {
+  const links = work.listing("links", { ...ends, ...where(work.state.filter) });
+  const produce = (wanted) => async (show) => {
+    read(await links.atLeast(wanted));
+    const rows = links.rows
+      .slice(0, wanted)
+      .sort((a, b) => Date.parse(a.time) - Date.parse(b.time));
+    const isAll = links.isComplete && rows.length === links.rows.length;
+    const more = () => show(produce(wanted + 5 * LINKS_AT_A_TIME));
+    return linksPanel(rows, {
+      everyLink: () => links.all("links"),
+      footer: [
+        el(
+          "span",
+          {},
+          `${isAll ? "All" : "The first"} ${count(rows.length, "stored link")} of `,
+          about,
+        ),
+        !isAll && button("More", more, { id: "more-links" }),
+      ],
+    });
+  };
+  return answered("Links", produce(LINKS_AT_A_TIME));
+}
+
+/** The CSV and the GraphML have every neighbour of every expanded entity, folded or not. */
+function exportButtons(work, canvas) {
+  const everyEdge = async () => {
+    const [edges, hidden] = [new Map(), new Set(work.state.hidden)];
+    for (const [a, list] of await neighboursOfOpen(work)) {
+      for (const { entity: b, ...counts } of await list.all("neighbors")) {
+        const key = JSON.stringify([a, b].sort());
+        if (!hidden.has(b) && !edges.has(key)) edges.set(key, { a, b, ...counts });
+      }
+    }
+    return [...edges.values()];
+  };
+  const rows = async () =>
+    [["entity", "neighbour", "links", "first", "last"]].concat(
+      (await everyEdge()).map(({ a, b, links, first, last }) => [a, b, String(links), first, last]),
+    );
+  const graph = async () => {
+    const edges = await everyEdge();
+    const names = new Set([work.state.subject].concat(edges.flatMap(({ a, b }) => [a, b])));
+    return graphml([...names], edges);
+  };
+  return el(
+    "span.actions",
+    {},
+    exportButton("PNG", "investigation.png", canvas.picture),
+    csvButton("investigation.csv", rows),
+    exportButton("GraphML", "investigation.graphml", graph),
+  );
+}

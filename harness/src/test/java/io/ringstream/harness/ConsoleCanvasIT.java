@@ -1,0 +1,271 @@
+package io.ringstream.harness;
+
+import static io.ringstream.harness.Handmade.lines;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.Keys.ARROW_DOWN;
+import static org.openqa.selenium.Keys.ENTER;
+
+import io.ringstream.api.Json;
+import io.ringstream.api.Link;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.imageio.ImageIO;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Document;
+import org.w3c.dom.NodeList;
+
+/**
+ * Searching, the canvas, the side panel and the filter, in a real browser.
+ *
+ * <pre>
+ *          day 0            day 9             day 9
+ * BAD ───── LAPTOP ───────── ACCOUNT ───────── SERVER
+ *             └──── day 1 ──── JUMP ── day 2 ── RELAY ── day 3 ──┘
+ * </pre>
+ */
+class ConsoleCanvasIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+  @TempDir static Path downloads;
+
+  private static final Instant NOON = Instant.parse("2026-03-01T12:00:00Z");
+  private static final String BAD = "domain:c2.bad.example";
+  private static final String LAPTOP = "host:10.1.2.3";
+  private static final String JUMP = "host:10.1.2.200";
+  private static final String RELAY = "host:10.1.3.1";
+  private static final String SERVER = "host:10.9.9.9";
+
+  /** It tries to break out of markup, XML, a selector and a predicate. */
+  private static final String ACCOUNT = "account:\"]||true<b>&#x,\\";
+
+  private static final String HUB = "domain:hub.example";
+  private static final int LEAVES = 12_000;
+  private static final String ENTITY = "[aria-label=Entity] ";
+  private static final String LINKS = "[aria-label=Links] tbody tr";
+
+  private static LocalCluster cluster;
+  private static Browser browser;
+
+  @BeforeAll
+  static void start() {
+    Browser.requireInstalled();
+    cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster
+        .client()
+        .save(
+            link(LAPTOP, BAD, 0, "dns")
+                + link(LAPTOP, BAD, 0, "tls")
+                + link(LAPTOP, BAD, 4, "tls")
+                + link(ACCOUNT, LAPTOP, 9, "logon")
+                + link(ACCOUNT, SERVER, 9, "logon")
+                + link(LAPTOP, JUMP, 1, "tcp/22")
+                + link(JUMP, RELAY, 2, "tcp/22")
+                + link(RELAY, SERVER, 3, "tcp/22")
+                + lines(LEAVES, i -> link("leaf:" + i, HUB, i == 7_777 ? 1 : 0, "dns")));
+    browser = new Browser(downloads);
+    open("#token=" + cluster.token());
+  }
+
+  @AfterEach
+  void noScriptFailedOrBrokeThePolicyAndNoNameBecameMarkup() {
+    assertThat(browser.errors()).isEmpty();
+    assertThat(browser.texts("main b")).isEmpty();
+  }
+
+  @AfterAll
+  static void stop() {
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @Test
+  void aBareAddressANetworkAndASuffixAreFoundAsTheyAreTyped() {
+    open("#/look");
+    browser.press("/", "10.1.2.0/24");
+    browser.await(
+        "[role=option]", found -> found.size() == 2 && found.containsAll(List.of(LAPTOP, JUMP)));
+    browser.press(ENTER);
+    browser.await("h2", "2 matching entities");
+
+    browser.press("/", "*.bad.example");
+    browser.await("[role=option]", found -> found.equals(List.of(BAD)));
+    browser.press(ARROW_DOWN, ENTER);
+    browser.awaitOnCanvas(BAD, LAPTOP);
+
+    browser.press("/", "10.9.");
+    browser.await("[role=option]", found -> found.equals(List.of(SERVER)));
+    browser.click("[role=option]");
+    browser.awaitOnCanvas(SERVER, ACCOUNT, RELAY);
+  }
+
+  @Test
+  void aPastedListSaysWhichIndicatorsAreKnownAndLeadsToAWatch() throws IOException {
+    open("#/look");
+    browser.await("h2", "The graph");
+    browser.run(
+        """
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text", arguments[0]);
+        document.querySelector("[name=a]").dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
+        """,
+        "# a feed\r\nhxxps://C2[.]bad[.]example/x\r\n10.9.9.9\r\nquiet.example\r\n"
+            + ACCOUNT.substring(8));
+
+    browser.await("h2", "3 of 4 indicators known");
+    assertThat(browser.await("tbody tr", "hxxps")).contains("known", BAD, "6");
+    assertThat(browser.await("tbody tr", "quiet.example")).contains("not seen");
+    browser.screenshot("indicators");
+    browser.click("#watch-these");
+    browser.await("h2", "New watch");
+    assertThat(browser.run("return document.querySelector('textarea').value").toString().lines())
+        .containsExactlyInAnyOrder(BAD, SERVER, ACCOUNT, "domain:quiet.example");
+  }
+
+  @Test
+  void theCanvasExpandsHidesPinsAndUndoesAndItsAddressShowsTheSame() throws IOException {
+    lookAt(BAD);
+    browser.doubleClickOnCanvas(LAPTOP);
+    browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, JUMP);
+    browser.doubleClickOnCanvas(ACCOUNT);
+    browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, JUMP, SERVER);
+    browser.dragOnCanvas(SERVER, 0, 120);
+    Await.until("a pin", browser::address, address -> address.contains("pins="));
+    browser.clickOnCanvas(JUMP, false);
+    browser.await(ENTITY + ".chosen", JUMP);
+    browser.click("#hide");
+    browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, SERVER);
+    String where =
+        "return JSON.stringify(document.querySelector('.canvas').cytoscape.$('.pinned').position())";
+    Object pinned = browser.run(where);
+    String shared = browser.address();
+    browser.screenshot("canvas");
+
+    browser.press("u");
+    browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, JUMP, SERVER);
+    browser.press("u", "u");
+    browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, JUMP);
+
+    browser.open(shared);
+    browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, SERVER);
+    assertThat(browser.run(where)).isEqualTo(pinned);
+    assertThat(shared).doesNotContain(cluster.token());
+  }
+
+  @Test
+  void anEdgeShowsItsCountKindsAndTimesAndOpensItsLinks() {
+    lookAt(LAPTOP);
+    browser.await(LINKS, rows -> rows.size() == 5);
+
+    browser.clickOnCanvas(BAD, true);
+
+    assertThat(browser.await(".picked", "tls"))
+        .contains("3 links", "dns", "2026-03-01 12:00:00 to 2026-03-05 12:00:00");
+    assertThat(browser.await(LINKS, rows -> rows.size() == 3)).allMatch(row -> row.contains(BAD));
+  }
+
+  @Test
+  void aDraggedRangeKindsAndExclusionsFilterTheCanvasPathsAndReach() throws IOException {
+    lookAt(LAPTOP);
+    assertThat(browser.await(ENTITY + ".facts", "First seen"))
+        .containsSubsequence("2026-03-01 12:00:00", "2026-03-10 12:00:00", "5", "6");
+    browser.dragAcross(".histogram svg", 0.005, 0.6);
+    browser.awaitOnCanvas(LAPTOP, BAD, JUMP);
+    browser.click("[data-kind='tcp/22']");
+    browser.awaitOnCanvas(LAPTOP, JUMP);
+    browser.click("[data-tab=Reach]");
+    assertThat(browser.await(ENTITY + ".rows", "It reaches 2 entities")).contains(RELAY);
+    browser.screenshot("filtered");
+    browser.click(ENTITY + "tbody tr:last-child button");
+    browser.awaitOnCanvas(LAPTOP, JUMP, RELAY);
+
+    browser.click("[name=b]");
+    browser.press(SERVER, ENTER);
+    browser.await("h2", "Connected by 3 links");
+    browser.await(".note", "No shorter chain passes your filter");
+    browser.click("#clear-filter");
+    browser.await("h2", "Connected by 2 links");
+    browser.await(".note", "No shorter chain exists");
+    browser.clickOnCanvas(ACCOUNT, false);
+    browser.click("#exclude");
+    browser.await("h2", "Connected by 3 links");
+    browser.screenshot("path");
+    browser.clickOnCanvas(JUMP, false);
+    browser.click("#exclude");
+    browser.await("h2", "Not connected within your filter");
+    assertThat(cluster.client().connected(LAPTOP, SERVER)).isTrue();
+  }
+
+  @Test
+  void aHubsLeavesFoldIntoATableAndAreAllExported() throws Exception {
+    lookAt(HUB);
+    browser.clickOnCanvas("+9,990 or more", false);
+    browser.await(".picked", "are in the table");
+    browser.await(
+        ENTITY + "tbody tr", rows -> !rows.isEmpty() && rows.getFirst().contains("leaf:7777"));
+    browser.click("[data-sort=entity]");
+    browser.await(ENTITY + "tbody tr", rows -> rows.getFirst().startsWith("leaf:0"));
+    browser.click("[name=neighbour]");
+    browser.press("f:4242");
+    browser.await(ENTITY + "tbody tr", rows -> rows.size() == 1);
+    browser.click(ENTITY + "tbody button");
+    Await.until("the leaf", browser::onCanvas, labels -> labels.contains("leaf:4242"));
+
+    assertThat(Files.readAllLines(download("investigation.csv")))
+        .hasSize(1 + LEAVES)
+        .doesNotHaveDuplicates();
+    browser.clickOnCanvas("+9,989 or more", false);
+    browser.click("#unfold");
+    browser.await("#drawn", "2,50");
+    browser.screenshot("hub");
+  }
+
+  @Test
+  void anInvestigationExportsAsAPictureAndAsGraphMl() throws Exception {
+    lookAt(ACCOUNT);
+    browser.awaitOnCanvas(ACCOUNT, LAPTOP, SERVER);
+
+    assertThat(ImageIO.read(download("investigation.png").toFile()).getWidth()).isGreaterThan(300);
+    Document graph =
+        DocumentBuilderFactory.newInstance()
+            .newDocumentBuilder()
+            .parse(download("investigation.graphml").toFile());
+    NodeList nodes = graph.getElementsByTagName("node");
+    assertThat(IntStream.range(0, nodes.getLength()).mapToObj(i -> nodes.item(i).getTextContent()))
+        .containsExactlyInAnyOrder(ACCOUNT, LAPTOP, SERVER);
+    assertThat(graph.getElementsByTagName("edge").getLength()).isEqualTo(2);
+  }
+
+  private static Path download(String file) {
+    browser.click("[aria-label='Download " + file + "']");
+    return Await.until(file, () -> downloads.resolve(file), Files::exists);
+  }
+
+  private static String link(String src, String dst, int day, String kind) {
+    var link = new Link(src, dst, NOON.plus(Duration.ofDays(day)), "tap", List.of(), kind);
+    return Json.MAPPER.valueToTree(link) + "\n";
+  }
+
+  private static void lookAt(String entity) {
+    open("#/look?a=" + URLEncoder.encode(entity, UTF_8));
+  }
+
+  private static void open(String fragment) {
+    browser.open(cluster.endpoint(0).url().resolve("/") + fragment);
+  }
+}
