@@ -1,5 +1,10 @@
 # The console
 
+- **Decision:** the canvas draws real neighbours as a tree that grows, and an investigation is a small state in the address.
+- **Stands:** yes.
+- **Evidence:** screenshots, and frame times before and after.
+- **Repeat:** `RINGSTREAM_SCREENSHOTS=/tmp/shots`, with `ConsoleCanvasIT` and `ConsoleDeskIT` run as CONTRIBUTING.md shows, saves each view in both themes. The frame times were taken by hand.
+
 ## Drawing a group
 
 Groups have thousands to millions of members, and an analyst needs to read names.
@@ -8,15 +13,39 @@ Groups have thousands to millions of members, and an analyst needs to read names
 naming only the junctions, made a tall blob that used about a quarter of the panel's width at
 1440 × 860. No name could be read, and it is drawn differently each time.
 
-What the cluster returns is a spanning tree, so it is now drawn as one (`87df21a`): a column for each depth, a
-row for each leaf, at most 20 rows and four links deep. That showed 26 to 50 links of the same group,
-with every name legible. A hub keeps five branches, or more if rows are left, and says how many it hides.
+So the drawing is a tree: a column for each depth, and a row for each leaf. Version 0.1 drew part of the
+spanning tree, since the cluster had no question for neighbours. Now each entity hangs from the one whose
+expansion brought it in, and other edges are dashed curves. The layout is a pure function of the state and
+the answers. That is why the address can hold an investigation, and why undo is a stack of states.
 
-The first guess was that a page of `/v1/tree` could be drawn as it came. But a page need not be
-connected, nor name the entity that was asked for. So the console reads three pages, 6,000 members,
-and walks outward from the entity. If there are more, it adds the path to the busiest entity of those
-pages. In a very large group the drawing is therefore thin, and may join two watermarks; its caption
-says so. A question for an entity's neighbours would be better, and the cluster has none.
+**Which neighbours to draw.** The first rule was the ten newest contacts. On the demo, a scan of 250 hosts
+then hid the phishing domain. Now hosts, domains and accounts take turns, after the neighbours that two
+expanded entities share.
+
+**2,000 entities.** These are rough figures, from headless Chromium without a GPU on a busy machine, in one run each:
+
+| Panning a hub with 2,000 leaves | Median frame | 95th percentile |
+|---|--:|--:|
+| Redrawing every frame | 17 to 54 ms, by zoom | 86 to 120 ms |
+| Moving a picture of the canvas, above 300 entities | 17 ms | 19 ms |
+
+Unfolding them takes 1.2 to 1.5 s, during which the page does not respond.
+
+## What real logs showed
+
+Some 50,000 links from Zeek and Suricata were dropped on an empty cluster's page, and investigated there.
+
+- Long domains were shortened at the end, which is the part that says whose they are. They now lose their middle.
+- An account such as `administrator:secret@workstation` was reported as not seen, because any colon was taken for a prefix.
+- One bar of the histogram was too coarse to choose a range. The chart now closes in on the range.
+- A dropped file's links had a random sensor. It now begins with the file's name.
+
+These remain:
+
+- NTLM logs hold passwords that users typed into the field for their name. They become entities, which every viewer can find.
+- The histogram is computed in the browser from at most 10,000 links. An exact one needs a question of its own.
+- Two expanded hosts that share many domains give a fan of dashed edges that crosses the labels.
+- Addresses and domains that a DNS answer would join are separate, unless the logs were sent with that extra kind of link.
 
 ## Hostile names
 
@@ -33,9 +62,15 @@ accents on one letter looked like a single accent, and had no width to underline
 ## Serving it
 
 The files need no token, and a client that does not read holds 64 KB of direct memory. So at most 32
-are under way at once, counted apart from questions and batches: a stranger can deny the console, but
-cannot take their room. The two fonts, 90 KB, are subsets from Fontsource's npm packages
+are under way at once, counted apart from questions and batches. At first the 33rd was refused, so forty slow
+readers could keep every browser out. Now the oldest is dropped. The two fonts, 90 KB, are subsets from Fontsource's npm packages
 (`@fontsource-variable/inter` 6.0.3 and `jetbrains-mono` 5.3.1), kept beside their licences.
+
+## Signing in
+
+The printed address used to hold the token in its fragment. The page removed it at once, but the browser's history
+had already stored it. The address now holds a ticket that the node exchanges once. A one-off server in the command
+would have needed no route, but fails when the command runs over SSH.
 
 ## Testing a cut that is running
 

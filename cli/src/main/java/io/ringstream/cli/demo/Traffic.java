@@ -16,6 +16,7 @@ final class Traffic {
           "finance", "lab", "sales", "legal", "plant", "depot", "design", "support", "press",
           "people", "travel", "board");
   private static final int HOSTS_PER_SITE = 2000;
+  private static final int QUIET_HOSTS = 10;
   private static final int SERVERS_PER_SITE = 3;
   private static final int SERVICES_PER_SITE = 200;
   private static final Duration HISTORY = Duration.ofDays(37);
@@ -24,13 +25,18 @@ final class Traffic {
 
   /** A link from some moment in the last five weeks. */
   Link past(Instant now) {
-    return at(now.minusSeconds(random.nextLong(HISTORY.toSeconds())));
+    return link(now.minusSeconds(random.nextLong(HISTORY.toSeconds())), 0);
   }
 
+  /** Live traffic leaves the intrusion's hosts alone, so that it reads the same an hour later. */
   Link at(Instant time) {
+    return link(time, QUIET_HOSTS);
+  }
+
+  private Link link(Instant time, int firstHost) {
     int site = random.nextInt(SITES.size());
     String name = SITES.get(site);
-    int host = random.nextInt(HOSTS_PER_SITE);
+    int host = random.nextInt(firstHost, HOSTS_PER_SITE);
     String self = host(site, host);
     String sensor = name + "-tap";
     return switch (random.nextInt(4)) {

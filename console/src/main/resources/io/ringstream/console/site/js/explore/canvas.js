@@ -4,7 +4,8 @@ import { drawingFrame, fit, zoomToFit } from "../look/drawing.js";
 import { number } from "../text.js";
 
 /** Below this, names cannot be read, so the view moves instead of showing all. */
-const LEAST_USEFUL_ZOOM = 0.7;
+const LEAST_USEFUL_ZOOM = 0.6;
+const MARGIN = 16;
 
 /** `on` has `pick(place)`, `pickEdge(edge)`, `activate(place)` and `drag(name, position)`. */
 export function growingCanvas(on, signal) {
@@ -90,6 +91,11 @@ function reveal(cy, focus) {
   if (zoomToFit(cy, cy.nodes()) >= LEAST_USEFUL_ZOOM) {
     if (!isInView(cy.nodes()) || cy.zoom() < LEAST_USEFUL_ZOOM) fit(cy);
   } else if (focus.nonempty() && !isInView(near)) {
-    cy.zoom(Math.min(cy.zoom(), zoomToFit(cy, near))).center(near);
+    const level = Math.min(cy.zoom(), zoomToFit(cy, near));
+    cy.zoom({ level, renderedPosition: focus.renderedPosition() });
+    const box = near.renderedBoundingBox();
+    const shift = (low, high, room) =>
+      Math.max(0, MARGIN - low) + Math.min(0, room - MARGIN - high);
+    cy.panBy({ x: shift(box.x1, box.x2, cy.width()), y: shift(box.y1, box.y2, cy.height()) });
   }
 }

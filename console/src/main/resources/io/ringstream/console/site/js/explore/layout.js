@@ -120,5 +120,8 @@ function position(roots) {
     const middle = branches[Math.floor((branches.length - 1) / 2)] ?? block[height >> 1];
     Object.assign(place, { x, y: middle ? middle.y : ROW * rows++ });
   };
-  roots.forEach((root) => put(root, 0, 0));
+  for (const root of roots) {
+    put(root, 0, 0);
+    rows++;
+  }
 }
