@@ -6,6 +6,7 @@ import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.faults.Network;
+import io.ringstream.harness.flood.Flood;
 import io.ringstream.harness.recorder.Share;
 import io.ringstream.harness.team.Chief;
 import io.ringstream.harness.workload.Traffic;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code bin/bench}. */
 @Command(
     name = "bin/bench",
-    subcommands = {Investigation.class, IndexBench.class},
+    subcommands = {Investigation.class, IndexBench.class, Flood.class},
     sortOptions = false,
     usageHelpWidth = 100,
     description = {
