@@ -7,6 +7,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 **The shape of the system**
 
 - [Why a cluster, and why links live on disk](cluster-and-disk.md)
+- [How the forest outgrows memory: retired stages, or a home for every entity](retire-or-homes.md)
 - [Which engine replicates the logs](engine.md)
 - [How entities and groups are named](names.md)
 - [Segments](segments.md)
