@@ -10,6 +10,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [How the forest outgrows memory: retired stages, or a home for every entity](retire-or-homes.md)
 - [Which engine replicates the logs](engine.md)
 - [How entities and groups are named](names.md)
+- [Retiring stages into a directory on disk](directory.md)
 - [Segments](segments.md)
 - [Predicates](predicates.md)
 

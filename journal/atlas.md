@@ -1,5 +1,7 @@
 # The atlas: what all shards have told the ring
 
+**This no longer stands.** Version 0.2 replaced it by [the directory](directory.md). `2b18123` has the code.
+
 ## The problem
 
 On 64 machines the head's core was 96% busy while others idled. Ingest stopped at 2 million links a second and a

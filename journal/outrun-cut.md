@@ -1,5 +1,7 @@
 # A cut that the stream has outrun
 
+**This no longer stands.** Version 0.2 replaced it by [the directory](directory.md), with which a ring is never full. `2b18123` has the code.
+
 ## The problem
 
 The contract says that a machine's failure delays a cut and does not fail it. But a cut builds a new ring, which must also take in all that

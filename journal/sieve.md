@@ -1,5 +1,7 @@
 # The sieve: keeping redundant links out of the ring
 
+**This no longer stands.** Version 0.2 replaced it by the label cache of [the directory](directory.md). `2b18123` has the code.
+
 ## The problem
 
 All shards feed one head, which has one core. A shard thins each bundle to a spanning forest, but a

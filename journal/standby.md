@@ -1,5 +1,7 @@
 # Repairing a stage without loading it
 
+**This no longer stands.** Version 0.2 replaced it by small stages, which load in a third of a second; see [the directory](directory.md). `2b18123` has the code.
+
 ## The problem
 
 Fresh answers must be back within 10 s of a node's death. With a head of only 7 million blocks killed during

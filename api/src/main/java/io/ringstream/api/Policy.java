@@ -16,7 +16,7 @@ public sealed interface Policy {
   record Schedule(String drop, long everySeconds) implements Policy {}
 
   /**
-   * When the forest or a disk is fuller than {@code threshold} (0 to 1), drops the oldest links so
+   * When a disk is fuller than {@code threshold} (0 to 1), drops the oldest links so
    * that about the share {@code keep} is left. Links with any of {@code exceptTags} stay.
    *
    * @param minAgeSeconds a link stays until both its {@code time} and its {@code received} are this

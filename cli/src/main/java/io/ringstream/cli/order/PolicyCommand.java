@@ -40,7 +40,7 @@ public final class PolicyCommand implements Callable<Integer> {
         names = "--threshold",
         required = true,
         paramLabel = "PERCENT",
-        description = "Cut when the forest or a disk is fuller than this.")
+        description = "Cut when a disk is fuller than this.")
     double threshold;
 
     @Option(

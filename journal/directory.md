@@ -1,0 +1,65 @@
+# Retiring stages into a directory on disk
+
+- **Decision:** the ring keeps only its newest stages. A sealed stage becomes sorted runs in a directory that is partitioned by hash over all nodes, and shards resolve labels there before links enter the ring.
+- **Stands:** yes, since version 0.2.
+- **Evidence:** before and after, against `2b18123`. The rival design was measured as a prototype, in another entry.
+- **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --rate 900k`, `bin/bench flood --help` and `bin/simulate 1 3000`.
+
+## The problem
+
+In version 0.1 the whole forest was in memory, twice, so that a cut could build a second one. Sixty-four nodes of 2 GB
+held 1.18 billion entities, which a scan brings in 22 minutes. After that, fresh questions were refused. The ring also
+got slower as it got longer, because every new name passed every sealed stage.
+
+## The design
+
+A sealed stage never changes, so what it does to a label can be stored as a record: *stage s joined this label to that
+one*, or *stage s kept this label as the root of a set of size n*. Following the newest records from a name gives its
+group as of the last retired stage. The few stages in memory do the rest.
+
+Each of the following choices was reasoned, unless it has numbers.
+
+**The head decides how many stages count as retired, for each request.** The first plan had bundles and questions carry
+that number, and stages skip the bundles that were past them. It turned out that nothing need be carried. A root's size
+only grows, so a stage that meets a label which is already further on keeps the larger size. The head only has to let a
+parcel enter the ring early enough for everything in it.
+
+**All versions of a label are kept.** A merge could drop old records of a root. But a lookup through fewer stages, the
+members of a set as an earlier stage made it, and the name of a group all need them. They are a few percent of the records.
+
+**One mechanism replicates and repairs.** A replica fetches the first file that it lacks, from the stage's host if the
+stage is still in the ring and otherwise from another replica. Runs cover 1, 4, 16, … stages and begin at a multiple of
+their width, so two replicas' runs are always nested or disjoint, however each has merged. A stage's tree links are
+stored by the partition whose number is the stage's modulo the number of partitions. So one number says how complete a replica
+is, and control's plan does not grow with the stages. Two alternatives were dropped on paper. Pushing records to the
+replicas needs a second mechanism for repair. Rebuilding a partition from the stage files reads the whole forest for one lost node.
+
+**A bucket's filter and its file offset share a cache line.** Labels are keyed hashes, so the bucket is computed and there
+is no index to search. An absent label costs one cache miss a run, and a present one a single read of about 1.3 KB.
+Filters are paged in on demand. A restarted node therefore answers at once, the second and third replica take no memory,
+and too little memory makes lookups slower but stops nothing.
+
+**Stages are small: two million blocks at most.** One loads in about a third of a second, which made standbys needless.
+
+**A stage also seals after twice as many links as it has blocks.** Without that, repeats between entities of the builder
+would pass through the head for ever. With it, they are dropped by the shards a few seconds later, which replaces the sieve and the atlas.
+
+**The forest is replaced, not discarded.** Version 0.1 threw the forest away when a journal was out of reach for 10 s.
+Now control starts a second generation and keeps whichever is ready first.
+
+## What nearly went wrong
+
+**The ring could have waited for itself.** A stage retires after a checkpoint, and a checkpoint used to need a parcel that
+had been all the way round. But one parcel can need more stages than fit in memory, and then it never comes back. Limiting
+the links in flight to the free room would have allowed one link at a time on the smallest rings. Instead the last stage
+reports the parcels that wait behind it, and a checkpoint may have stages that are ahead of its positions. Replaying links
+is harmless, and a new layout gives no answer until it has passed them.
+
+**A waiting question kept its stages in memory.** During a catch-up, each question waits up to four seconds, so the ring
+could have freed only one ring's worth of stages in that time. The head now resolves waiting questions again whenever a stage retires.
+
+**The plan now changes several times a second in a scan.** A purge and the move of a shard both waited for every node to be
+on the newest plan at once, which might never have happened. They now wait for the plan in which the placements last changed.
+
+**The head's stall timer was needless.** It took a stage that loaded for over 20 s for a lost parcel, and started again for
+ever. Every message round the ring is acknowledged on arrival, so its sender already notices a loss. The timer is deleted.
