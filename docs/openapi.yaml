@@ -85,8 +85,8 @@ paths:
         batch counts once however often and wherever it is sent, and each reply gives the same
         watermark. Without them, a batch sent twice counts twice.
 
-        A busy cluster lets a batch wait before it answers 429: up to 1.5 s in the node that took the
-        request, and up to 2.5 s at its shard.
+        A busy cluster lets a batch wait before it answers 429: for 1.5 s in the node that took the
+        request, or for up to 3.6 s in all if it gets to its shard.
 
         A body may have 16 MiB, and 64 MiB once decompressed. Its content type is ignored.
       parameters:

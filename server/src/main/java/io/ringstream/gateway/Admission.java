@@ -19,7 +19,7 @@ final class Admission {
 
   /** What a route asks of the node. */
   enum Cost {
-    /** Memory and the parser's time. */
+    /** Memory alone. */
     BATCH,
     /** One of the many places for questions. */
     LIGHT,
@@ -27,15 +27,13 @@ final class Admission {
     COSTLY
   }
 
-  private final ParseQueue<?> parseQueue;
   private final FairShare memory;
   private final Places questions;
   private final Places costlyQuestions;
 
-  Admission(Limits limits, ParseQueue<?> parseQueue) {
+  Admission(Limits limits) {
     this.questions = new Places(limits.questions());
     this.costlyQuestions = new Places(limits.costlyQuestions());
-    this.parseQueue = parseQueue;
     this.memory = new FairShare(limits.roomBytes());
   }
 
@@ -44,9 +42,6 @@ final class Admission {
     requireAllowedLength(declaredBytes);
     if (declaredBytes > 0) {
       requireMemory(sender, 0, declaredBytes + REQUEST_BYTES);
-    }
-    if (cost == Cost.BATCH) {
-      parseQueue.requireRoom(sender, declaredBytes);
     }
     return new Claim(sender, cost);
   }

@@ -1,5 +1,7 @@
 package io.ringstream.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.api.Link;
 import io.ringstream.fair.Sender;
 import io.vertx.core.http.HttpServerRequest;
@@ -21,6 +23,7 @@ final class Call {
   private final @Nullable String producer;
   private final Admission.Claim claim;
   private final RawBody body = new RawBody();
+  private @Nullable Deadline deadline;
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
   Call(HttpServerRequest request, Route route, String token, Admission admission) {
@@ -32,6 +35,15 @@ final class Call {
     // A producer is the default sensor of its links, so it has a sensor's limits.
     this.producer = named == null ? null : Strict.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
     this.claim = admission.admit(sender(), route.cost(), declaredBytes());
+  }
+
+  /** The request has all arrived, and its time begins to run. */
+  void arrived(Deadline due) {
+    deadline = due;
+  }
+
+  Deadline deadline() {
+    return requireNonNull(deadline);
   }
 
   Route route() {

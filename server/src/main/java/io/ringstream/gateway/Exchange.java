@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request, from its head to its reply. Only the event loop touches it.
  *
- * <p>A refusal is written at once, and the rest of the body is then read and thrown away: closing
- * on a client that is still sending would reset the connection and lose the reply.
+ * <p>After a refusal, the rest of the body is read and thrown away: closing on a client that is
+ * still sending would reset the connection and lose the reply.
  */
 final class Exchange {
   private static final long MAX_DRAINED_BYTES = 8L * Limits.MAX_BODY_BYTES;
@@ -38,6 +38,8 @@ final class Exchange {
   /** Set once there is a reply. There is never a second. */
   private @Nullable Future<Void> written;
 
+  private final long beganNanos = System.nanoTime();
+  private boolean isBatch;
   private long receivedBytes;
 
   /**
@@ -62,6 +64,7 @@ final class Exchange {
     request.handler(this::receive).endHandler(_ -> end());
     try {
       Route route = routes.find(request.method(), request.path());
+      isBatch = route.cost() == Admission.Cost.BATCH;
       CompletableFuture<String> token =
           door.admit(route, request.headers().getAll(HttpHeaders.AUTHORIZATION));
       if (token.isDone()) {
@@ -167,7 +170,7 @@ final class Exchange {
       // Nobody can tell whether the next bytes would be this body or another request.
       refuseAndClose(why);
     } else {
-      refuse(why);
+      refuseWhenDue(why);
     }
   }
 
@@ -185,7 +188,7 @@ final class Exchange {
         arriving.claim().growTo(receivedBytes);
         arriving.body().append(piece);
       } catch (RuntimeException e) {
-        refuse(e);
+        refuseWhenDue(e);
       }
     }
   }
@@ -195,6 +198,7 @@ final class Exchange {
     Call call = arriving;
     arriving = null;
     if (call != null) {
+      call.arrived(Deadline.after(limits.replyMillisAfter(waitedMillis)));
       awaitOutcome(call, serve(call));
     }
   }
@@ -211,9 +215,7 @@ final class Exchange {
   /** The claim lasts as long as the work does, even if the client has gone or has been refused. */
   private void awaitOutcome(Call call, CompletableFuture<?> outcome) {
     ScheduledFuture<?> deadline =
-        connection
-            .loop()
-            .schedule(() -> giveUp(call), limits.replyMillisAfter(waitedMillis), MILLISECONDS);
+        connection.loop().schedule(() -> giveUp(call), call.deadline().leftMillis(), MILLISECONDS);
     outcome.whenCompleteAsync(
         (value, failure) -> {
           deadline.cancel(false);
@@ -222,8 +224,12 @@ final class Exchange {
               && refusal.code() == Code.FORBIDDEN) {
             watching.forbidden(call.caller(), call.route());
           }
-          Reply reply = failure == null ? answer(call, value) : problem(failure);
-          write(reply).onComplete(_ -> call.claim().close());
+          if (failure == null) {
+            write(answer(call, value)).onComplete(_ -> call.claim().close());
+          } else {
+            call.claim().close();
+            refuseWhenDue(failure);
+          }
         },
         connection.loop());
   }
@@ -256,7 +262,28 @@ final class Exchange {
     return Reply.problem(refusal);
   }
 
-  private Future<Void> refuse(RuntimeException why) {
+  /**
+   * A sender that is refused at once comes straight back, and reading its body again takes the core
+   * from the batches that were admitted. So backpressure on a batch is told only after a delay,
+   * during which the request holds no memory.
+   */
+  private void refuseWhenDue(Throwable why) {
+    long tookMillis = waitedMillis + Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
+    if (isBatch
+        && tookMillis < limits.backpressureDelayMillis()
+        && PeerFailure.cause(why) instanceof Refusal refusal
+        && refusal.code() == Code.BACKPRESSURE
+        && !hasLongHead()) {
+      abandon();
+      connection
+          .loop()
+          .schedule(() -> refuse(why), limits.backpressureDelayMillis() - tookMillis, MILLISECONDS);
+    } else {
+      refuse(why);
+    }
+  }
+
+  private Future<Void> refuse(Throwable why) {
     abandon();
     return write(problem(why));
   }

@@ -48,10 +48,9 @@ public final class Gateway implements AutoCloseable {
   private final Precedence precedence = new Precedence(Deference::goFirst);
 
   private Gateway(Cluster cluster, Limits limits, @Nullable Tls tls, Counters counters) {
-    ParseQueue<Ingest.Job> parseQueue = new ParseQueue<>();
     this.limits = limits;
-    this.admission = new Admission(limits, parseQueue);
-    this.ingest = new Ingest(cluster, parseQueue);
+    this.admission = new Admission(limits);
+    this.ingest = new Ingest(cluster);
     this.watching = new Watching(cluster, counters);
     this.door = new Door(cluster.tokens(), watching::forbidden);
     this.routes = new Routes(cluster, ingest, watching);

@@ -1,13 +1,13 @@
 package io.ringstream.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.fair.Sender;
+import io.ringstream.fair.Turns;
 import io.ringstream.format.Body;
 import io.ringstream.format.BodyReader;
 import io.ringstream.format.Format;
@@ -24,30 +24,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code POST /v1/links}: queues each body for the parser's thread, and saves its batch. */
+/**
+ * Serves {@code POST /v1/links}: queues each body for the parser's thread, and saves its batch.
+ * Senders take turns in the queue. {@link Admission} bounds its bytes, and each request's {@link
+ * Deadline} bounds its wait.
+ */
 final class Ingest implements AutoCloseable {
   static final List<String> PARAMETERS =
       List.of("format", "on_error", "tag", "sensor", "default_sensor", "extra");
 
-  /** The queue only estimates. After such a wait, a clear 429 beats a 503 that leaves doubt. */
-  private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(1_500);
+  /** The cluster's verdict must get back to the event loop before that gives up on it. */
+  private static final long REPLY_MARGIN_MILLIS = 500;
 
   /**
-   * While the shards are turning batches away, a body is not even parsed after waiting this long.
-   */
-  private static final long MAX_HELD_NANOS = SECONDS.toNanos(1);
-
-  /**
-   * Such a body costs little, and may be a quiet producer's: the shard decides whose turn it is.
+   * Such a body is parsed even while the window is closed. It costs little and may be a quiet
+   * producer's, so the shard decides whose turn it is.
    */
   private static final int NEVER_HELD_BYTES = 32 << 10;
 
   private static final long REVIEW_EVERY_MILLIS = 50;
 
   private final Cluster cluster;
-  private final ParseQueue<Job> queue;
+  private final Turns<Job> queue = new Turns<>();
   private final Outflow outflow = new Outflow();
   private final BodyReader reader = new BodyReader();
 
@@ -59,14 +60,15 @@ final class Ingest implements AutoCloseable {
   private final AtomicBoolean called = new AtomicBoolean();
   private boolean reviewing;
 
-  Ingest(Cluster cluster, ParseQueue<Job> queue) {
+  Ingest(Cluster cluster) {
     this.cluster = cluster;
-    this.queue = queue;
   }
 
   CompletableFuture<Receipt> save(Call call) {
     Job job = new Job(call);
-    queue.add(job.sender, job.rawBytes, job);
+    synchronized (queue) {
+      queue.add(job);
+    }
     if (!called.getAndSet(true)) {
       parser.execute(this::answerCall);
     }
@@ -84,19 +86,37 @@ final class Ingest implements AutoCloseable {
   }
 
   private void work() {
-    while (outflow.isOpen() && !queue.isEmpty()) {
-      queue.next().start();
+    while (outflow.isOpen() && hasWaiting()) {
+      takeNext().start();
     }
-    if (!queue.isEmpty() && !reviewing) {
+    if (hasWaiting() && !reviewing) {
       reviewing = true;
       parser.schedule(this::review, REVIEW_EVERY_MILLIS, MILLISECONDS);
     }
   }
 
+  private boolean hasWaiting() {
+    synchronized (queue) {
+      return !queue.isEmpty();
+    }
+  }
+
+  private Job takeNext() {
+    synchronized (queue) {
+      return queue.takeNext();
+    }
+  }
+
+  private List<Job> takeWhile(Predicate<Job> isDue) {
+    synchronized (queue) {
+      return queue.takeWhile(isDue);
+    }
+  }
+
   private void review() {
     reviewing = false;
-    queue.takeWhile(job -> job.waitedNanos() > MAX_HELD_NANOS).forEach(Job::turnAway);
-    queue.takeWhile(job -> job.rawBytes <= NEVER_HELD_BYTES).forEach(Job::start);
+    takeWhile(Job::isOverdue).forEach(Job::turnAway);
+    takeWhile(job -> job.rawBytes <= NEVER_HELD_BYTES).forEach(Job::start);
     work();
   }
 
@@ -133,9 +153,9 @@ final class Ingest implements AutoCloseable {
   }
 
   /** All that the parser's thread needs of a request, taken from it on the event loop. */
-  final class Job {
+  private final class Job implements Turns.Item {
     private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-    private final long queuedNanos = System.nanoTime();
+    private final Deadline deadline;
     private final Sender sender;
     private final @Nullable String producer;
     private final long sequence;
@@ -147,6 +167,7 @@ final class Ingest implements AutoCloseable {
     private long packedBytes;
 
     Job(Call call) {
+      deadline = call.deadline();
       sender = call.sender();
       producer = call.producer();
       sequence = sequence(call);
@@ -157,16 +178,29 @@ final class Ingest implements AutoCloseable {
       claim = call.claim();
     }
 
-    private long waitedNanos() {
-      return System.nanoTime() - queuedNanos;
+    @Override
+    public Sender sender() {
+      return sender;
+    }
+
+    @Override
+    public long weight() {
+      return rawBytes;
+    }
+
+    private boolean isOverdue() {
+      return deadline.isTooLateToParse();
     }
 
     private void turnAway() {
-      receipt.completeExceptionally(ParseQueue.tooSlow());
+      receipt.completeExceptionally(
+          new Refusal(
+              Code.BACKPRESSURE,
+              "Links arrive faster than this node can read them. Send them again."));
     }
 
     private void start() {
-      if (waitedNanos() > MAX_WAIT_NANOS) {
+      if (isOverdue()) {
         turnAway();
       } else {
         Futures.relay(
@@ -176,12 +210,10 @@ final class Ingest implements AutoCloseable {
     }
 
     private Body parse() {
-      long startNanos = System.nanoTime();
       try (raw) {
         return reader.read(raw, encoding, reading, this::countPacked);
       } finally {
         claim.shrinkTo(packedBytes);
-        queue.recordSpeed(rawBytes, System.nanoTime() - startNanos);
       }
     }
 
@@ -197,7 +229,11 @@ final class Ingest implements AutoCloseable {
               ? null
               : Batch.Origin.of(sender.token(), producer, sequence, body.hash());
       CompletableFuture<Long> saved =
-          cluster.links().save(new Batch(origin, sender, body.chunks()));
+          cluster
+              .links()
+              .save(
+                  new Batch(origin, sender, body.chunks()),
+                  deadline.leftMillis() - REPLY_MARGIN_MILLIS);
       outflow.sent(rawBytes);
       return saved
           .whenComplete(

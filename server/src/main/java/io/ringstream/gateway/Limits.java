@@ -11,6 +11,8 @@ import java.lang.management.ManagementFactory;
  * @param tickMillis the unit of patience with clients. Ticks are counted, not read from a clock, so
  *     a node that was paused does not blame its clients for the silence.
  * @param replyMillis from the end of a request until it is refused for want of an answer
+ * @param backpressureDelayMillis a batch gets 429 for want of room no sooner than this after it
+ *     began
  */
 record Limits(
     long roomBytes,
@@ -18,7 +20,8 @@ record Limits(
     int questions,
     int costlyQuestions,
     long tickMillis,
-    long replyMillis) {
+    long replyMillis,
+    long backpressureDelayMillis) {
 
   static final int MAX_BODY_BYTES = 16 << 20;
   private static final int ROOM_BYTES_PER_CONNECTION = 8 << 10;
@@ -31,11 +34,22 @@ record Limits(
   /** Few enough to come out of those kept back. */
   private static final int SOCKETS_IN_TRANSIT = 256;
 
+  /** Limits under which every refusal is sent at once. */
+  Limits(
+      long roomBytes,
+      int connections,
+      int questions,
+      int costlyQuestions,
+      long tickMillis,
+      long replyMillis) {
+    this(roomBytes, connections, questions, costlyQuestions, tickMillis, replyMillis, 0);
+  }
+
   static Limits of(MemoryBudget budget, boolean tls) {
     long room = budget.gatewayBytes();
     long each = tls ? ROOM_BYTES_PER_TLS_CONNECTION : ROOM_BYTES_PER_CONNECTION;
     long connections = Math.min(room / each, spareDescriptors());
-    return new Limits(room, (int) connections, 1024, 16, 1000, 4500);
+    return new Limits(room, (int) connections, 1024, 16, 1000, 4500, 1500);
   }
 
   /** However long a request has waited, a cluster that is well gets a moment to answer it. */

@@ -62,8 +62,16 @@ public interface Cluster {
 
   /** Saves links. */
   interface Links {
-    /** Completes with the batch's watermark once it is acknowledged. */
-    CompletableFuture<Long> save(Batch batch);
+    long USUAL_TIMEOUT_MILLIS = 4_000;
+
+    /**
+     * Completes with the batch's watermark once it is acknowledged, or fails within the timeout.
+     */
+    CompletableFuture<Long> save(Batch batch, long timeoutMillis);
+
+    default CompletableFuture<Long> save(Batch batch) {
+      return save(batch, USUAL_TIMEOUT_MILLIS);
+    }
   }
 
   /** Asks about the graph. */

@@ -21,8 +21,6 @@ import java.util.stream.IntStream;
 
 /** Hands each batch to the leader of its shard. */
 public final class Dispatch implements Cluster.Links {
-  private static final long PATIENCE_MILLIS = 3_500;
-
   private final Endpoint endpoint;
   private final Briefing briefing;
   private final RandomGenerator random;
@@ -47,11 +45,15 @@ public final class Dispatch implements Cluster.Links {
   }
 
   @Override
-  public CompletableFuture<Long> save(Batch batch) {
-    return endpoint.loop().submit(() -> dispatch(batch)).thenApply(Saved::watermark);
+  public CompletableFuture<Long> save(Batch batch, long timeoutMillis) {
+    long deadlineMillis = endpoint.loop().nowMillis() + timeoutMillis;
+    return endpoint
+        .loop()
+        .submit(() -> dispatch(batch, deadlineMillis))
+        .thenApply(Saved::watermark);
   }
 
-  private CompletableFuture<Saved> dispatch(Batch batch) {
+  private CompletableFuture<Saved> dispatch(Batch batch, long deadlineMillis) {
     Plan plan = briefing.plan();
     Batch.Origin origin = batch.origin();
     int shard = origin == null ? anyShard(plan) : shardOf(origin, plan.shards().size());
@@ -59,10 +61,19 @@ public final class Dispatch implements Cluster.Links {
     return wayTo(shard)
         .leader()
         .call(
-            (node, millis) ->
-                send(node, shard, batch.sender(), Piece.split(batch, random.nextLong()), millis),
+            (node, _) ->
+                send(
+                    node,
+                    shard,
+                    batch.sender(),
+                    Piece.split(batch, random.nextLong()),
+                    deadlineMillis),
             origin != null,
-            PATIENCE_MILLIS);
+            leftMillis(deadlineMillis));
+  }
+
+  private long leftMillis(long deadlineMillis) {
+    return Math.max(1, deadlineMillis - endpoint.loop().nowMillis());
   }
 
   private Way wayTo(int shard) {
@@ -85,11 +96,11 @@ public final class Dispatch implements Cluster.Links {
   }
 
   private CompletableFuture<Saved> send(
-      int node, int shard, Sender sender, List<Piece> pieces, long timeoutMillis) {
+      int node, int shard, Sender sender, List<Piece> pieces, long deadlineMillis) {
     CompletableFuture<Saved> reply =
         wayTo(shard)
             .carpool()
-            .send(node, new Save(shard, sender, pieces.getFirst(), timeoutMillis));
+            .send(node, new Save(shard, sender, pieces.getFirst(), leftMillis(deadlineMillis)));
     if (pieces.size() == 1) {
       return reply;
     }
@@ -99,7 +110,7 @@ public final class Dispatch implements Cluster.Links {
         saved ->
             saved.watermark() > 0
                 ? completedFuture(saved)
-                : send(node, shard, sender, pieces.subList(1, pieces.size()), timeoutMillis),
+                : send(node, shard, sender, pieces.subList(1, pieces.size()), deadlineMillis),
         endpoint.loop());
   }
 }

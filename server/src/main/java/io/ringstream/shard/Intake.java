@@ -68,7 +68,7 @@ final class Intake {
   /** What one entry holds: batches for medleys, and then the pieces that stay as they are. */
   private record Load(List<Logging> small, List<Logging> others) {}
 
-  private record Unacknowledged(long end, long sinceMillis, CompletableFuture<Saved> reply) {}
+  private record Unacknowledged(long end, long deadlineMillis, CompletableFuture<Saved> reply) {}
 
   Intake(
       int shard,
@@ -101,7 +101,7 @@ final class Intake {
     CompletableFuture<Saved> reply;
     if (known != null) {
       reply = new CompletableFuture<>();
-      settle(known, reply);
+      settle(known, loop.nowMillis() + save.patienceMillis(), reply);
     } else {
       reply = lobby.admit(save, loop.nowMillis());
     }
@@ -113,9 +113,7 @@ final class Intake {
     long now = loop.nowMillis();
     lobby.expire(now, this::whyWaiting);
     unacknowledged.removeIf(
-        batch ->
-            now - batch.sinceMillis() > GIVE_UP_MILLIS
-                && batch.reply().completeExceptionally(inDoubt()));
+        batch -> now > batch.deadlineMillis() && batch.reply().completeExceptionally(inDoubt()));
     proceed();
   }
 
@@ -232,8 +230,9 @@ final class Intake {
     appending = false;
     for (int i = 0; i < taken.size(); i++) {
       if (taken.get(i).piece().last()) {
-        lobby.release(taken.get(i).batch());
-        settle(outcomes.get(i), taken.get(i).batch().reply());
+        Waiting batch = taken.get(i).batch();
+        lobby.release(batch);
+        settle(outcomes.get(i), batch.deadlineMillis(), batch.reply());
       }
     }
     proceed();
@@ -248,14 +247,14 @@ final class Intake {
     }
   }
 
-  private void settle(Outcome outcome, CompletableFuture<Saved> reply) {
+  private void settle(Outcome outcome, long deadlineMillis, CompletableFuture<Saved> reply) {
     switch (outcome) {
       case Outcome.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
       case Outcome.Refused refused ->
           reply.completeExceptionally(new Refusal(refused.code(), refused.why()));
       case Outcome.Incomplete _ -> reply.completeExceptionally(inDoubt());
       case Outcome.Stored stored -> {
-        var batch = new Unacknowledged(stored.end(), loop.nowMillis(), reply);
+        var batch = new Unacknowledged(stored.end(), deadlineMillis, reply);
         if (ended) {
           reply.completeExceptionally(inDoubt());
         } else if (!acknowledge(batch)) {

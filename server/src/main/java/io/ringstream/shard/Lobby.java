@@ -20,21 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where batches wait at a shard's leader until the log takes them. Nothing here is saved yet, so
- * whatever waits too long or does not fit is turned away as backpressure.
+ * whatever nears its deadline or does not fit is turned away as backpressure.
  */
 final class Lobby {
-  /**
-   * Long enough to sit out the loss of a node. A batch that is turned away comes back at the end of
-   * the queue, and some would do so again and again.
-   */
-  private static final long MAX_WAIT_MILLIS = 2_500;
-
   /**
    * A refusal, or the way through the log and a round, must still fit into the sender's patience.
    */
   private static final long MARGIN_MILLIS = 600;
-
-  private static final long MAX_ARRIVAL_MILLIS = 4_000;
 
   private final Room room;
   private final Turns<Waiting> queue = new Turns<>();
@@ -50,7 +42,7 @@ final class Lobby {
     }
   }
 
-  private record Arriving(List<Piece> pieces, long sinceMillis) {
+  private record Arriving(List<Piece> pieces, long deadlineMillis) {
     long bytes() {
       return pieces.stream().mapToLong(Piece::bytes).sum();
     }
@@ -68,9 +60,10 @@ final class Lobby {
 
   CompletableFuture<Saved> admit(Save save, long nowMillis) {
     Piece piece = save.piece();
+    long deadlineMillis = nowMillis + save.patienceMillis();
     Arriving batch =
         piece.index() == 0
-            ? new Arriving(new ArrayList<>(), nowMillis)
+            ? new Arriving(new ArrayList<>(), deadlineMillis)
             : arriving.get(piece.batch());
     if (batch == null || batch.pieces().size() != piece.index()) {
       throw PeerFailure.declined("the batch's earlier pieces are gone");
@@ -87,10 +80,13 @@ final class Lobby {
       arriving.put(piece.batch(), batch);
       return completedFuture(new Saved(0));
     }
-    long untilMillis = nowMillis + Math.min(MAX_WAIT_MILLIS, save.patienceMillis() - MARGIN_MILLIS);
     var waiting =
         new Waiting(
-            save.sender(), batch.pieces(), batch.bytes(), untilMillis, new CompletableFuture<>());
+            save.sender(),
+            batch.pieces(),
+            batch.bytes(),
+            deadlineMillis,
+            new CompletableFuture<>());
     queue.add(waiting);
     links += waiting.links();
     return waiting.reply();
@@ -122,12 +118,10 @@ final class Lobby {
 
   void expire(long nowMillis, Supplier<RuntimeException> why) {
     queue
-        .takeWhile(batch -> batch.untilMillis() < nowMillis)
+        .takeWhile(batch -> batch.deadlineMillis() - MARGIN_MILLIS < nowMillis)
         .forEach(batch -> refuse(batch, why.get()));
     List.copyOf(arriving.keySet()).stream()
-        .filter(
-            batch ->
-                requireNonNull(arriving.get(batch)).sinceMillis() < nowMillis - MAX_ARRIVAL_MILLIS)
+        .filter(batch -> requireNonNull(arriving.get(batch)).deadlineMillis() < nowMillis)
         .forEach(batch -> forget(arriving.remove(batch)));
   }
 

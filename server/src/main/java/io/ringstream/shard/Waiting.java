@@ -10,7 +10,7 @@ record Waiting(
     Sender sender,
     List<Piece> pieces,
     long bytes,
-    long untilMillis,
+    long deadlineMillis,
     CompletableFuture<ShardMessages.Saved> reply)
     implements Turns.Item {
   @Override

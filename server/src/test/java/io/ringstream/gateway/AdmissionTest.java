@@ -20,8 +20,7 @@ class AdmissionTest {
   private static final long MIB = 1 << 20;
   private static final long ROOM = GatewayFixture.SMALLEST_ROOM_BYTES;
 
-  private final ParseQueue<String> queue = new ParseQueue<>();
-  private final Admission admission = new Admission(new Limits(ROOM, 1, 3, 2, 1, 1), queue);
+  private final Admission admission = new Admission(new Limits(ROOM, 1, 3, 2, 1, 1));
 
   @Test
   void aLoneSenderMayUseMostOfTheRoom() {
@@ -71,15 +70,6 @@ class AdmissionTest {
       late.addAll(takeAll("late"));
     }
     assertThat(late.size()).isBetween(early.size() * 3 / 4, early.size() * 4 / 3);
-  }
-
-  @Test
-  void aLongParseQueueRefusesBatchesButNotQuestions() {
-    while (refusalOf(() -> queue.add(client("flood"), MIB, "body")) == null) {}
-
-    assertThat(refusalOf(() -> admission.admit(client("flood"), BATCH, MIB)))
-        .isEqualTo(Code.BACKPRESSURE);
-    assertThat(refusalOf(() -> admission.admit(client("flood"), COSTLY, MIB))).isNull();
   }
 
   @Test

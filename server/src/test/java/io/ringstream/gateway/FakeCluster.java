@@ -67,6 +67,7 @@ final class FakeCluster
   volatile boolean remembersTokens;
 
   volatile boolean slow;
+  volatile long lastSaveTimeoutMillis;
 
   final List<Batch> batches = new CopyOnWriteArrayList<>();
   final List<List<Object>> calls = new CopyOnWriteArrayList<>();
@@ -122,7 +123,8 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Long> save(Batch batch) {
+  public CompletableFuture<Long> save(Batch batch, long timeoutMillis) {
+    lastSaveTimeoutMillis = timeoutMillis;
     batches.add(batch);
     return answer(WATERMARK, "save");
   }

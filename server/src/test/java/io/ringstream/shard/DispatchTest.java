@@ -38,4 +38,20 @@ class DispatchTest {
     loop.runFor(0);
     assertThat(peers.waiting(Save.class)).hasSize(1);
   }
+
+  @Test
+  void aLaterPieceHasOnlyTheTimeThatIsLeft(@TempDir Path folder) {
+    var loop = new ManualLoop();
+    var peers = new ManualPeers();
+    Briefing briefing = Plans.briefing(folder, Plans.founding(1));
+    var dispatch = new Dispatch(new Endpoint(peers, loop), briefing, new SplittableRandom(1));
+    var wholePiece = new PackedChunk(new byte[400 << 10]);
+    dispatch.save(
+        new Batch(null, new Sender("token", "client"), List.of(wholePiece, wholePiece)), 3_000);
+    loop.runFor(1_000);
+
+    peers.reply(Save.class, first -> first.patienceMillis() == 3_000, new Saved(0));
+    loop.runFor(0);
+    assertThat(peers.waiting(Save.class)).extracting(Save::patienceMillis).containsExactly(2_000L);
+  }
 }
