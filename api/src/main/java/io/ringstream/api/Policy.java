@@ -16,8 +16,8 @@ public sealed interface Policy {
   record Schedule(String drop, long everySeconds) implements Policy {}
 
   /**
-   * When a disk is fuller than {@code threshold} (0 to 1), drops the oldest links so
-   * that about the share {@code keep} is left. Links with any of {@code exceptTags} stay.
+   * When a disk is fuller than {@code threshold} (0 to 1), drops the oldest links so that about the
+   * share {@code keep} is left. Links with any of {@code exceptTags} stay.
    *
    * @param minAgeSeconds a link stays until both its {@code time} and its {@code received} are this
    *     old, so that a flood cannot push recent links out; 0 sets no minimum
