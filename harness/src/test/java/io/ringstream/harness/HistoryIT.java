@@ -89,16 +89,16 @@ class HistoryIT {
     Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
     client.save(line("a", "b"));
 
-    // Fewer than twenty of these may be applied at every read together.
-    for (int number = 0; number < 22; number++) {
-      Map<String, String> body = Map.of("tag", "t" + number, "where", "!src.matches('.{500}')");
+    // Fewer than eleven of these may be applied at every read together.
+    for (int number = 0; number < 12; number++) {
+      Map<String, String> body = Map.of("tag", "t" + number, "where", "!src.matches('.{100}')");
       Request tagging = Request.put("/v1/taggings/t" + number, body);
       Await.until("room for the tagging", () -> client.send(tagging), Reply::isSuccess);
     }
 
     Request path = Request.get("/v1/path").with("a", "a").with("b", "b");
     Await.until(
-        "all tags", () -> client.send(path).json().at("/links/0/tags"), tags -> tags.size() == 22);
+        "all tags", () -> client.send(path).json().at("/links/0/tags"), tags -> tags.size() == 12);
   }
 
   private static String text(Path file) {

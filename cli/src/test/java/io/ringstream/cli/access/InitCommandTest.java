@@ -24,6 +24,11 @@ class InitCommandTest {
     assertThat(init("--renew")).contains("together").doesNotContain("one at a time");
   }
 
+  @Test
+  void aNewClusterIsToldToSetARetentionHold() {
+    assertThat(init("a.example")).contains("ringstream hold set retention");
+  }
+
   private String init(String argument) {
     var output = new StringWriter();
     var command = new CommandLine(new InitCommand()).setOut(new PrintWriter(output));
