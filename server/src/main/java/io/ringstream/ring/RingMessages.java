@@ -36,7 +36,7 @@ public final class RingMessages {
       int firstStage,
       boolean opens,
       List<byte[]> bundles,
-      List<Sighting> sightings,
+      @PackedSightings List<Sighting> sightings,
       boolean wantsCensus,
       List<Tally> tallies)
       implements Request<Done> {
@@ -65,7 +65,7 @@ public final class RingMessages {
   record Returned(
       LayoutId layout,
       long sequence,
-      List<Sighting> sightings,
+      @PackedSightings List<Sighting> sightings,
       Census.@Nullable Moment moment,
       List<Tally> tallies)
       implements Request<Done> {}
@@ -75,13 +75,16 @@ public final class RingMessages {
 
   /** To the serving head: where are these entities, at one watermark? */
   public record Ask(
-      List<Sighting> sightings, boolean wantsShape, Freshness freshness, long patienceMillis)
+      @PackedSightings List<Sighting> sightings,
+      boolean wantsShape,
+      Freshness freshness,
+      long patienceMillis)
       implements Request<Sighted> {}
 
   /** The answer to any question, and where to find the evidence for it. */
   public record Sighted(
       Vantage vantage,
-      List<Sighting> sightings,
+      @PackedSightings List<Sighting> sightings,
       long links,
       long entities,
       long groups,
