@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class ForestRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(ForestRebuilder.class);
   private static final long UNAVAILABLE_MILLIS = 5_000;
+  private static final long MIN_WAIT_MILLIS = 40_000;
+  private static final long REBUILT_LINKS_PER_MILLI = 1_000;
 
   private final Roster roster;
   private final RingWatch watch;
@@ -58,7 +60,7 @@ final class ForestRebuilder {
     } else if (plan.isReplacingForest() && watch.hasCaughtUp(building, draft.watermark())) {
       LOG.info("Generation {} replaces generation {}", building.id(), serving.id());
       draft.revise(plan.withGenerations(building.withFloor(draft.watermark()), null));
-    } else if (isLost(building) && !mayComeBack(plan, building)) {
+    } else if (isLost(building) && !mayComeBack(draft, building)) {
       LOG.warn("Part of generation {} is lost, so its build starts again", building.id());
       draft.revise(plan.building(building.ordersThrough()));
     }
@@ -88,11 +90,14 @@ final class ForestRebuilder {
   }
 
   /**
-   * A build that is far along is worth waiting for, while an absent node may have what it lacks.
+   * A node that is down may have what a build lacks. Waiting for it pays only for about as long as
+   * starting again would take, because the order must also end if that node never returns.
    */
-  private boolean mayComeBack(Plan plan, Generation generation) {
-    return plan.memberIds().stream().anyMatch(roster::isDown)
-        && unavailableMillis(generation) < replaceAfterMillis;
+  private boolean mayComeBack(Draft draft, Generation generation) {
+    long restartMillis = draft.checkpoint(generation).fed() / REBUILT_LINKS_PER_MILLI;
+    long waitMillis = Math.min(replaceAfterMillis, Math.max(MIN_WAIT_MILLIS, restartMillis));
+    return draft.plan().memberIds().stream().anyMatch(roster::isDown)
+        && unavailableMillis(generation) < waitMillis;
   }
 
   private long unavailableMillis(Generation generation) {
