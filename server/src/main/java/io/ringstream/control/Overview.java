@@ -41,7 +41,7 @@ record Overview(
                             && roster.leaderOf(plan, group).isPresent())
             && plan.control().target().size() >= plan.wantedCopies(Plan.CONTROL_GROUP)
             && generations.getFirst().state() != Status.RingState.RECOVERING
-            && roster.shortShards().findAny().isEmpty()
+            && !roster.hasShortShard()
             && hasAllCopies(plan.serving());
     long saved = state.ledger().saved();
     return new Status(
@@ -245,7 +245,7 @@ record Overview(
   private List<String> shardWarnings(List<Status.Shard> shards) {
     var warnings = new ArrayList<String>();
     roster
-        .shortShards()
+        .shardsThatLostLinks()
         .forEach(
             shard ->
                 warnings.add(

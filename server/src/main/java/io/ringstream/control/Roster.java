@@ -33,6 +33,7 @@ final class Roster {
   private static final long MAX_TICK_MILLIS = 300;
 
   private static final long SUSPICION_MILLIS = 5_000;
+  private static final long LOST_AFTER_MILLIS = 4_000;
   private static final long SHORT_FOR_MILLIS = 12_000;
   private static final int MAX_ANNOUNCEMENTS = 4096;
 
@@ -46,7 +47,10 @@ final class Roster {
 
   private final Map<Integer, Announcement> announcements = new TreeMap<>();
 
-  private final Map<Integer, Long> shortAt = new TreeMap<>();
+  private final Map<Integer, ShortReports> shortReports = new TreeMap<>();
+
+  /** When a shard's leader first and last reported less than was acknowledged. */
+  private record ShortReports(long firstMillis, long lastMillis) {}
 
   private long lastTickMillis = Long.MAX_VALUE;
   private long stalledMillis;
@@ -127,16 +131,34 @@ final class Roster {
    */
   void noteShort(int shard, boolean isShort) {
     if (isShort) {
-      shortAt.put(shard, clock.getAsLong());
+      long now = clock.getAsLong();
+      forgetOldShortReports();
+      shortReports.merge(
+          shard, new ShortReports(now, now), (old, _) -> new ShortReports(old.firstMillis(), now));
     } else {
-      shortAt.remove(shard);
+      shortReports.remove(shard);
     }
   }
 
+  boolean hasShortShard() {
+    forgetOldShortReports();
+    return !shortReports.isEmpty();
+  }
+
   /** A deposed leader may say so once, by mistake; a shard that has lost links keeps saying it. */
-  IntStream shortShards() {
-    shortAt.values().removeIf(at -> clock.getAsLong() - at > SHORT_FOR_MILLIS);
-    return shortAt.keySet().stream().mapToInt(Integer::intValue);
+  IntStream shardsThatLostLinks() {
+    forgetOldShortReports();
+    return shortReports.entrySet().stream()
+        .filter(
+            shard ->
+                shard.getValue().lastMillis() - shard.getValue().firstMillis() >= LOST_AFTER_MILLIS)
+        .mapToInt(Map.Entry::getKey);
+  }
+
+  private void forgetOldShortReports() {
+    shortReports
+        .values()
+        .removeIf(reports -> clock.getAsLong() - reports.lastMillis() > SHORT_FOR_MILLIS);
   }
 
   /** Another node cannot reach it, though control may. */

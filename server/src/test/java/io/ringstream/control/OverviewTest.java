@@ -33,6 +33,17 @@ class OverviewTest {
   private final RingWatch watch = new RingWatch(() -> nowMillis);
 
   @Test
+  void oneLateReportFromADeposedLeaderIsNotCalledALossOfLinks() {
+    roster.noteShort(0, true);
+    assertThat(describe(founded()).warnings())
+        .noneMatch(text -> text.contains("lost acknowledged"));
+
+    nowMillis += 5_000;
+    roster.noteShort(0, true);
+    assertThat(describe(founded()).warnings()).anyMatch(text -> text.contains("lost acknowledged"));
+  }
+
+  @Test
   void aLeaderThatHasHeardFromNobodyYetDoesNotCallAnythingLost() {
     assertThat(describe(founded()).warnings())
         .noneMatch(warning -> warning.contains("is down") || warning.contains("trust-disk"));
