@@ -59,6 +59,9 @@ class ConsoleInTroubleIT {
     browser.await(".figure", figures -> figures.getFirst().matches("(?s)Rate\\s+[1-9].*"));
     var stages = browser.await("[aria-label$=answering] tbody tr", rows -> rows.size() == 1);
     assertThat(stages.getFirst()).contains("builder");
+    browser.await("footer.forest", "retired stages");
+    browser.await(".generation", "% on disk");
+    browser.await("[aria-label=Nodes] tbody", "head");
   }
 
   private void showsBothGenerationsUntilACutIsCancelled() {

@@ -2,12 +2,15 @@ import { svg } from "../dom.js";
 import { count, number } from "../text.js";
 
 const RADIUS = 76;
-const LEAST_SLOTS = 4;
+const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
-/** A generation's ring, clockwise from the head: an arc for each stage in memory. */
+/**
+ * A generation's ring, clockwise from the head, with an arc for each stage in memory. The disc
+ * inside stands for the retired stages. The ring has no capacity, so it shows no free places.
+ */
 export function dial(ring, down) {
   const stages = ring?.stages ?? [];
-  const slots = ring ? Math.max(LEAST_SLOTS, stages.length) : 1;
+  const slots = Math.max(1, stages.length);
   const gap = slots > 1 ? 0.012 : 0;
   const arc = (kind, slot, share) =>
     svg(`circle.${kind}`, {
@@ -34,14 +37,22 @@ export function dial(ring, down) {
   return svg(
     "svg.dial",
     { viewBox: "-106 -106 212 212", role: "img", "aria-label": label },
-    Array.from({ length: slots }, (_, slot) => arc("free", slot, 1)),
+    stages.length === 0 && arc("free", 0, 1),
+    retired > 0 && svg("circle.retired", { r: RADIUS - 16 }),
     stages.map(filled),
     stages.map(numbered),
-    ring && [
-      svg("text.fill.plain", { y: 4 }, number(retired)),
-      svg("text.index", { y: 22 }, retired === 1 ? "stage on disk" : "stages on disk"),
-    ],
+    ring && centre(ring.directory),
   );
+}
+
+function centre({ entities_in_memory, entities_on_disk }) {
+  const entities = entities_in_memory + entities_on_disk;
+  const onDisk = Math.floor((100 * entities_on_disk) / entities);
+  return [
+    svg("text.total", { y: 0 }, COMPACT.format(entities)),
+    svg("text.index", { y: 16 }, entities === 1 ? "entity" : "entities"),
+    entities_on_disk > 0 && svg("text.index", { y: 30 }, `${onDisk || "<1"}% on disk`),
+  ];
 }
 
 /** From zero up, with the newest value on the right. */

@@ -11,6 +11,13 @@ import { dial, sparkline } from "./charts.js";
 /** The rate is taken over this many samples, since batches come in lumps. */
 const RATE_SAMPLES = 4;
 
+/** What each node's probes measure. They decide whether it counts as slow. */
+const DELAYS = {
+  cpu_ms: "For how long in each second its machine kept it from running",
+  disk_ms: "How long a small write and its sync took",
+  network_ms: "How long a round trip to another node took",
+};
+
 export function ringView(_, signal) {
   const view = el("div.stack");
   const show = async (refusal) => {
@@ -35,7 +42,8 @@ export function ringView(_, signal) {
 }
 
 function describe(status, orders) {
-  const [serving, next] = status.generations;
+  const generations = status.generations.map(withoutRetiredStages);
+  const [serving, next] = generations;
   const running = orders.filter((order) => order.state === "running");
   return [
     flow(status, serving),
@@ -45,8 +53,14 @@ function describe(status, orders) {
       generation(serving, "answering", status),
       next ? generation(next, "being built", status, running) : idle(),
     ),
-    nodes(status),
+    nodes(status, generations),
   ];
+}
+
+/** The status lists a retired stage, with no blocks, until the ring has let go of it. */
+function withoutRetiredStages(ring) {
+  const stages = ring.stages.filter(({ index }) => index >= ring.directory.retired_stages);
+  return { ...ring, stages };
 }
 
 function flow(status, serving) {
@@ -82,13 +96,13 @@ function flow(status, serving) {
     figure(
       "Saved through watermark",
       number(status.watermark),
-      `The ring stands at ${number(serving.watermark)}`,
+      `The ring has reached ${number(serving.watermark)}`,
     ),
     figure("Links ever saved", number(status.links_saved), "Dropped ones included"),
     figure(
       "Nodes up",
       [up, unit(`of ${status.nodes.length}`)],
-      `${copied} of ${count(status.shards.length, "shard")} with every copy`,
+      `${copied} of ${count(status.shards.length, "shard")} with every replica`,
     ),
   );
 }
@@ -104,7 +118,7 @@ function generation(ring, purpose, status, orders = []) {
       (stage) => (down.has(stage.host) ? badge("bad", `${stage.host} down`) : stage.host),
       "number",
     ],
-    ["Copies on", (stage) => stage.keepers.join(", "), "tight"],
+    ["Followers", (stage) => stage.keepers.join(", "), "tight"],
     ["Fill", (stage) => bar(share(stage), stage.sealed ? "plain" : "busy"), "wide"],
     ["Blocks", (stage) => number(stage.blocks), "number"],
   ];
@@ -114,7 +128,8 @@ function generation(ring, purpose, status, orders = []) {
     el(
       "span.stamp",
       {},
-      `layout ${ring.layout} · at watermark ${number(ring.watermark)}`,
+      ring.head !== null && `head on node ${ring.head} · `,
+      `epoch ${ring.layout} · at watermark ${number(ring.watermark)}`,
       badge(tone, ring.state),
     ),
     el("div.generation", {}, dial(ring, down), table(columns, ring.stages)),
@@ -130,19 +145,29 @@ function generation(ring, purpose, status, orders = []) {
   );
 }
 
-function whereItIs({ head, directory }) {
-  const mebibytes = Math.ceil(directory.bytes / 2 ** 20);
+function whereItIs({ directory }) {
+  const { retired_stages, entities_on_disk, entities_in_memory, replicas_missing } = directory;
+  const size = directory.bytes > 0 && ` Its replicas take ${bytes(directory.bytes)}.`;
   return [
     el(
       "span",
       {},
-      `Entities: ${number(directory.entities_in_memory)} in memory, `,
-      `${number(directory.entities_on_disk)} on disk (${number(mebibytes)} MiB with all replicas).`,
-      head !== null && ` The head is on node ${head}.`,
+      retired_stages === 0
+        ? `No stage has retired to disk yet. Memory holds ${count(entities_in_memory, "entity")}.`
+        : [
+            `The directory on disk holds ${count(entities_on_disk, "entity")} `,
+            `from ${count(retired_stages, "retired stage")}.`,
+            size,
+          ],
     ),
-    directory.replicas_missing > 0 &&
-      badge("warn", `${count(directory.replicas_missing, "replica")} missing`),
+    replicas_missing > 0 && badge("warn", `${count(replicas_missing, "replica")} missing`),
   ];
+}
+
+function bytes(amount) {
+  return amount < 2 ** 30
+    ? `${number(Math.ceil(amount / 2 ** 20))} MiB`
+    : `${(amount / 2 ** 30).toFixed(1)} GiB`;
 }
 
 function idle() {
@@ -160,14 +185,22 @@ function idle() {
   );
 }
 
-function nodes(status) {
+function nodes(status, generations) {
   const shardsOf = (node) => status.shards.filter((shard) => shard.members.includes(node.id));
-  const stagesOf = (node) =>
-    status.generations.flatMap((ring) =>
-      ring.stages
-        .filter((stage) => stage.host === node.id)
-        .map((stage) => `${stage.index} of generation ${ring.id}`),
-    );
+  const rolesOf = (node, ring) => {
+    const stages = ring.stages.filter(({ host }) => host === node.id).map(({ index }) => index);
+    return [
+      ring.head === node.id && "head",
+      stages.length > 0 && `${stages.length > 1 ? "stages" : "stage"} ${stages.join(", ")}`,
+    ]
+      .filter(Boolean)
+      .join(", ");
+  };
+  const delay = (title, field) => [
+    el("span", { title: DELAYS[field] }, title),
+    (node) => node.up && `${number(node.delays[field])} ms`,
+    "number",
+  ];
   const columns = [
     ["Node", (node) => node.id, "number"],
     ["State", state],
@@ -188,7 +221,10 @@ function nodes(status) {
       (node) => shardsOf(node).filter((shard) => shard.leader === node.id).length,
       "number",
     ],
-    ["Stages", (node) => stagesOf(node).join(", ")],
+    ...generations.map((ring) => [`Generation ${ring.id}`, (node) => rolesOf(node, ring)]),
+    delay("CPU wait", "cpu_ms"),
+    delay("Disk sync", "disk_ms"),
+    delay("Round trip", "network_ms"),
     [
       "Disk",
       (node) =>
