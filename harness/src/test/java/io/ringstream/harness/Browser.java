@@ -102,6 +102,11 @@ final class Browser implements AutoCloseable {
     return driver.executeScript(script, arguments);
   }
 
+  /** Runs a script that returns an array. */
+  List<String> runForList(String script, Object... arguments) {
+    return strings(run(script, arguments));
+  }
+
   /** The text of each match, all at one moment. */
   List<String> texts(String selector) {
     String script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)";

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ARROW_DOWN;
 import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.TAB;
 
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
@@ -112,6 +113,56 @@ class ConsoleCanvasIT {
     browser.await("[role=option]", found -> found.equals(List.of(SERVER)));
     browser.click("[role=option]");
     browser.awaitOnCanvas(SERVER, ACCOUNT, RELAY);
+  }
+
+  @Test
+  void bareAndDefangedNamesLeadStraightToTheirEntities() {
+    open("#/look");
+    browser.press("/", "hxxps://C2[.]bad[.]example/x", TAB, "10.9.9.9", ENTER);
+
+    browser.await("h2", "Connected by 3 links");
+    assertThat(browser.address()).endsWith("a=" + BAD + "&b=" + SERVER);
+  }
+
+  @Test
+  void aLongNameOrKindHidesNoControlAndALookAlikeIsFramed() throws IOException {
+    String lengthy = "domain:" + "a".repeat(500);
+    String lookAlike = "domain:\u0430pple.example";
+    cluster
+        .client()
+        .save(link("long:a", lengthy, 0, "k".repeat(64)) + link("long:a", lookAlike, -800, "dns"));
+    open("#/look?a=long:a&pick=" + lengthy);
+    browser.await(".kinds", "kkk");
+    browser.await("#exclude", "Exclude");
+    assertThat(overflowing(".picked, .chart")).isEmpty();
+
+    browser.click("#exclude");
+    browser.awaitOnCanvas("long:a", lookAlike);
+    browser.await(ENTITY + ".facts", "First in the filter");
+    browser.screenshot("long-names");
+    assertThat(overflowing(".filter")).isEmpty();
+    assertThat(labels("cy.nodes().filter((it) => it.numericStyle('text-border-width') > 0)"))
+        .containsExactly(lookAlike);
+
+    browser.click("#clear-filter");
+    assertThat(browser.await(ENTITY + "tbody", "2026-03-01")).contains("2023-12-22");
+  }
+
+  @Test
+  void manyEdgesAcrossTheTreeAreFaintButForThoseOfThePickedEntity() {
+    cluster
+        .client()
+        .save(lines(20, i -> link("shared:host " + i % 2, "shared:" + i / 2, 0, "dns")));
+    lookAt("shared:host 0");
+    browser.doubleClickOnCanvas("shared:4");
+    browser.doubleClickOnCanvas("shared:host 1");
+    Await.until("faint edges", () -> labels("cy.$('.faint')"), it -> it.size() == 9);
+
+    browser.clickOnCanvas("shared:7", false);
+
+    browser.await(ENTITY + ".chosen", "shared:7");
+    assertThat(labels("cy.$('.emphasised').connectedNodes()"))
+        .containsExactlyInAnyOrder("shared:host 1", "shared:7");
   }
 
   @Test
@@ -249,6 +300,23 @@ class ConsoleCanvasIT {
     assertThat(IntStream.range(0, nodes.getLength()).mapToObj(i -> nodes.item(i).getTextContent()))
         .containsExactlyInAnyOrder(ACCOUNT, LAPTOP, SERVER);
     assertThat(graph.getElementsByTagName("edge").getLength()).isEqualTo(2);
+  }
+
+  /** The matches whose content is wider than they are. */
+  private static List<String> overflowing(String selector) {
+    return browser.runForList(
+        """
+        return [...document.querySelectorAll(arguments[0])]
+          .filter((it) => it.scrollWidth > it.clientWidth).map((it) => it.className)
+        """,
+        selector);
+  }
+
+  /** The labels of the elements that an expression over {@code cy} gives. */
+  private static List<String> labels(String elements) {
+    return browser.runForList(
+        "const cy = document.querySelector('.canvas').cytoscape;"
+            + "return %s.map((it) => it.data('label'))".formatted(elements));
   }
 
   private static Path download(String file) {

@@ -73,6 +73,6 @@ function describeHealth(status) {
   if (down > 0) return badge("bad", `${count(down, "node")} down`);
   if (status.warnings.length > 0) return badge("warn", count(status.warnings.length, "warning"));
   return status.whole
-    ? badge("good", `${count(status.nodes.length, "node")}, whole`)
+    ? badge("good", `${count(status.nodes.length, "node")}, healthy`)
     : badge("warn", "catching up");
 }

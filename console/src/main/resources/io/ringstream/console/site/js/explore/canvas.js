@@ -6,10 +6,14 @@ import { number } from "../text.js";
 /** Below this, names cannot be read, so the view moves instead of showing all. */
 const LEAST_USEFUL_ZOOM = 0.6;
 const MARGIN = 16;
+const MOST_EMPHASISED = 40;
 
 /** `on` has `pick(place)`, `pickEdge(edge)`, `activate(place)` and `drag(name, position)`. */
 export function growingCanvas(on, signal) {
-  const frame = drawingFrame([], signal, (node) => on.activate(node.data("place")));
+  // What each element stands for, by its id. Cytoscape would restyle an element if its data changed.
+  let drawn = new Map();
+  const about = (element) => drawn.get(element.id()).about;
+  const frame = drawingFrame([], signal, (node) => on.activate(about(node)));
   const { cy } = frame;
   const ids = new Map();
   const idOf = (key) => ids.get(key) ?? ids.set(key, `i${ids.size}`).get(key);
@@ -18,18 +22,24 @@ export function growingCanvas(on, signal) {
 
   cy.on("select", ({ target }) => {
     if (isRedrawing) return;
-    if (target.isNode()) on.pick(target.data("place"));
-    else if (target.data("edge").to.fold) on.pick(target.data("edge").to);
-    else on.pickEdge(target.data("edge"));
+    if (target.isNode()) on.pick(about(target));
+    else if (about(target).to.fold) on.pick(about(target).to);
+    else on.pickEdge(about(target));
   });
+  cy.on("select", "node", ({ target }) => emphasiseEdges(cy, target));
   cy.on("dragfreeon", "node", ({ target }) => on.drag(target.data("name"), target.position()));
 
   const node = (place) => ({
     group: "nodes",
-    data: { id: nodeId(place), name: place.name ?? "", label: place.label, place },
+    data: { id: nodeId(place), name: place.name ?? "", label: place.label },
+    about: place,
     position: { x: place.x, y: place.y },
-    grabbable: !place.fold,
-    classes: ["branch", place.fold && "fold", place.isOpen && "open", place.isPinned && "pinned"],
+    classes: [
+      "branch",
+      place.fold && "fold",
+      place.isOpen && "open",
+      place.isPinned && "pinned",
+    ].filter(Boolean),
   });
   const link = ([key, edge]) => ({
     group: "edges",
@@ -38,24 +48,26 @@ export function growingCanvas(on, signal) {
       source: nodeId(edge.from),
       target: nodeId(edge.to),
       label: edge.links > 1 ? `×${number(edge.links)}` : "",
-      edge,
     },
+    about: edge,
     classes: [edge.kind, "counted"],
   });
+  /** It touches only what differs, since restyling 2,000 entities takes half a second. */
   const redraw = (elements) => {
-    const kept = new Set(elements.map(({ data }) => data.id));
-    cy.remove(cy.elements().filter((element) => !kept.has(element.id())));
+    const before = drawn;
+    drawn = new Map(elements.map((wanted) => [wanted.data.id, wanted]));
+    cy.remove(cy.elements().filter((element) => !drawn.has(element.id())));
     const added = [];
-    for (const wanted of elements) {
-      const classes = wanted.classes.filter(Boolean);
-      const old = cy.getElementById(wanted.data.id);
-      if (old.empty()) added.push({ ...wanted, classes });
-      else
-        old
-          .data(wanted.data)
-          .classes(classes)
-          .nodes()
-          .position(wanted.position ?? {});
+    for (const { group, data, position, classes } of elements) {
+      const [was, element] = [before.get(data.id), cy.getElementById(data.id)];
+      if (!was) {
+        added.push({ group, data: { ...data }, position, classes, grabbable: data.name !== "" });
+        continue;
+      }
+      if (was.data.label !== data.label) element.data("label", data.label);
+      if (String(was.classes) !== String(classes)) element.classes(classes);
+      const at = element.position();
+      if (position && (at.x !== position.x || at.y !== position.y)) element.position(position);
     }
     cy.add(added);
   };
@@ -82,6 +94,13 @@ export function growingCanvas(on, signal) {
   return { ...frame, show, select, positionOf: (name) => find(name).position() };
 }
 
+/** Faint edges can be followed once one of their ends is picked, unless that end is a hub. */
+function emphasiseEdges(cy, node) {
+  const edges = node.connectedEdges(".faint");
+  cy.edges(".emphasised").removeClass("emphasised");
+  if (edges.length <= MOST_EMPHASISED) edges.addClass("emphasised");
+}
+
 function reveal(cy, focus) {
   const isInView = (elements) => {
     const [box, view] = [elements.boundingBox(), cy.extent()];
@@ -90,9 +109,9 @@ function reveal(cy, focus) {
   const near = focus.union(focus.outgoers(".branch, .spoke").targets());
   if (zoomToFit(cy, cy.nodes()) >= LEAST_USEFUL_ZOOM) {
     if (!isInView(cy.nodes()) || cy.zoom() < LEAST_USEFUL_ZOOM) fit(cy);
+  } else if (focus.nonempty() && zoomToFit(cy, near) < cy.zoom()) {
+    cy.zoom(zoomToFit(cy, near)).center(near);
   } else if (focus.nonempty() && !isInView(near)) {
-    const level = Math.min(cy.zoom(), zoomToFit(cy, near));
-    cy.zoom({ level, renderedPosition: focus.renderedPosition() });
     const box = near.renderedBoundingBox();
     const shift = (low, high, room) =>
       Math.max(0, MARGIN - low) + Math.min(0, room - MARGIN - high);

@@ -31,7 +31,7 @@ export function details(work, signal) {
       "Entity",
       stamp(neighbours.answer),
       el("p.chosen", {}, entity(chosen)),
-      facts(neighbours, group, chosen),
+      facts(neighbours, group, work.state),
       chart,
       tabs(work, {
         Neighbours: () => neighboursTable(work, neighbours),
@@ -41,7 +41,8 @@ export function details(work, signal) {
   });
 }
 
-function facts({ rows, isComplete }, group, chosen) {
+function facts({ rows, isComplete }, group, { pick, filter }) {
+  const seenHow = where(filter).where ? "in the filter" : "seen";
   const extreme = (field, sign) =>
     rows
       .map((row) => row[field])
@@ -53,10 +54,10 @@ function facts({ rows, isComplete }, group, chosen) {
   return el(
     "dl.figures.facts",
     {},
-    figure("First seen (UTC)", seen("first", -1, "or earlier")),
-    figure("Last seen", seen("last", 1, "or later")),
+    figure(`First ${seenHow} (UTC)`, seen("first", -1, "or earlier")),
+    figure(`Last ${seenHow}`, seen("last", 1, "or later")),
     figure("Links", [number(links), more]),
-    figure("Group of", el("a", { href: lookAt(chosen), title: group.group }, number(group.size))),
+    figure("Group of", el("a", { href: lookAt(pick), title: group.group }, number(group.size))),
   );
 }
 

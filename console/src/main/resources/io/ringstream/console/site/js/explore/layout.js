@@ -9,6 +9,9 @@ const MOST_UNFOLDED = 2500;
 
 /** More leaves than this are set in several columns. */
 const LONGEST_COLUMN = 40;
+
+/** More edges across the tree than this would cover the names, so they are drawn faintly. */
+const MOST_CLEAR_ACROSS = 8;
 const ROW = 22;
 const GUTTER = 92;
 const CHAR_WIDTH = 7;
@@ -38,6 +41,10 @@ export function arrange(state, lists) {
         edges.set(key, { from, to, kind, ...neighbor });
       }
     }
+  }
+  const across = [...edges.values()].filter((edge) => edge.kind === "across");
+  if (across.length > MOST_CLEAR_ACROSS) {
+    across.filter((edge) => edge.from !== edge.to).forEach((edge) => (edge.kind = "faint"));
   }
   return { places: [...places.values(), ...folds], edges };
 }

@@ -44,14 +44,14 @@ export function neighboursTable(work, list) {
     most += ROWS_AT_A_TIME;
     show();
   };
+  const brief = briefTime(list.rows);
+  const when = (field) => (row) => el("time", { title: row[field] }, brief(row[field]));
   const show = () => {
     const { by, sign } = work.sorting;
     const [key, wanted] = [COLUMNS[by].key, rearm(text.value).toLowerCase()];
     const rows = list.rows
       .filter((row) => row.entity.toLowerCase().includes(wanted))
       .sort((a, b) => sign * ((key(a) > key(b)) - (key(a) < key(b))));
-    const when = (field) => (row) =>
-      el("time", { title: row[field] }, time(row[field]).slice(5, 16));
     const columns = [
       [heading("entity"), (row) => drawButton(row.entity, () => work.draw([pick, row.entity]))],
       [heading("links"), (row) => number(row.links), "number"],
@@ -81,6 +81,14 @@ export function neighboursTable(work, list) {
     );
   show();
   return [el("div.actions", {}, text, csvButton("neighbours.csv", everyRow)), body];
+}
+
+/** The column is narrow, so it has the part of a time in which the rows differ. */
+function briefTime(rows) {
+  const times = rows.flatMap((row) => [row.first, row.last]);
+  const share = (length) => times.every((it) => it.startsWith(times[0].slice(0, length)));
+  const [from, to] = share(10) ? [11, 19] : share(4) ? [5, 16] : [0, 10];
+  return (rfc3339) => time(rfc3339).slice(from, to);
 }
 
 export function drawButton(entity, draw) {

@@ -7,6 +7,7 @@ const KINDS = new Map([
   ["account", { shape: "diamond", size: 13, colour: "--kind-3" }],
 ]);
 const OTHER = { shape: "hexagon", size: 11, colour: "--faint" };
+const BEYOND_ASCII = /[^ -~]/;
 
 export function looks() {
   const theme = getComputedStyle(document.documentElement);
@@ -38,6 +39,10 @@ export function looks() {
       "background-color": (node) => colour(kind(node).colour),
       color: colour("--ink"),
       "font-size": 11.5,
+      // A canvas cannot underline single letters, so the whole name is framed.
+      "text-border-width": (node) => (BEYOND_ASCII.test(node.data("name")) ? 1 : 0),
+      "text-border-color": colour("--bad"),
+      "text-border-opacity": 1,
     },
     edge: {
       ...text,
@@ -70,7 +75,13 @@ export function looks() {
       "taxi-radius": 6,
     },
     "edge.branch.counted": { "target-label": "data(label)", "target-text-offset": 26 },
-    "edge.spoke": { label: "", "curve-style": "haystack", "haystack-radius": 0, opacity: 0.25 },
+    "edge.spoke, edge.faint": {
+      label: "",
+      "curve-style": "haystack",
+      "haystack-radius": 0,
+      "line-opacity": 0.25,
+    },
+    "edge.emphasised": { ...stroke(1.25, "--accent"), "line-opacity": 0.4 },
     "edge.across": {
       "curve-style": "unbundled-bezier",
       "control-point-distances": 36,
@@ -89,7 +100,7 @@ export function looks() {
       "underlay-padding": 4,
       "underlay-shape": "ellipse",
     },
-    "edge:selected, edge.pointed": { ...stroke(2, "--accent"), "z-index": 2 },
+    "edge:selected, edge.pointed": { ...stroke(2, "--accent"), "line-opacity": 1, "z-index": 2 },
   };
   return Object.entries(rules).map(([selector, style]) => ({ selector, style }));
 }

@@ -1,6 +1,6 @@
 // Tables of entities and their groups: the results of a search, or a pasted list of indicators.
 import { address, lookAt } from "../address.js";
-import { lookup } from "../api.js";
+import { call, lookup } from "../api.js";
 import { el } from "../dom.js";
 import { csvButton } from "../exports.js";
 import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
@@ -74,6 +74,18 @@ export function indicators(text, freshness) {
       ),
     );
   });
+}
+
+/**
+ * The entity that a bare address, domain or URL stands for, if exactly one is known. Otherwise it
+ * is the text itself. A name with a prefix is always taken as it is.
+ */
+export async function entityMeant(text) {
+  if (/^(host|domain|account):/.test(text)) return text;
+  const question = { entities: spellings(text) };
+  const found = await call("POST", "lookup?allow_stale=true", question, 1).catch(() => null);
+  const known = found?.entities.filter((it) => it.group) ?? [];
+  return known.length === 1 ? known[0].entity : text;
 }
 
 function indicatorActions(rows) {

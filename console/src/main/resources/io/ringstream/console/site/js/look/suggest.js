@@ -1,4 +1,5 @@
 // Search as you type: a field that offers the entities whose names match what it holds.
+import { address } from "../address.js";
 import { el, fill } from "../dom.js";
 import { name } from "../parts.js";
 import { disarm, rearm } from "../text.js";
@@ -43,7 +44,7 @@ export function suggestions(input, freshness, chosen) {
   const search = async (q, signal) => {
     const terms = { q, limit: MOST_SHOWN, ...freshness };
     const found = await investigate("search", terms, signal).catch(() => null);
-    if (!signal.aborted) show(found?.entities ?? [], found && remarkOn(found));
+    if (!signal.aborted) show(found?.entities ?? [], found && remarkOn(found, q, freshness));
   };
 
   input.setAttribute("role", "combobox");
@@ -70,7 +71,8 @@ export function suggestions(input, freshness, chosen) {
   return list;
 }
 
-function remarkOn({ entities, complete }) {
-  if (!complete) return "There may be more. Enter lists them.";
+function remarkOn({ entities, complete }, q, freshness) {
+  const href = address("look", { q, stale: freshness.allow_stale && "1" });
+  if (!complete) return ["There may be more. ", el("a", { href }, "List them")];
   return entities.length === 0 && "No entity matches.";
 }

@@ -4,7 +4,7 @@ import { el } from "../dom.js";
 import { explore } from "../explore/view.js";
 import { disarm, rearm } from "../text.js";
 import { filterBar, filterTerms, readFilter } from "./filter.js";
-import { indicators, matches } from "./matches.js";
+import { entityMeant, indicators, matches } from "./matches.js";
 import { overview } from "./overview.js";
 import { pair } from "./pair.js";
 import { suggestions } from "./suggest.js";
@@ -42,8 +42,12 @@ function question(terms, freshness) {
   const a = field("a", terms.a ?? terms.q, "10.1.2.3, 10.1.2.0/24, *.example.com, or paste a list");
   const b = field("b", terms.b, "another entity, to see the path between them");
   const stale = el("input", { name: "stale", type: "checkbox", checked: Boolean(terms.stale) });
-  const submit = () => {
-    const [first, second] = [a, b].map((input) => rearm(input.value.trim())).filter(Boolean);
+  const submit = async () => {
+    const typed = [a, b].map((input) => rearm(input.value.trim())).filter(Boolean);
+    const [first, second] = await Promise.all(
+      typed.map((text) => (isPattern(text) ? text : entityMeant(text))),
+    );
+    if (!a.isConnected) return;
     const more = { stale: stale.checked && "1" };
     const isSearch = first && !second && isPattern(first);
     go(isSearch ? address("look", { q: first, ...more }) : lookAt(first, second, more));
@@ -80,7 +84,7 @@ function question(terms, freshness) {
     el("button.primary", {}, "Look up"),
     el(
       "label.check",
-      { title: "When the ring is behind or full, take an older graph in place of a refusal" },
+      { title: "When the ring is behind or recovering, take an older graph in place of a refusal" },
       stale,
       "Accept stale",
     ),
