@@ -11,6 +11,7 @@ import io.ringstream.forest.StageRange;
 import io.ringstream.net.PeerFailure;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -22,11 +23,17 @@ import org.jspecify.annotations.Nullable;
  * the serving ring.
  */
 final class GenerationStore {
+  /** A merge of this many stages needs too much of the disk to run in every partition at once. */
+  static final int WIDE_MERGE_STAGES = 64;
+
+  private static final int NONE = -1;
+
   private final long generation;
   private final Partitioning partitioning;
   private final Path folder;
   private final FilterCache filters;
   private final Map<Integer, PartitionStore> partitions = new TreeMap<>();
+  private int partitionInWideMerge = NONE;
 
   GenerationStore(long generation, Partitioning partitioning, Path folder, long filterBytes) {
     this.generation = generation;
@@ -52,6 +59,7 @@ final class GenerationStore {
 
   /** Leaves the files on disk. */
   synchronized void close(int partition) {
+    endMerge(partition);
     requireNonNull(partitions.remove(partition)).close();
   }
 
@@ -70,6 +78,29 @@ final class GenerationStore {
       return action.apply(store);
     } catch (DamagedPage damage) {
       throw discard(damage);
+    }
+  }
+
+  /**
+   * The partition's next merge, unless it must wait. All partitions become ready for a wide merge
+   * at the same stage, and each needs its size again until it ends, so they take turns.
+   */
+  synchronized Optional<PartitionStore.Merge> beginMerge(int partition) {
+    Optional<PartitionStore.Merge> next = get(partition, PartitionStore::nextMerge);
+    if (next.isEmpty()
+        || next.get().output().to() - next.get().output().from() < WIDE_MERGE_STAGES) {
+      return next;
+    }
+    if (partitionInWideMerge != NONE) {
+      return Optional.empty();
+    }
+    partitionInWideMerge = partition;
+    return next;
+  }
+
+  synchronized void endMerge(int partition) {
+    if (partitionInWideMerge == partition) {
+      partitionInWideMerge = NONE;
     }
   }
 

@@ -130,21 +130,20 @@ final class PartitionReplica {
   }
 
   private void startMerge() {
-    Optional<ForestFileId> next =
-        merge == null && mayGrow.getAsBoolean()
-            ? store.get(partition, PartitionStore::nextMerge)
-            : Optional.empty();
+    Optional<PartitionStore.Merge> next =
+        merge == null && mayGrow.getAsBoolean() ? store.beginMerge(partition) : Optional.empty();
     if (next.isPresent()) {
       var inputs = new ArrayList<PagedFile>();
       try {
-        for (ForestFileId run : store.get(partition, files -> files.runsIn(next.get()))) {
+        for (ForestFileId run : next.get().inputs()) {
           inputs.add(new PagedFile(path(run), run));
         }
-        merge = new RunMerge(inputs, writer(next.get(), "merge"));
-        continueMerge(merge, next.get());
+        merge = new RunMerge(inputs, writer(next.get().output(), "merge"));
+        continueMerge(merge, next.get().output());
       } catch (DamagedPage damage) {
         inputs.forEach(PagedFile::close);
         store.discard(damage);
+        store.endMerge(partition);
       }
     }
   }
@@ -163,6 +162,7 @@ final class PartitionReplica {
       store.discard(damage);
     }
     running.close();
+    store.endMerge(partition);
     merge = null;
   }
 

@@ -45,6 +45,12 @@ final class PartitionStore {
   private final BitSet stageFiles = new BitSet();
   private final Map<ForestFileId, Long> sizes = new LinkedHashMap<>();
 
+  /**
+   * The inputs are named together with the output. A lookup may discard one at any time, and the
+   * merge must then fail: a run that lacked one input's entries would give wrong answers.
+   */
+  record Merge(ForestFileId output, List<ForestFileId> inputs) {}
+
   PartitionStore(long generation, int partition, int partitions, Path folder, FilterCache filters) {
     this.generation = generation;
     this.partition = partition;
@@ -126,12 +132,12 @@ final class PartitionStore {
     }
   }
 
-  List<ForestFileId> runsIn(ForestFileId range) {
+  private List<ForestFileId> runsIn(ForestFileId range) {
     return runs.subMap(range.from(), range.to()).values().stream().map(DirectoryRun::id).toList();
   }
 
   /** The narrowest run that several of the present ones make up. */
-  Optional<ForestFileId> nextMerge() {
+  Optional<Merge> nextMerge() {
     int end = firstMissingRun();
     return runs.headMap(end).values().stream()
         .map(DirectoryRun::id)
@@ -142,7 +148,8 @@ final class PartitionStore {
               return new ForestFileId(generation, partition, run.kind(), from, from + width);
             })
         .filter(merged -> merged.to() <= end)
-        .min(Comparator.comparingInt(merged -> merged.to() - merged.from()));
+        .min(Comparator.comparingInt(merged -> merged.to() - merged.from()))
+        .map(merged -> new Merge(merged, runsIn(merged)));
   }
 
   void lookUp(long[] labels, int[] places, StageRange range, Entries found) {

@@ -100,6 +100,18 @@ class PartitionStoreTest {
   }
 
   @Test
+  void aMergeFailsIfALookupDiscardsAnInputBeforeItIsOpened() throws IOException {
+    fetchThrough(4);
+    PartitionStore.Merge planned = store.nextMerge().orElseThrow();
+    Files.write(folder.resolve("2-3.run"), new byte[0]);
+    store.discard(
+        catchThrowableOfType(DamagedPage.class, () -> lookUp(StageRange.newestBefore(4))));
+
+    assertThatThrownBy(() -> merge(planned)).isInstanceOf(DamagedPage.class);
+    assertThat(store.firstMissing().name()).isEqualTo("2-3.run");
+  }
+
+  @Test
   void aSoundFileUnderAnotherNameIsNotBelieved() throws IOException {
     fetchThrough(1);
     Files.copy(folder.resolve("0-1.run"), folder.resolve("1-2.run"));
@@ -137,17 +149,20 @@ class PartitionStoreTest {
 
   private void mergeAll() {
     while (store.nextMerge().isPresent()) {
-      ForestFileId merged = store.nextMerge().get();
-      List<PagedFile> inputs =
-          store.runsIn(merged).stream().map(run -> new PagedFile(store.path(run), run)).toList();
-      var output =
-          new PagedFileWriter(
-              store.path(merged), merged, "test", PagedFileWriter.Durability.SYNCED);
-      try (var merge = new RunMerge(inputs, output)) {
-        while (!merge.step()) {}
-      }
-      store.add(merged);
+      merge(store.nextMerge().get());
     }
+  }
+
+  private void merge(PartitionStore.Merge planned) {
+    ForestFileId merged = planned.output();
+    List<PagedFile> inputs =
+        planned.inputs().stream().map(run -> new PagedFile(store.path(run), run)).toList();
+    var output =
+        new PagedFileWriter(store.path(merged), merged, "test", PagedFileWriter.Durability.SYNCED);
+    try (var merge = new RunMerge(inputs, output)) {
+      while (!merge.step()) {}
+    }
+    store.add(merged);
   }
 
   private List<String> runs() {
