@@ -48,17 +48,22 @@ final class DirectoryReconciler {
     int retired = directory.sealed();
     for (int partition = 0; partition < directory.partitions().size(); partition++) {
       retired = Math.min(retired, storedStages(plan, generation, partition));
+    }
+    // A replica that is about to leave may be the only one with the stages that retire now.
+    DirectoryLayout unmoved = directory.withRetired(retired);
+    directory = unmoved;
+    for (int partition = 0; partition < directory.partitions().size(); partition++) {
       List<Integer> replicas = repaired(plan, generation.with(directory), partition);
       if (!replicas.equals(directory.replicas(partition))) {
         directory = directory.withReplicas(partition, replicas);
       }
     }
-    if (directory.equals(generation.directory())
+    if (directory.equals(unmoved)
         && plan.workers().stream().allMatch(roster::isReady)
         && roster.hasAllReplicas(generation)) {
-      directory = balanced(plan, generation);
+      directory = balanced(plan, generation.with(unmoved));
     }
-    return directory.withRetired(retired);
+    return directory;
   }
 
   /** Whether every partition has a living replica with all retired stages. */

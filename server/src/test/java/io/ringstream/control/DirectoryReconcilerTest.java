@@ -9,6 +9,7 @@ import io.ringstream.plan.Plans;
 import io.ringstream.plan.SlowNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -57,6 +58,19 @@ class DirectoryReconcilerTest {
     report(-1, 5, 5, 5);
 
     assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2);
+  }
+
+  @Test
+  void aLeavingReplicaStaysWhileItAloneHasTheStagesThatRetire() {
+    directory = directory.withReplicas(0, List.of(0, 1, 2, 3));
+    plan =
+        plan.withSlow(
+            IntStream.range(0, 3)
+                .mapToObj(node -> new SlowNode(node, SlowNode.Cause.DISK))
+                .toList());
+    report(2, 2, 2, 5);
+
+    assertThat(reconcile()).isEqualTo(new DirectoryLayout(List.of(List.of(0, 1, 2, 3)), 5, 5));
   }
 
   private DirectoryLayout reconcile() {
