@@ -53,6 +53,9 @@ final class OrderSteward {
 
   private static final long MAX_LIST_BYTES = 4 << 20;
 
+  private static final String NO_ROOM =
+      "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
+
   private final Roster roster;
   private final RingWatch watch;
   private final OrderQuotas quotas;
@@ -179,8 +182,15 @@ final class OrderSteward {
     Directive next = plan.currentOrder().orElse(null);
     if (next != null) {
       Generation building = plan.building();
-      if (building == null || plan.isReplacingForest()) {
+      if (building == null) {
         start(draft, next);
+      } else if (plan.isReplacingForest()) {
+        // An order's own forest is as good a replacement, but a generation that only counts is not.
+        if (!plan.leavesGroupsAlone(next)) {
+          start(draft, next);
+        }
+      } else if (outgrowsTheDisks(draft, next, building)) {
+        end(draft, next, new Failed(NO_ROOM));
       } else if (exceedsItsLimit(next, draft.checkpoint(building).counts())) {
         failOverLimit(draft, next);
       } else if (plan.leavesGroupsAlone(next)) {
@@ -306,6 +316,19 @@ final class OrderSteward {
     if (counted.hasReached(tagging.positions())) {
       end(draft, tagging, new Done(draft.nextWatermark(), 0, 0, false, counted.counts()));
     }
+  }
+
+  /**
+   * The disks keep room for a second forest as large as the first. An order that brings muted links
+   * back can need far more, and would fill every disk and so stop every node.
+   */
+  private boolean outgrowsTheDisks(Draft draft, Directive order, Generation building) {
+    return (order.kind() == Order.Kind.UNMUTE || order.kind() == Order.Kind.TAGGING)
+        && draft.checkpoint(building).totals().blocks()
+            > draft.checkpoint(draft.plan().serving()).totals().blocks()
+        && draft.plan().workers().stream()
+            .flatMap(node -> roster.vitals(node).stream())
+            .anyMatch(vitals -> vitals.disk().hasOnlyItsReserve());
   }
 
   private static boolean exceedsItsLimit(Directive order, OrderCounts counts) {
