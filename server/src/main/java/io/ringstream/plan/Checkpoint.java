@@ -56,6 +56,10 @@ public record Checkpoint(
     return stage < endStage() ? stages.get(stage - firstStage()).extent() : Extent.EMPTY;
   }
 
+  public int blocks(int stage) {
+    return stage < endStage() ? (int) stages.get(stage - firstStage()).blocks() : 0;
+  }
+
   /** The same point, with the stages before that one counted as retired. */
   public Checkpoint startingAt(int stage) {
     int count = Math.max(0, stage - firstStage());

@@ -110,13 +110,12 @@ final class StageRecovery {
   }
 
   private void replay(Journal.Frames frames, boolean local) {
-    if (stage.replay(frames)) {
-      reached = frames.end();
-      lastProgressMillis = site.loop().nowMillis();
-      site.loop().execute(() -> step(local));
-    } else {
-      LOG.warn("Stage {} was made by a node with more memory, and does not fit here", index);
+    if (!stage.replay(frames)) {
+      throw new IllegalStateException("a journal has more blocks than its checkpoint");
     }
+    reached = frames.end();
+    lastProgressMillis = site.loop().nowMillis();
+    site.loop().execute(() -> step(local));
   }
 
   private void finish() {

@@ -95,7 +95,9 @@ final class StageReplica {
   /** The second step, once the memory of all stages that had to go is free. */
   void assume(boolean hosts) {
     if (role instanceof Idle && hosts) {
-      var stage = new Stage(index, site.stageCapacity(), journal);
+      // A node with more memory may have made it. It is then full here, and soon retires.
+      int capacity = Math.max(site.stageCapacity(), generation.base().blocks(index));
+      var stage = new Stage(index, capacity, journal);
       var runner = new StageRunner(site, generation, index, stage);
       role = new Hosting(runner);
       new StageRecovery(site, generation, index, journal, stage, runner).start();

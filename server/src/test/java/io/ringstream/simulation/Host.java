@@ -35,6 +35,7 @@ final class Host implements ReplicatedLog.Factory {
   private Life life;
   private Port port;
   private Node node;
+  private int stageCapacity;
   private long diskFullUntilMicros;
   private SlowNode.Cause slowness;
   private int slowdowns;
@@ -44,6 +45,7 @@ final class Host implements ReplicatedLog.Factory {
     this.fleet = fleet;
     this.shape = fleet.shape();
     this.disk = disk;
+    this.stageCapacity = shape.stageCapacity();
     this.config =
         Configs.of("simulated", id, members, disk.data(), shape.replaceAfter(), shape.scrubEvery());
   }
@@ -110,7 +112,7 @@ final class Host implements ReplicatedLog.Factory {
                 new Probes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 // The caches are so small that they forget all the time.
-                new ForestLimits(shape.stageCapacity(), 8 * 1024, 1024, 64)));
+                new ForestLimits(stageCapacity, 8 * 1024, 1024, 64)));
   }
 
   void kill(boolean powerLost) {
@@ -123,6 +125,11 @@ final class Host implements ReplicatedLog.Factory {
         disk.losePower();
       }
     }
+  }
+
+  /** It takes effect at the next start. */
+  void setStageCapacity(int blocks) {
+    stageCapacity = blocks;
   }
 
   void fillDisk(long micros) {
