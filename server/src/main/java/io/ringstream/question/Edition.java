@@ -33,8 +33,17 @@ record Edition(long watermark, boolean stale, LayoutId layout) {
         .putLong(layout.layout());
   }
 
+  /**
+   * Checks the edition with which a cursor begins, and returns the cursor unread. This comes before
+   * decoding, because the rest of a cursor from before an upgrade may have another layout.
+   */
+  static ByteBuffer requireAtHand(ByteBuffer cursor, Vantage now, Freshness freshness) {
+    read(cursor.duplicate()).requireAtHand(now, freshness);
+    return cursor;
+  }
+
   /** {@code now} is from a question asked just now, so a cursor never outlives a completed cut. */
-  void requireAtHand(Vantage now, Freshness freshness) {
+  private void requireAtHand(Vantage now, Freshness freshness) {
     if (!layout.equals(now.layout()) || watermark < freshness.minWatermark()) {
       throw new Refusal(
           Code.CURSOR_EXPIRED,

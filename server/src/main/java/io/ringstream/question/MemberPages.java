@@ -44,9 +44,8 @@ final class MemberPages {
   }
 
   CompletableFuture<Answer.Tree> next(String text, Freshness freshness) {
-    Cursor cursor = Cursor.decode(seal.open(text));
-    cursor.edition().requireAtHand(witnesses.vantage(), freshness);
-    return page(cursor);
+    return page(
+        Cursor.decode(Edition.requireAtHand(seal.open(text), witnesses.vantage(), freshness)));
   }
 
   private CompletableFuture<Answer.Tree> page(Cursor cursor) {

@@ -78,8 +78,8 @@ final class SmallGroups {
   }
 
   CompletableFuture<Answer.Groups> next(String text, Freshness freshness) {
-    Place place = Place.decode(seal.open(text));
-    place.edition().requireAtHand(witnesses.vantage(), freshness);
+    Place place =
+        Place.decode(Edition.requireAtHand(seal.open(text), witnesses.vantage(), freshness));
     return fill(place, limit);
   }
 
