@@ -665,6 +665,7 @@ paths:
       summary: Cancel or lift a mute
       description: |
         Nothing is lost. Lifting is an order of its own, of kind `unmute`, which GET then shows.
+        It fails, and the mute stays, if the disks have no room for the larger forest.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
