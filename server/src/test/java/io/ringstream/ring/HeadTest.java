@@ -69,6 +69,44 @@ class HeadTest {
     assertThat(vantage.planVersion()).isEqualTo(2);
   }
 
+  /** A cut may have taken effect elsewhere. Its stages answer here, so only the head can refuse. */
+  @Test
+  void aRingThatIsCutOffFromControlGivesNoStaleAnswer() {
+    loop.runFor(0);
+    peers.reply(Poll.class, _ -> true, horizon(7, 1));
+    loop.runFor(0);
+
+    CompletableFuture<Sighted> answer =
+        head.ask(new Ask(List.of(), false, new Freshness(true, 0), 1_000));
+    for (int tick = 0; tick < 20; tick++) {
+      loop.runFor(100);
+      peers.waiting(Parcel.class).forEach(this::comeBack);
+    }
+
+    assertThat(answer).isCompletedExceptionally();
+  }
+
+  @Test
+  void aRingThatACutHasSupersededGivesNoStaleAnswer() {
+    loop.runFor(0);
+    peers.reply(Poll.class, _ -> true, horizon(7, 1));
+    loop.runFor(0);
+
+    CompletableFuture<Sighted> answer =
+        head.ask(new Ask(List.of(), false, new Freshness(true, 0), 1_000));
+    loop.runFor(0);
+    peers.reply(
+        Poll.class,
+        Poll::fresh,
+        new Horizon(9, new long[1], new int[1], new int[1], Role.SUPERSEDED, 0, 2));
+    for (int tick = 0; tick < 20; tick++) {
+      loop.runFor(100);
+      peers.waiting(Parcel.class).forEach(this::comeBack);
+    }
+
+    assertThat(answer).isCompletedExceptionally();
+  }
+
   /** A stage that took over 20 s to load was once taken for a stall, and loaded again for ever. */
   @Test
   void aStageMayTakeAnyTimeToLoad() {

@@ -28,7 +28,10 @@ class PartitionIT {
     }
   }
 
-  /** No stage retires here, so the head and the builder together are all that an answer needs. */
+  /**
+   * The builder may be on another node than the head, and then the head could not answer anyway.
+   * {@code HeadTest} covers a head that still reaches all its stages.
+   */
   @Test
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
