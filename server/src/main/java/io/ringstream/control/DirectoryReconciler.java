@@ -85,18 +85,20 @@ final class DirectoryReconciler {
 
   /**
    * How many stages the partition may count as retired. It waits for the replicas that keep up, and
-   * not for one that is down, slow, out of room or still copying old stages, unless there is no
-   * other.
+   * not for one that is down, slow or still copying old stages, unless there is no other. It waits
+   * for one that is out of room until the ring can grow no longer: a stage that stays in the ring
+   * keeps its three journals, and a full disk soon stops the links that would need another stage.
    */
   private int storedStages(Plan plan, Generation generation, int partition) {
     int retired = generation.directory().retired();
+    boolean ringMayGrow = generation.ring().stages().size() < plan.maxStages();
     int slowest = Integer.MAX_VALUE;
     int fastest = retired;
     for (int node : generation.directory().replicas(partition)) {
       Vitals.Partition replica = roster.partition(node, generation.id(), partition).orElse(null);
       if (replica != null && replica.stages() >= retired) {
         fastest = Math.max(fastest, replica.stages());
-        if (!replica.paused() && !plan.isSlow(node)) {
+        if ((ringMayGrow || !replica.paused()) && !plan.isSlow(node)) {
           slowest = Math.min(slowest, replica.stages());
         }
       } else if (replica == null && retired == 0 && !roster.isDown(node)) {

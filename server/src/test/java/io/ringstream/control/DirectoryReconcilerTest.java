@@ -6,8 +6,11 @@ import io.ringstream.api.Status;
 import io.ringstream.plan.DirectoryLayout;
 import io.ringstream.plan.Plan;
 import io.ringstream.plan.Plans;
+import io.ringstream.plan.Post;
+import io.ringstream.plan.RingLayout;
 import io.ringstream.plan.SlowNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +22,7 @@ class DirectoryReconcilerTest {
   private static final Duration REPLACE_AFTER = Duration.ofSeconds(60);
 
   private long nowMillis;
+  private int nodeOutOfRoom = -1;
   private final Roster roster = new Roster(() -> nowMillis);
   private final DirectoryReconciler reconciler = new DirectoryReconciler(roster, REPLACE_AFTER);
   private Plan plan = Plans.laidOut(4, 0);
@@ -35,6 +39,19 @@ class DirectoryReconcilerTest {
   void retiringWaitsNeitherForAWipedReplicaNorForASlowOne() {
     plan = plan.withSlow(List.of(new SlowNode(1, SlowNode.Cause.DISK)));
     report(5, 2, 0);
+
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void retiringWaitsForAReplicaThatIsOutOfRoomUntilTheRingCanGrowNoLonger() {
+    nodeOutOfRoom = 1;
+    report(5, 2, 5);
+    assertThat(reconcile().retired()).isEqualTo(2);
+
+    Post post = plan.serving().ring().post(0);
+    var longest = new RingLayout(post, 0, Collections.nCopies(plan.maxStages(), post));
+    plan = plan.with(plan.serving().with(longest));
 
     assertThat(reconcile().retired()).isEqualTo(5);
   }
@@ -82,7 +99,8 @@ class DirectoryReconcilerTest {
   private void report(int... stages) {
     for (int node = 0; node < stages.length; node++) {
       if (stages[node] >= 0) {
-        var replica = new Vitals.Partition(plan.serving().id(), 0, stages[node], 0, false);
+        var replica =
+            new Vitals.Partition(plan.serving().id(), 0, stages[node], 0, node == nodeOutOfRoom);
         var disk = new Vitals.Disk(0, false);
         roster.heard(
             node,
