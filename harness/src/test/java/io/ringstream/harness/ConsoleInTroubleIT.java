@@ -44,6 +44,7 @@ class ConsoleInTroubleIT {
       showsTheStagesAndTheRate();
       showsBothGenerationsUntilACutIsCancelled();
       explainsAFullDiskAndStillAnswers();
+      offersAStaleAnswerWhenTheRingIsBehind();
       namesANodeThatIsDown();
       saysSoWhenItsOwnNodeIsSilent();
       assertThat(browser.errors()).isEmpty();
@@ -85,6 +86,24 @@ class ConsoleInTroubleIT {
     browser.run("location.hash = '#/look?a=hub'");
     browser.await("[aria-label^='Group of'] .stamp", "fresh");
     Io.run(() -> Files.delete(ballast));
+  }
+
+  /** A ring does not stay behind for long enough, so the page is given that refusal directly. */
+  private void offersAStaleAnswerWhenTheRingIsBehind() {
+    browser.run(
+        """
+        window.realFetch = window.fetch;
+        const refusal = { code: "ring_behind", status: 503, title: "Behind" };
+        window.fetch = (url, options) =>
+          url.includes("allow_stale=false")
+            ? Promise.resolve(Response.json(refusal, { status: 503 }))
+            : window.realFetch(url, options);
+        location.hash = "#/look?a=" + "ab".repeat(200) + "0";
+        """);
+    browser.await(".refusal", "The ring is behind");
+    browser.click(".refusal button:nth-child(2)");
+    browser.await("[aria-label^='Group of'] .stamp", "fresh");
+    browser.run("window.fetch = window.realFetch");
   }
 
   private void namesANodeThatIsDown() {

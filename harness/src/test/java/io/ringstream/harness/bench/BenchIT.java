@@ -33,7 +33,7 @@ class BenchIT {
         figures(
             bench(
                 "--dir=target/clusters --memory=1g --rate=20k --warm-up=3 --duration=12"
-                    + " --analysts=6 --cut=weekly --kill=head --restart-after=2",
+                    + " --analysts=6 --cut=weekly --kill=builder --restart-after=2",
                 "--timeline=" + timeline));
 
     assertThat(List.of("send_to_answer_p99_ms", "cpu_ns_per_link", "cut_ms", "answers_checked"))
