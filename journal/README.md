@@ -16,7 +16,8 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 
 **Failures**
 
-- [A member that comes back with an old disk](old-disks.md)
+- [A member that comes back with an old disk](old-disks.md), and [healing after a loss and a restart](shard-epochs.md)
+- [Telling a dead node from a busy one, and starting under load](failure-detection.md)
 - [Stored names are pinned, and unknown ones are refused](stored-names.md)
 - [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
 - [A cut that the stream has outrun](outrun-cut.md)

@@ -31,4 +31,4 @@ Replication, arrived at the long way round.
 If one member of a group is gone for good, *and* another restarts before the first has been replaced
 (two minutes by default), the two that are left cannot rule out that the missing one knows more. Plain
 Raft would carry on. Ringstream refuses, says so, and waits for the third, or for the operator to set
-`trust-disk`. Control could witness for the shards and narrow this, but nothing can witness for control.
+`trust-disk`. With five nodes or more [that is no longer so](shard-epochs.md): control has a vote to spare, and is the witness for the shards.

@@ -1,0 +1,93 @@
+# Healing after a loss and a restart
+
+- **Decision:** control has five members, of which any four can start again. It records the log entry that each shard has acknowledged, and on that evidence lets two members of a shard go on in a new epoch.
+- **Stands:** yes.
+- **Evidence:** reasoned, checked by planted bugs in the simulation, and run on eight separate machines.
+- **Repeat:** `bin/simulate 1 3000`, the unit test `EpochTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
+
+## The problem
+
+A restarted member [cannot tell its disk from an old copy](old-disks.md), so version 0.1 counted its vote only in a
+unanimous election. If one machine did not come back from a power cut, three shards stopped, and often control too,
+until an operator set `trust-disk`. A routine restart 17 s after a loss stopped two shards.
+
+The faults to survive together are these: any one node is absent, any number restart, and at most one disk of a group
+has gone back in time. The cluster may refuse if the absent node alone has an acknowledged link. It must never answer without one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Five copies of every shard | Two thirds more disk and traffic for every link. |
+| Two more voters that store terms and indexes but no links | Ratis has no such member, and each entry would need a third sync. |
+| Control vouches for a copy that reaches the acknowledged *position* | Unsafe. A deposed leader's log can be as long and hold other links. |
+| Control forces a new group of one from the best copy | Safe, but every recovery copies a whole shard twice, and there is one copy meanwhile. |
+| **Five members for control, and control as the witness for shards** | Chosen. Control's entries are small, and a shard's report grows by two numbers. |
+
+## Why control is safe
+
+A committed entry is on three disks of five. Any four voters include two of those three, and at least one of the two
+remembers. That one refuses a candidate that lacks the entry. The same count rules out two leaders in one term.
+`consensus.Quorum` is this rule for any size: it discounts one voter on probation, or every voter whose log is empty.
+`QuorumTest` checks it against every majority of up to five members.
+
+A cluster is still founded with three members, and `control.CopySteward` adds two. So new and upgraded clusters take the
+same path, and every test with five nodes covers it. If a member stays away and no node can take its place, control
+shrinks, because three of four can start again. A cluster of four nodes keeps three members: four would stop in an even split.
+
+## Why a shard is safe
+
+A link is acknowledged only after control has committed the shard's position. Each report now names a committed entry
+of the leader's own term that covers the position, and control stores both in one round. That entry is the *floor*.
+
+When one member is down and the others cannot elect, `control.ShardRecovery` begins a new *epoch*. Epoch n owns the Raft
+terms from n × 10⁹ on. Each copy closes its log, and opens it again in the new epoch once its node has the plan.
+
+1. **Nothing is acknowledged beyond the floor.** The round that begins the epoch also fixes the floor. From then on control
+   ignores reports from older epochs, and gives their senders no watermarks.
+2. **Every leader of the epoch has the floor.** Members vote only for a candidate whose last entry is at or after it. The floor was
+   committed in its own term, so by Raft's leader completeness such a log contains it. Heartbeats only decide when to try.
+3. **Within the epoch, Raft's assumptions hold.** Members ignore terms of other epochs, so forgotten votes do not matter. Control names the *processes*
+   that were up before the epoch existed. They cannot have forgotten anything of it, so they vote freely, but only the first
+   time that they open the log. Every other start is on probation as before.
+4. **No copy keeps what the others lost.** If a disk really was old, entries that Raft had committed beyond the floor may be gone.
+   Opening the log again takes the machine back to its snapshot, and Raft cuts the rest off. A snapshot beyond the floor
+   is neither read nor extended until the leader confirms that it has that entry. If it cannot, the copy is set aside and fetched again (`consensus.SnapshotCheck`).
+5. **No reader sees them.** The absent member may be alive, with other links at positions that the new epoch has given out again. So every read
+   names an epoch or a version of the plan, and a copy that has not reached it refuses.
+
+Changes of members are entries too, and can be lost beyond the floor. An epoch therefore begins only while at most one copy is moving. At most
+three processes are then vouched for, and two lists of members cannot each find two voters among them.
+
+## Would a mistake be noticed?
+
+The simulation's logs now have their own entries on each disk, and elect by the product's `Quorum` and `Epoch`. A new fault lets a leader commit
+with one follower, rolls that follower back, and keeps the leader away. Each of these bugs was planted by itself.
+
+| Bug | Seeds that failed |
+|---|---|
+| Two restarted members of three may elect | 77 of 400 |
+| No epoch ever begins | 40 of 400 |
+| The floor is empty | 7 of 400 |
+| Control does not fence the old leader | 2 of 600 |
+| Every snapshot is kept | 1 of 600 |
+| A fresh read is answered without a majority | 10 of 400 |
+
+**The fence and the snapshot went unnoticed in the first 400 seeds.** The fence matters only between the start of an epoch and its first report, so
+the fault now often reconnects the old leader at that moment. A wrong snapshot was seldom read afterwards, so the logs now check it when a member follows.
+The simulation stands in for Ratis; `EpochTest` plays the same story with three real members.
+
+MEASURED
+
+## Wrong guesses
+
+- That fencing and a floor were enough. The absent member has *applied* what the others lost, and may have it in a snapshot or serve it to the ring.
+- That control should pick the best log and have the others compare themselves with it. Its knowledge comes from heartbeats, which can be so old that
+  every copy would find itself ahead and discard itself. A copy is now given up only on the word of a leader.
+
+## Limits
+
+- Two old disks among control's five, while a third member is absent, can elect a leader that lacks entries. That is one fault more than is promised.
+- A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
+- After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
+- A copy that returns after two epochs is fetched again if the leader has trimmed its log, though it may have been sound.
