@@ -173,6 +173,10 @@ public final class Experience {
             .mapToLong(Exchange::receivedNanos));
   }
 
+  public long freshAnswers() {
+    return count(questions, reply -> reply.isSuccess() && !isStale(reply));
+  }
+
   /** Whether the usual wait was clearly longer in the last fifth than in the first. */
   public boolean backlogGrew() {
     long fifth = (toNanos - fromNanos) / 5;

@@ -129,7 +129,7 @@ final class Result {
   /** CSV, one row a second, the warm-up included. */
   String timeline() {
     String header =
-        "second,links,send_to_answer_p50_ms,send_to_answer_max_ms,question_max_ms,lag_links,"
+        "second,links,send_to_answer_p50_ms,send_to_answer_max_ms,question_max_ms,lag_links,fresh_answers,"
             + String.join(",", measured.setbacks().keySet());
     return IntStream.range(0, load.warmUpSeconds + load.durationSeconds)
         .mapToObj(this::row)
@@ -146,7 +146,8 @@ final class Result {
             .lastBefore(run.startNanos() + SECONDS.toNanos(index + 1))
             .map(Status::lagLinks)
             .orElse(-1L));
-    cells.addAll(second.setbacks().values());
+    cells.add(second.freshAnswers());
+ cells.addAll(second.setbacks().values());
     return cells.stream().map(Object::toString).collect(joining(","));
   }
 
