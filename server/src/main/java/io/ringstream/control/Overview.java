@@ -82,7 +82,7 @@ record Overview(
     return new Status.Node(
         id,
         security.url(member),
-        roster.isUp(id),
+        roster.isRunning(id),
         caughtUp,
         plan.control().target().contains(id),
         roster.lastVitals(id).map(vitals -> vitals.disk().fill()).orElse(0.0),

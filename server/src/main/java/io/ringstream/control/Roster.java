@@ -197,6 +197,11 @@ final class Roster {
     return vitals(node).isPresent();
   }
 
+  /** Up, or it has answered a new leader and has yet to send its first heartbeat there. */
+  boolean isRunning(int node) {
+    return isUp(node) || (answeredAt.containsKey(node) && !isDown(node));
+  }
+
   /** Empty unless the node is up. */
   Optional<Vitals> vitals(int node) {
     return isDown(node) ? Optional.empty() : lastVitals(node);

@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 /**
  * Measures how long this node's machine makes it wait for the CPU, the disk and the network. Every
  * node runs the same small probes, whatever its load or its roles, so that control can compare the
- * results. Each figure is the median of the last five seconds, which a single pause does not move.
+ * results. Each figure is the median of the last five seconds, which a single pause does not move;
+ * that of the network is their least.
  */
 public final class Probes {
   private static final long TICK_MILLIS = 50;
@@ -48,9 +49,12 @@ public final class Probes {
   private final Loop loop;
   private final Peers peers;
   private final Briefing briefing;
-  private final Median cpu = new Median();
-  private final Median disk = new Median();
-  private final Median network = new Median();
+  private final Window cpu = new Window(SAMPLES / 2);
+  private final Window disk = new Window(SAMPLES / 2);
+
+  /** A ping also waits for this node's own network thread, which is often busy after a start. */
+  private final Window network = new Window(0);
+
   private long sampledAtMillis;
   private long withheldMillis;
   private boolean syncing;
@@ -129,18 +133,23 @@ public final class Probes {
     loop.when(quickest, network::add, _ -> {});
   }
 
-  /** The median of the last few samples, of which those not yet taken count as 0. */
-  private static final class Median {
+  /** One of the last few samples, by rank. Those not yet taken count as 0. */
+  private static final class Window {
+    private final int rank;
     private final long[] samples = new long[SAMPLES];
     private int next;
     volatile int value;
+
+    Window(int rank) {
+      this.rank = rank;
+    }
 
     void add(long millis) {
       samples[next] = millis;
       next = (next + 1) % SAMPLES;
       long[] sorted = samples.clone();
       Arrays.sort(sorted);
-      value = Math.clamp(sorted[SAMPLES / 2], 0, 60_000);
+      value = Math.clamp(sorted[rank], 0, 60_000);
     }
   }
 }

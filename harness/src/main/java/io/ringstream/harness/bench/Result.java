@@ -147,7 +147,7 @@ final class Result {
             .map(Status::lagLinks)
             .orElse(-1L));
     cells.add(second.freshAnswers());
- cells.addAll(second.setbacks().values());
+    cells.addAll(second.setbacks().values());
     return cells.stream().map(Object::toString).collect(joining(","));
   }
 
