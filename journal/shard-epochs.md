@@ -77,7 +77,21 @@ with one follower, rolls that follower back, and keeps the leader away. Each of 
 the fault now often reconnects the old leader at that moment. A wrong snapshot was seldom read afterwards, so the logs now check it when a member follows.
 The simulation stands in for Ratis; `EpochTest` plays the same story with three real members.
 
-MEASURED
+## On separate machines
+
+Each run had eight virtual machines of one core, whose speeds differ up to twofold, 120,000 links a second and 60 analysts. Power failed on all,
+unsynced writes were lost, and one machine stayed off. `replace-after` was 30 s. Times run from the start of the nodes to the first fresh answer.
+
+| Cluster | Client | Seconds, on three sets of machines | Answers checked | Wrong |
+|---|---|---|--:|--:|
+| New | `bin/bench` with TLS, 2,100 connections and orders | 28; 51; 19 | 102,837 | 0 |
+| Upgraded from 0.1 by a power cut, 45 s earlier | The referee's `Desk` | at most 40; 24; 32 | 45,038 | 0 |
+
+Every run healed with no operator, and began to replace the lost copies on time. The first three had three copies of everything within 75 s of the start.
+**Half of the runs missed the target of 30 s.** The epochs began within 2 s of control's last election in each that we looked at. The rest is
+[a cold start under load](failure-detection.md#after-a-power-cut), whose options the sets also varied.
+
+A third series is void as a check. It ran `bin/bench` across the upgrade, whose oracle rejects each answer of 0.1 for lacking a new field. Those clusters healed too, in 25, 38 and 28 s.
 
 ## Wrong guesses
 

@@ -82,12 +82,15 @@ public final class Seat<R, M extends Machine<R>> {
       vacated = false;
       change(
           () -> {
+            // After a power cut, senders that try again would take most of the core.
+            Runnable stepBack = upkeep.goFirst();
             M machine = newMachine.get();
             taken =
                 new Taken<>(
                     logs.open(
                         group, folder.resolve("log"), members, opening, snapshotBytes, machine),
                     machine);
+            stepBack.run();
           });
     }
   }

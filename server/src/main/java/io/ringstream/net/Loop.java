@@ -14,6 +14,14 @@ public interface Loop extends Executor {
   /** Only grows, and has nothing to do with the time of day, or with any other node's. */
   long nowMillis();
 
+  /**
+   * Has the node's other threads give way to this loop until it runs the result. For work that the
+   * whole cluster waits for. Only the loop itself may call it.
+   */
+  default Runnable goFirst() {
+    return () -> {};
+  }
+
   void after(long millis, Runnable task);
 
   /** Runs {@code task} now, and then again each time {@code millis} have passed. */

@@ -40,6 +40,11 @@ public final class ThreadLoop implements Loop {
   }
 
   @Override
+  public Runnable goFirst() {
+    return Deference.goFirst();
+  }
+
+  @Override
   public void execute(Runnable task) {
     after(0, task);
   }
