@@ -7,6 +7,8 @@ import { count, number, rearm, time } from "../text.js";
 
 const ROWS_AT_A_TIME = 200;
 const MORE_NEIGHBOURS = 20_000;
+const DAY_MILLIS = 86_400_000;
+const MOST_DAYS_WITHOUT_YEAR = 180;
 const COLUMNS = {
   entity: { title: "Entity", key: (row) => row.entity },
   links: { title: "Links", key: (row) => row.links },
@@ -85,9 +87,9 @@ export function neighboursTable(work, list) {
 
 /** The column is narrow, so it has the part of a time in which the rows differ. */
 function briefTime(rows) {
-  const times = rows.flatMap((row) => [row.first, row.last]);
-  const share = (length) => times.every((it) => it.startsWith(times[0].slice(0, length)));
-  const [from, to] = share(10) ? [11, 19] : share(4) ? [5, 16] : [0, 10];
+  const days = rows.flatMap((row) => [row.first, row.last].map((it) => it.slice(0, 10))).sort();
+  const span = (Date.parse(days.at(-1)) - Date.parse(days[0])) / DAY_MILLIS;
+  const [from, to] = span === 0 ? [11, 19] : span < MOST_DAYS_WITHOUT_YEAR ? [5, 16] : [0, 10];
   return (rfc3339) => time(rfc3339).slice(from, to);
 }
 

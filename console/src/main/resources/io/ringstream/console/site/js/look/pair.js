@@ -45,7 +45,7 @@ export function pair(a, b, filter, freshness, signal) {
           chain.shortest
             ? ` No shorter chain ${terms.where ? "passes your filter" : "exists"}, though others may be as short.`
             : " The search for a shorter chain ran out of time.",
-          " Its links need not be in order of time.",
+          " Each step shows one of the links between its ends, so the times need not be in order.",
           chain.truncated && " Only its beginning is shown.",
         ),
       ),
