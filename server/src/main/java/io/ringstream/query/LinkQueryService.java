@@ -190,7 +190,7 @@ public final class LinkQueryService implements Cluster.LinkQueries {
             new Options(LinkFilter.NONE, options.limit(), freshness, options.sender()),
             startMillis + SHORTEN_MILLIS - timer.nowMillis(),
             context ->
-                new PathSearch(context, a, b, options.limit())
+                new PathSearch(context.optional(), a, b, options.limit())
                     .find(placed ? Integer.MAX_VALUE : 1)
                     .thenApply(result -> better(chain, context.snapshot(), result)))
         .whenComplete(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.net.Endpoint;
@@ -20,9 +21,11 @@ import io.ringstream.shard.query.ScanMessages.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -48,6 +51,7 @@ final class QueryContext {
   private final @Nullable Formula where;
   private final boolean muted;
   private final Limits limits;
+  private final Map<Integer, Set<Integer>> behindByShard = new HashMap<>();
   private final Map<Integer, Integer> failuresByNode = new HashMap<>();
 
   /**
@@ -56,8 +60,9 @@ final class QueryContext {
    * @param workUntilMillis it starts nothing new after this, and answers with what it has
    * @param refuseAtMillis it is refused if a shard has not replied by then
    * @param bytes for the names and links that it holds
+   * @param optional it fails at once if no replica of some shard has an index that has caught up
    */
-  record Limits(long workUntilMillis, long refuseAtMillis, long bytes) {}
+  record Limits(long workUntilMillis, long refuseAtMillis, long bytes, boolean optional) {}
 
   /** A link that was looked for; null if there is none, or if the search was not finished. */
   record Probe(@Nullable Link link, boolean finished) {}
@@ -80,6 +85,17 @@ final class QueryContext {
   /** Runs {@code step} until it yields false. Each step must wait for something. */
   static CompletableFuture<Boolean> repeat(Supplier<CompletableFuture<Boolean>> step) {
     return step.get().thenCompose(again -> again ? repeat(step) : completedFuture(false));
+  }
+
+  /** The same, for work that only improves an answer that the question already has. */
+  QueryContext optional() {
+    return new QueryContext(
+        endpoint,
+        briefing,
+        snapshot,
+        where,
+        muted,
+        new Limits(limits.workUntilMillis(), limits.refuseAtMillis(), limits.bytes(), true));
   }
 
   Snapshot snapshot() {
@@ -157,7 +173,8 @@ final class QueryContext {
     var budget =
         new Budget(
             Math.clamp(limits.workUntilMillis() - nowMillis, CALL_MILLIS / 6, maxMillis),
-            (int) Math.max(MIN_REPLY_BYTES, limits.bytes() / Math.max(4, shards())));
+            (int) Math.max(MIN_REPLY_BYTES, limits.bytes() / Math.max(4, shards())),
+            limits.optional());
     long timeoutMillis =
         Math.min(budget.millis() + SLACK_MILLIS, limits.refuseAtMillis() - nowMillis);
     int node = bestReplica(shard);
@@ -165,9 +182,17 @@ final class QueryContext {
         .call(node, request.apply(scope, budget), timeoutMillis)
         .exceptionallyCompose(
             failure -> {
+              if (PeerFailure.cause(failure) instanceof Refusal refusal
+                  && refusal.code() == Code.BACKPRESSURE) {
+                boolean isNews =
+                    behindByShard.computeIfAbsent(shard, _ -> new HashSet<>()).add(node);
+                return isNews ? ask(shard, request) : failedFuture(failure);
+              }
               if (!(PeerFailure.cause(failure) instanceof PeerFailure)) {
                 return failedFuture(failure);
               }
+              // Once one replica is known to be behind, a silent one is not waited for either.
+              behindByShard.getOrDefault(shard, new HashSet<>()).add(node);
               long pauseMillis = RETRY_MILLIS * (failuresByNode.merge(node, 1, Integer::sum) - 1);
               return endpoint.loop().pause(pauseMillis).thenCompose(_ -> ask(shard, request));
             });
@@ -239,7 +264,9 @@ final class QueryContext {
     Plan plan = briefing.plan();
     return plan.slowLast(plan.placement(shard).holders()).stream()
         .min(
-            Comparator.<Integer>comparingInt(node -> failuresByNode.getOrDefault(node, 0))
+            Comparator.<Integer, Boolean>comparing(
+                    behindByShard.getOrDefault(shard, Set.of())::contains)
+                .thenComparingInt(node -> failuresByNode.getOrDefault(node, 0))
                 .thenComparing(node -> !briefing.ready().contains(node)))
         .orElseThrow();
   }

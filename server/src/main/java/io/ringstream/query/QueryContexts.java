@@ -230,7 +230,8 @@ public final class QueryContexts {
         new QueryContext.Limits(
             Math.max(startMillis + workMillis, loop.nowMillis() + MIN_WORK_MILLIS),
             startMillis + REFUSE_MILLIS,
-            bytesPerQuestion);
+            bytesPerQuestion,
+            false);
     return new QueryContext(
         endpoint, briefing, snapshot, where.orElse(null), options.filter().muted(), limits);
   }

@@ -145,6 +145,11 @@ final class Rules {
     return rules.stream().filter(Rule::isCut).mapToLong(Rule::end).max().orElse(0);
   }
 
+  /** Whether every stored link survives, and, unless {@code withMuted}, is part of the graph. */
+  boolean keepAll(boolean withMuted) {
+    return unreadableEnd == 0 && cutsEnd() == 0 && (withMuted || mutes.isEmpty());
+  }
+
   /** The position up to which there may be something to drop or to tag. */
   long end() {
     return rules.stream().mapToLong(Rule::end).max().orElse(0);

@@ -64,6 +64,11 @@ public final class SnapshotReader {
     }
   }
 
+  /** Whether every link in the index counts, because all cuts are purged and no mute applies. */
+  public boolean keepsAll(boolean withMuted) {
+    return rules.keepAll(withMuted);
+  }
+
   /** The links in a span of a chunk, which must have some. */
   public Rows rows(StoredChunk stored, Span span, boolean withMuted) {
     Rules.Sifted sifted = rules.sift(stored, span);

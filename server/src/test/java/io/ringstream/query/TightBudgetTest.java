@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,18 @@ class TightBudgetTest {
   }
 
   @Test
+  void anOptionalSearchDoesNotScanAShardWhoseIndexIsFarBehind() {
+    List<Link> burst = Collections.nCopies(4_000, new Link("x", "y", Instant.EPOCH, "", List.of()));
+    IntStream.range(0, 70).forEach(_ -> shards.append(1, burst));
+
+    var optional = new PathSearch(context(ANY, 1).optional(), HUB, "x", 100).find(1);
+    var needed = new PathSearch(context(ANY, 1), HUB, "x", 100).find(1);
+
+    assertThat(await(needed)).isEqualTo(new PathSearch.GaveUp(2));
+    assertThat(optional.exceptionNow()).hasMessage("The index is behind.");
+  }
+
+  @Test
   void aNetworkIsFoundInTheRunsAndInTheLinksBeyondThem() {
     shards.append(0, List.of(new Link("host:10.0.1.255", "x", Instant.EPOCH, "", List.of())));
     List<String> expected =
@@ -168,6 +181,7 @@ class TightBudgetTest {
 
   @Test
   void aSearchThatOutlastsOneRequestGetsAllTheTimeThatIsLeft() {
+    where = new Formula.Constant(true);
     Answer.Search all = await(search("10.0.", 10_000));
 
     assertThat(all.entities()).hasSize(ENTITIES);
@@ -221,7 +235,7 @@ class TightBudgetTest {
 
   private QueryContext context(long millis, long bytes) {
     var snapshot = new Snapshot(1, false, List.of(), 1, shards.ends(), List.of());
-    var limits = new QueryContext.Limits(loop.nowMillis() + millis, Long.MAX_VALUE, bytes);
+    var limits = new QueryContext.Limits(loop.nowMillis() + millis, Long.MAX_VALUE, bytes, false);
     return new QueryContext(new Endpoint(peers, loop), briefing, snapshot, where, false, limits);
   }
 

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@link FindNames}. It takes the index's runs in turn, and scans what they do not cover. A
- * name from a run counts only once a link in the scope has been found for it.
+ * name from a run counts only once a link in the scope has been found for it, unless no cut, mute
+ * or predicate could have left it without one.
  */
 final class FindNamesTask implements ScanTask<FoundNames> {
   private static final int STEP_NAMES = 16;
@@ -86,7 +87,10 @@ final class FindNamesTask implements ScanTask<FoundNames> {
     }
     Run current = run;
     var names = new ArrayList<byte[]>();
-    if (!index.read(current, cursor -> listSome(cursor, names)) || !verify(current, names)) {
+    int atMost =
+        source.includesAllOf(current) ? Math.min(STEP_KEYS, request.limit() + 1) : STEP_NAMES;
+    if (!index.read(current, cursor -> listSome(cursor, atMost, names))
+        || !verify(current, names)) {
       run = null;
     } else if (nextKey == null) {
       position = current.span().to();
@@ -103,7 +107,7 @@ final class FindNamesTask implements ScanTask<FoundNames> {
         ceiling != null || overflowed);
   }
 
-  private void listSome(RunCursor cursor, List<byte[]> names) throws IOException {
+  private void listSome(RunCursor cursor, int atMost, List<byte[]> names) throws IOException {
     int keys = 0;
     byte[] from = requireNonNull(nextKey);
     byte[] previous = null;
@@ -118,7 +122,7 @@ final class FindNamesTask implements ScanTask<FoundNames> {
         if (Arrays.equals(key, previous)) {
           continue;
         }
-        if (names.size() == STEP_NAMES || keys++ == STEP_KEYS) {
+        if (names.size() == atMost || keys++ == STEP_KEYS) {
           nextKey = key;
           return;
         }
@@ -133,6 +137,10 @@ final class FindNamesTask implements ScanTask<FoundNames> {
 
   /** False if the run has gone. */
   private boolean verify(Run current, List<byte[]> names) {
+    if (source.includesAllOf(current)) {
+      names.forEach(name -> offer(name, 0, name.length));
+      return true;
+    }
     names.sort(Arrays::compareUnsigned);
     var spans = new ArrayList<List<Span>>();
     LinkIndex.Reading lookUp =

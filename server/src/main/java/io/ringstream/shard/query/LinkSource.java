@@ -5,6 +5,7 @@ import io.ringstream.predicate.Verdict;
 import io.ringstream.shard.SnapshotReader;
 import io.ringstream.shard.SnapshotReader.Rows;
 import io.ringstream.shard.index.NameTable;
+import io.ringstream.shard.index.Run;
 import io.ringstream.shard.query.ScanMessages.Scope;
 import io.ringstream.store.Span;
 import io.ringstream.store.StoredChunk;
@@ -22,6 +23,11 @@ record LinkSource(SnapshotReader reader, Scope scope, @Nullable LinkPredicate wh
 
   NameTable table(List<String> names) {
     return NameTable.of(reader.seed(), names);
+  }
+
+  /** Whether every name in the run surely has a link in the scope. */
+  boolean includesAllOf(Run run) {
+    return where == null && run.span().to() <= scope.end() && reader.keepsAll(scope.muted());
   }
 
   /** False if the filter rules out every link with a time in that range. */

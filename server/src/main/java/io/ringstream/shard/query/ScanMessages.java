@@ -45,8 +45,13 @@ public final class ScanMessages {
       @Nullable Formula where,
       boolean muted) {}
 
-  /** A replica replies with what it has once it has used this much time or memory. */
-  public record Budget(long millis, int replyBytes) {}
+  /**
+   * A replica replies with what it has once it has used this much time or memory.
+   *
+   * @param optional the question can do without a reply, so a replica whose index is far behind
+   *     refuses with {@code BACKPRESSURE} and does not scan
+   */
+  public record Budget(long millis, int replyBytes, boolean optional) {}
 
   /** A request that reads links. Its reply may be long, so it must not hold up a heartbeat. */
   public interface Scan<R> extends Request<R> {

@@ -1,5 +1,7 @@
 package io.ringstream.shard.query;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.net.Endpoint;
 import io.ringstream.net.Loop;
 import io.ringstream.net.PeerFailure;
@@ -20,6 +22,9 @@ import java.util.function.BiFunction;
 public final class ScanService {
   /** What any request needs for buffers, chunks and sets of buckets. */
   private static final int REQUEST_BYTES = 256 * 1024;
+
+  /** Several times what waits to be indexed when all is well, and about 20 ms to scan. */
+  private static final long FAR_BEHIND_LINKS = 250_000;
 
   private final Endpoint endpoint;
   private final Loop loop;
@@ -63,12 +68,21 @@ public final class ScanService {
               return loop.submitReadOnly(
                       () -> {
                         LinkSource source = LinkSource.open(readers, request.scope());
+                        refuseIfOptionalAndBehind(source, request);
                         var reply = new CompletableFuture<R>();
                         run(source, newTask.apply(source, request), untilMillis, reply);
                         return reply;
                       })
                   .whenComplete((_, _) -> memory.release(bytes));
             });
+  }
+
+  /** An index is behind because its node is busy, which is the worst time to scan for nothing. */
+  private static void refuseIfOptionalAndBehind(LinkSource source, Scan<?> request) {
+    if (request.budget().optional()
+        && source.reader().index().unindexed(request.scope().end()) > FAR_BEHIND_LINKS) {
+      throw new Refusal(Code.BACKPRESSURE, "The index is behind.");
+    }
   }
 
   /** It takes at least one step, so that a caller who asks again always makes progress. */
