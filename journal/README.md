@@ -11,7 +11,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Which engine replicates the logs](engine.md)
 - [How entities and groups are named](names.md)
 - [Retiring stages into a directory on disk](directory.md)
-- [Segments](segments.md)
+- [Segments](segments.md), and [an index of the stored links](index.md)
 - [Predicates](predicates.md)
 
 **Failures**
