@@ -22,12 +22,13 @@ public final class Quorum {
   /**
    * Whether those votes elect a leader. Every majority that ever committed an entry or elected a
    * leader must share a member with the voters that remember. That takes all of three restarted
-   * members, three of four, and four of five.
+   * members, three of four, and four of five. A voter with an empty log is known to have forgotten,
+   * so it is discounted besides the one whose disk may be an old copy.
    */
   public static boolean elects(Collection<Integer> members, Map<Integer, Memory> votes) {
     List<Memory> cast = members.stream().map(votes::get).filter(Objects::nonNull).toList();
     long empty = cast.stream().filter(Memory.EMPTY::equals).count();
-    long forgetful = Math.max(empty, cast.contains(Memory.UNPROVEN) ? 1 : 0);
+    long forgetful = empty + (cast.contains(Memory.UNPROVEN) ? 1 : 0);
     int majority = members.size() / 2 + 1;
     return cast.size() == members.size()
         || (cast.size() >= majority && cast.size() - forgetful + majority > members.size());

@@ -50,6 +50,18 @@ class QuorumTest {
     assertThat(Quorum.elects(first(size), votes)).isFalse();
   }
 
+  /** The lost machine has come back with a new disk, and one of the others may be an old copy. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void anEmptyDiskIsNotTheVoteToSpareForAnOldOne(int size) {
+    Map<Integer, Memory> votes = votes(first(size - 1), Memory.UNPROVEN);
+    votes.put(0, Memory.EMPTY);
+    assertThat(Quorum.elects(first(size), votes)).isFalse();
+
+    votes.put(size - 1, Memory.UNPROVEN);
+    assertThat(Quorum.elects(first(size), votes)).isTrue();
+  }
+
   private static Set<Integer> first(int members) {
     return IntStream.range(0, members).boxed().collect(Collectors.toSet());
   }
