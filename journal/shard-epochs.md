@@ -28,7 +28,7 @@ has gone back in time. The cluster may refuse if the absent node alone has an ac
 
 A committed entry is on three disks of five. Any four voters include two of those three, and at least one of the two
 remembers. That one refuses a candidate that lacks the entry. The same count rules out two leaders in one term.
-`consensus.Quorum` is this rule for any size: it discounts one voter on probation, or every voter whose log is empty.
+`consensus.Quorum` is this rule for any size: it discounts one voter on probation, and also every voter whose log is empty.
 `QuorumTest` checks it against every majority of up to five members.
 
 A cluster is still founded with three members, and `control.CopySteward` adds two. So new and upgraded clusters take the
@@ -98,10 +98,17 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - That fencing and a floor were enough. The absent member has *applied* what the others lost, and may have it in a snapshot or serve it to the ring.
 - That control should pick the best log and have the others compare themselves with it. Its knowledge comes from heartbeats, which can be so old that
   every copy would find itself ahead and discard itself. A copy is now given up only on the word of a leader.
+- That a voter with an empty log could be the one that has forgotten. A lost machine that came back with a new disk then
+  completed a quorum which its absence would have denied, and one old disk beside it lost an entry of control. A review found this.
+- That a member without a leader says so. Ratis never times out a new member that is still catching up, so a restart during
+  the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `EpochTest` has the case.
 
 ## Limits
 
 - Two old disks among control's five, while a third member is absent, can elect a leader that lacks entries. That is one fault more than is promised.
+- After a power cut, control waits for all five members if one of them has an empty disk.
+- A group of three whose members all restart, one with an empty disk and one with an old one, elects the third. If that one lacks
+  acknowledged links, the shard refuses, unless the third was a deposed leader with at least as many uncommitted links of its own.
 - A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed its log, though it may have been sound.

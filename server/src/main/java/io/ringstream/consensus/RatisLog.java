@@ -162,7 +162,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   @Override
   public Optional<Candidacy> candidacy() {
-    if (leader() != PeerFailure.NOBODY) {
+    // Ratis runs no election timer for a new member until it has caught up, so that member would
+    // name a lost leader for ever.
+    if (leader() != PeerFailure.NOBODY
+        && division().getInfo().getLifeCycleState() != LifeCycle.State.STARTING) {
       return Optional.empty();
     }
     try {

@@ -28,7 +28,7 @@ public interface ReplicatedLog<R> {
    */
   Optional<EntryId> lastCommitted();
 
-  /** Empty while it knows a leader. */
+  /** Empty while it knows a leader, unless it is a new member that has yet to catch up. */
   Optional<Candidacy> candidacy();
 
   /** Whether all that the machine holds is known to belong to the log of that epoch. */

@@ -45,6 +45,7 @@ class EpochTest {
   private final Map<Integer, Text> machines = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicatedLog<String>> logs = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> unheard = ConcurrentHashMap.newKeySet();
   private final AtomicInteger votesAsked = new AtomicInteger();
   private Path folder;
   private int absent;
@@ -114,6 +115,28 @@ class EpochTest {
     cutOff.clear();
     append("third");
     awaitText(MEMBERS, "first second third");
+  }
+
+  /** Control begins an epoch only when all that hold a copy say that they have no leader. */
+  @Test
+  void aNewMemberThatWasStillCatchingUpDoesNotWaitForItsLeaderForEver() throws Exception {
+    int joiner = 3;
+    var epoch = new Epoch(1, onAllThree, true);
+    survivors.forEach(node -> open(node, epoch));
+    append("third");
+    unheard.add(joiner);
+    open(joiner, epoch);
+    ReplicatedLog<String> leader = logs.get(leader());
+    await(
+        () -> {
+          leader.steer(List.of(survivors.getFirst(), survivors.getLast(), joiner), false);
+          return logs.get(joiner).leader() != PeerFailure.NOBODY;
+        });
+
+    cutOff.addAll(survivors);
+
+    await(() -> survivors.stream().allMatch(node -> logs.get(node).candidacy().isPresent()));
+    assertThat(logs.get(joiner).candidacy()).isPresent();
   }
 
   private void open(int node, Epoch epoch) {
@@ -189,7 +212,10 @@ class EpochTest {
         return failedFuture(PeerFailure.declined("out of reach"));
       }
       votesAsked.addAndGet(request instanceof AskVote ? 1 : 0);
-      return (CompletableFuture<R>) handler.apply(request);
+      var reply = (CompletableFuture<R>) handler.apply(request);
+      return unheard.contains(node)
+          ? reply.thenCompose(_ -> failedFuture(PeerFailure.unknown("the reply is lost")))
+          : reply;
     }
 
     @Override
