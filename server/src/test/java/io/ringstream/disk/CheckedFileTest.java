@@ -54,12 +54,12 @@ class CheckedFileTest {
 
   @Test
   void aNewerVersionIsNotDamage() throws IOException {
-    ByteBuffer newer = ByteBuffer.allocate(12).putInt(MAGIC).putInt(99);
+    ByteBuffer newer = ByteBuffer.allocate(12).putInt(MAGIC).putInt(3);
     Files.write(file, newer.putInt(FileBytes.checksum(newer, 0, 8)).array());
 
     assertThatThrownBy(() -> CheckedFile.read(file, MAGIC))
         .isInstanceOf(NewerFormat.class)
-        .hasMessageContaining("format 99");
+        .hasMessageContaining("format 3");
   }
 
   @Test

@@ -214,7 +214,13 @@ final class Operators {
             },
             order);
       }
-      case CANCELLED -> world.happened(Event.ORDER_CANCELLED, order);
+      case CANCELLED -> {
+        // Whether a hold cancelled a cut is known only at the end, from the audit log.
+        if (order.kind() != Order.Kind.CUT) {
+          assertThat(withdrawn).contains(order.id());
+        }
+        world.happened(Event.ORDER_CANCELLED, order);
+      }
       case FAILED -> world.happened(Event.ORDER_FAILED, order);
       case QUEUED, RUNNING -> {}
     }
