@@ -3,6 +3,7 @@ package io.ringstream.harness.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.history.Instruction;
@@ -28,12 +29,22 @@ class PartitionIT {
     }
   }
 
-  /**
-   * The builder may be on another node than the head, and then the head could not answer anyway.
-   * {@code HeadTest} covers a head that still reaches all its stages.
-   */
+  /** No stage retires here, so the head and the builder need no other node to answer. */
   @Test
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
+    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(7))) {
+      // The cut needs a majority of every shard. Each generation has its ring on other nodes.
+      for (int cuts = 0; shareAShard(drill, ring(drill)); cuts++) {
+        assertThat(cuts).as("cuts to move the ring").isLessThan(5);
+        drill.cut();
+      }
+      cutWithout(drill, ring(drill));
+      drill.finish();
+    }
+  }
+
+  @Test
+  void oneNodeOfThreeNeverAnswersFromBeforeACut() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
       cutWithout(drill, drill.find(Role.HEAD));
       cutWithout(drill, drill.find(Role.CONTROL_LEADER));
@@ -62,9 +73,25 @@ class PartitionIT {
     }
   }
 
+  /** The head, and then the builder. */
+  private static List<Integer> ring(Drill drill) {
+    return List.of(drill.find(Role.HEAD), drill.find(Role.BUILDER));
+  }
+
+  private static boolean shareAShard(Drill drill, List<Integer> nodes) {
+    return drill.awaitStatus("a whole cluster", Status::whole).shards().stream()
+        .anyMatch(shard -> shard.members().containsAll(nodes));
+  }
+
   private static void cutWithout(Drill drill, int outcast) {
-    drill.network.split(List.of(outcast));
-    drill.awaitServiceWithout(outcast);
+    cutWithout(drill, List.of(outcast));
+  }
+
+  /** The first of them is asked. */
+  private static void cutWithout(Drill drill, List<Integer> outcasts) {
+    int outcast = outcasts.getFirst();
+    drill.network.split(outcasts);
+    drill.awaitServiceWithout(outcasts);
     drill.cut();
     drill.recorder.interrogate(outcast);
     Reply stale = drill.recorder.askAt(outcast, Question.summary(new Freshness(true, 0)));
