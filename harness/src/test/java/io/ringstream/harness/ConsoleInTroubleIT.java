@@ -88,21 +88,25 @@ class ConsoleInTroubleIT {
     Io.run(() -> Files.delete(ballast));
   }
 
-  /** A ring does not stay behind for long enough, so the page is given that refusal directly. */
+  /** A ring does not stay behind for long enough, so the page is given such replies directly. */
   private void offersAStaleAnswerWhenTheRingIsBehind() {
     browser.run(
         """
         window.realFetch = window.fetch;
         const refusal = { code: "ring_behind", status: 503, title: "Behind" };
-        window.fetch = (url, options) =>
-          url.includes("allow_stale=false")
-            ? Promise.resolve(Response.json(refusal, { status: 503 }))
-            : window.realFetch(url, options);
+        window.fetch = async (url, options) => {
+          if (url.includes("allow_stale=false")) return Response.json(refusal, { status: 503 });
+          const reply = await window.realFetch(url, options);
+          return reply.ok && url.includes("allow_stale=true")
+            ? Response.json({ ...(await reply.json()), stale: true })
+            : reply;
+        };
         location.hash = "#/look?a=" + "ab".repeat(200) + "0";
         """);
     browser.await(".refusal", "The ring is behind");
+    browser.await("#pulse", "stale");
     browser.click(".refusal button:nth-child(2)");
-    browser.await("[aria-label^='Group of'] .stamp", "fresh");
+    browser.await("[aria-label^='Group of'] .stamp", "stale");
     browser.run("window.fetch = window.realFetch");
   }
 
