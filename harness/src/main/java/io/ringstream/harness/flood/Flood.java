@@ -86,6 +86,12 @@ public final class Flood implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    // A refusal for good ends only its own thread, and the run must not pass without that thread.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) -> {
+          System.err.println("The run failed: " + failure);
+          Runtime.getRuntime().halt(1);
+        });
     return new Run().run();
   }
 
