@@ -41,8 +41,10 @@ final class StagePlacer {
             .thenComparing(node -> old == null || node != old.host())
             .thenComparing(node -> !holders.contains(node))
             .thenComparingLong(node -> hosted(plan, node, old) + (isHead(plan, node) ? 1 : 0))
-            .thenComparing(node -> plan.control().target().getFirst().equals(node))
-            .thenComparingInt(node -> turn(plan, node, stage));
+            .thenComparing(node -> plan.control().target().contains(node))
+            // The same few nodes take turns. On any other, the builder's code would not be compiled
+            // yet, and a stage is full before the compiler has finished.
+            .thenComparingInt(node -> node);
     return plan.workers().stream()
         .filter(node -> roster.isUp(node) && hosted(plan, node, old) < MemoryBudget.STAGES_PER_NODE)
         .min(preference)
@@ -78,7 +80,7 @@ final class StagePlacer {
     return Comparator.<Integer, Boolean>comparing(roster::isSuspect).thenComparing(plan::isSlow);
   }
 
-  /** Successive stages go to successive nodes, so that all share the work of exporting them. */
+  /** Successive journals go to successive nodes, so that all share the work of keeping them. */
   private static int turn(Plan plan, int node, int stage) {
     return Math.floorMod(plan.workers().indexOf(node) - stage, plan.workers().size());
   }

@@ -49,5 +49,8 @@ public final class DirectoryMessages {
    *
    * @param length the pages of the whole file
    */
-  public record Pages(ForestFileId file, long length, byte[] bytes) {}
+  public record Pages(ForestFileId file, long length, byte[] bytes) {
+    /** As the length: this replica is about to fetch that file itself. */
+    static final long NOT_YET = 0;
+  }
 }

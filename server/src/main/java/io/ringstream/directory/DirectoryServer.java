@@ -123,15 +123,28 @@ public final class DirectoryServer {
       return readExport(folder.resolve(wanted.exportName()), request);
     }
     GenerationStore store = store(wanted.generation());
-    ForestFileId id =
-        store
-            .get(wanted.partition(), files -> files.containing(wanted))
-            .orElseThrow(() -> PeerFailure.declined("this replica lacks " + wanted.path()));
+    ForestFileId id = store.get(wanted.partition(), files -> files.containing(wanted)).orElse(null);
+    if (id == null && isAboutToFetch(store, wanted)) {
+      return new Pages(wanted, Pages.NOT_YET, new byte[0]);
+    }
+    if (id == null) {
+      throw PeerFailure.declined("this replica lacks " + wanted.path());
+    }
     try {
       return read(store.get(id.partition(), files -> files.path(id)), id, request);
     } catch (DamagedPage damage) {
       throw store.discard(damage);
     }
+  }
+
+  private boolean isAboutToFetch(GenerationStore store, ForestFileId file) {
+    int stages = store.get(file.partition(), PartitionStore::completeStages);
+    return mayGrow(file.generation())
+        && briefing
+            .plan()
+            .generation(file.generation())
+            .filter(generation -> stages >= generation.directory().retired())
+            .isPresent();
   }
 
   /** The host sees that a damaged file is gone, and exports the stage again. */
@@ -217,7 +230,12 @@ public final class DirectoryServer {
                     folders.generation(id),
                     filterBytes));
     return new PartitionReplica(
-        endpoint, store, generation, partition, scrubEvery, () -> mayGrow(generation.id()));
+        new DirectoryClient(endpoint, briefing, true),
+        store,
+        generation,
+        partition,
+        scrubEvery,
+        () -> mayGrow(generation.id()));
   }
 
   /** The last of a disk's room is kept for the generation that a cut builds. */

@@ -11,7 +11,6 @@ import io.ringstream.forest.RunMerge;
 import io.ringstream.net.Endpoint;
 import io.ringstream.plan.Generation;
 import io.ringstream.plan.LayoutId;
-import io.ringstream.plan.Plan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -30,15 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class PartitionReplica {
   private static final long TICK_MILLIS = 100;
   private static final long FETCH_TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_FETCH_PAGES = 1024;
-  private static final int MIN_FETCH_PAGES = 32;
+  private static final long NOT_YET_MILLIS = 40;
+  private static final int MAX_FETCH_PAGES = 256;
+  private static final int MIN_FETCH_PAGES = 16;
 
-  /** All replicas fetch a new stage at once. Their replies together take this much of its heap. */
-  private static final int EXPORT_REPLY_PAGES = 16 * 1024;
+  /**
+   * All partitions fetch a new stage at once. This much is in flight from its host, because more
+   * would only queue up on its network link, in front of the ring's parcels.
+   */
+  private static final int EXPORT_REPLY_PAGES = 1024;
 
   private static final int SCRUB_PAGES = 512;
 
   private final Endpoint endpoint;
+  private final DirectoryClient directory;
   private final GenerationStore store;
   private final int partition;
   private final long scrubEveryMillis;
@@ -52,14 +56,18 @@ final class PartitionReplica {
   private long nextScrubMillis;
   private boolean closed;
 
+  /** A replica, or the host that exported the stage in that layout. */
+  private record Source(int node, @Nullable LayoutId export) {}
+
   PartitionReplica(
-      Endpoint endpoint,
+      DirectoryClient directory,
       GenerationStore store,
       Generation generation,
       int partition,
       Duration scrubEvery,
       BooleanSupplier mayGrow) {
-    this.endpoint = endpoint;
+    this.endpoint = directory.endpoint();
+    this.directory = directory;
     this.store = store;
     this.generation = generation;
     this.partition = partition;
@@ -108,11 +116,11 @@ final class PartitionReplica {
   }
 
   private void startFetch() {
-    if (fetch != null || !mayGrow.getAsBoolean()) {
+    if (closed || fetch != null || !mayGrow.getAsBoolean()) {
       return;
     }
     ForestFileId wanted = store.get(partition, PartitionStore::firstMissing);
-    List<Integer> sources =
+    List<Source> sources =
         wanted.from() < generation.directory().sealed() ? sources(wanted.from()) : List.of();
     if (!sources.isEmpty()) {
       fetch = new Fetch(sources.get(failedFetches % sources.size()), wanted);
@@ -120,13 +128,22 @@ final class PartitionReplica {
     }
   }
 
-  /** Only the host has a stage that is not yet retired. Later, only the replicas may have it. */
-  private List<Integer> sources(int stage) {
-    return stage >= generation.directory().retired()
-        ? List.of(generation.ring().post(stage).host())
-        : generation.directory().replicas(partition).stream()
-            .filter(node -> node != endpoint.self())
-            .toList();
+  /**
+   * The host of a stage that is not yet retired is still part of the ring, so it sends each file
+   * only once, to the first replica. The others fetch from that one, unless it fails them.
+   */
+  private List<Source> sources(int stage) {
+    List<Integer> replicas = directory.replicas(generation, partition);
+    if (stage < generation.directory().retired()) {
+      return replicas.stream()
+          .filter(node -> node != endpoint.self())
+          .map(node -> new Source(node, null))
+          .toList();
+    }
+    var host = new Source(generation.ring().post(stage).host(), generation.layoutId());
+    return replicas.getFirst() == endpoint.self()
+        ? List.of(host)
+        : List.of(new Source(replicas.getFirst(), null), host);
   }
 
   private void startMerge() {
@@ -198,31 +215,28 @@ final class PartitionReplica {
 
   /** Copies one file from one node. Files of one id may differ in bytes, so it never mixes two. */
   private final class Fetch {
-    private final int source;
-    private final @Nullable LayoutId export;
+    private final Source source;
     private ForestFileId file;
     private @Nullable PagedFileWriter writer;
     private long pages;
     private long length;
 
-    Fetch(int source, ForestFileId wanted) {
+    Fetch(Source source, ForestFileId wanted) {
       this.source = source;
       this.file = wanted;
-      this.export =
-          wanted.from() >= generation.directory().retired() ? generation.layoutId() : null;
     }
 
     void request() {
-      int replicas = Plan.COPIES * generation.directory().partitions().size();
+      int partitions = generation.directory().partitions().size();
       int maxPages =
-          file.kind() == ForestFileId.Kind.RUN && export != null
-              ? Math.clamp(EXPORT_REPLY_PAGES / replicas, MIN_FETCH_PAGES, MAX_FETCH_PAGES)
+          file.kind() == ForestFileId.Kind.RUN && source.export() != null
+              ? Math.clamp(EXPORT_REPLY_PAGES / partitions, MIN_FETCH_PAGES, MAX_FETCH_PAGES)
               : MAX_FETCH_PAGES;
-      var request = new ReadPages(file, export, pages, maxPages);
+      var request = new ReadPages(file, source.export(), pages, maxPages);
       endpoint
           .loop()
           .when(
-              endpoint.peers().call(source, request, FETCH_TIMEOUT_MILLIS),
+              endpoint.peers().call(source.node(), request, FETCH_TIMEOUT_MILLIS),
               this::received,
               _ -> failed());
     }
@@ -236,6 +250,11 @@ final class PartitionReplica {
 
     private void received(Pages reply) {
       if (closed) {
+        return;
+      }
+      if (reply.length() == Pages.NOT_YET && file.from() >= generation.directory().retired()) {
+        close();
+        endpoint.loop().after(NOT_YET_MILLIS, PartitionReplica.this::startFetch);
         return;
       }
       if (!followsOn(reply)) {
@@ -253,6 +272,7 @@ final class PartitionReplica {
       }
       writer.commit();
       store.add(file);
+      failedFetches = file.from() >= generation.directory().retired() ? 0 : failedFetches;
       close();
       startFetch();
     }

@@ -10,6 +10,7 @@ import io.ringstream.net.Loop;
 import io.ringstream.plan.Generation;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +19,26 @@ import org.jspecify.annotations.Nullable;
  * final, so the files are mostly ready when control lets the replicas fetch them.
  */
 final class StageExporter {
+  /** A step takes as long as a few parcels, so waiting parcels get this many turns for its one. */
+  private static final int PARCELS_PER_STEP = 8;
+
   private final Loop loop;
   private final long generation;
   private final Partitioning partitioning;
   private final Stage stage;
   private final Path folder;
+  private final BooleanSupplier hasParcels;
   private final Consumer<String> onDamage;
   private @Nullable StageExport running;
 
   StageExporter(
-      Site site, Generation generation, int index, Stage stage, Consumer<String> onDamage) {
+      Site site,
+      Generation generation,
+      int index,
+      Stage stage,
+      BooleanSupplier hasParcels,
+      Consumer<String> onDamage) {
+    this.hasParcels = hasParcels;
     this.loop = site.loop();
     this.generation = generation.id();
     this.partitioning = generation.directory().partitioning();
@@ -41,7 +52,7 @@ final class StageExporter {
     if (running == null && !isComplete()) {
       Durably.createDirectories(folder);
       running = stage.export(generation, partitioning, folder);
-      step(running);
+      step(running, 0);
     }
   }
 
@@ -58,15 +69,19 @@ final class StageExporter {
         && ForestFolders.list(folder).size() > partitioning.partitions();
   }
 
-  private void step(StageExport export) {
+  private void step(StageExport export, int turnsGiven) {
     if (running != export) {
+      return;
+    }
+    if (turnsGiven < PARCELS_PER_STEP && hasParcels.getAsBoolean()) {
+      loop.execute(() -> step(export, turnsGiven + 1));
       return;
     }
     try {
       if (export.step()) {
         close();
       } else {
-        loop.execute(() -> step(export));
+        loop.execute(() -> step(export, 0));
       }
     } catch (DamagedJournal damage) {
       close();

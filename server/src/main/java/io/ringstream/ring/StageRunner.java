@@ -62,7 +62,8 @@ final class StageRunner {
     this.head = generation.head();
     this.index = index;
     this.stage = stage;
-    this.exporter = new StageExporter(site, generation, index, stage, this::damaged);
+    this.exporter =
+        new StageExporter(site, generation, index, stage, () -> workIsQueued, this::damaged);
     this.sender = new ParcelSender(site, layout);
   }
 
