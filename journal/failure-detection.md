@@ -52,7 +52,7 @@ of the core, and the senders tried again thousands of times a second. These opti
 | An archive of the 9,000 classes that a node loads | It listened about 2 s sooner, and answered no sooner. |
 | **Precedence for opening a log and loading a stage** | 23 and 27 s from the cut, against 27 and 31. Rough: five nodes on one crowded machine, side by side with the cores swapped. |
 
-The figures above were taken before that last change. Logs have it; stages do not yet.
+The figures above were taken before that last change. Both logs and stages have it.
 
 ## Wrong guesses
 

@@ -30,14 +30,17 @@ final class PartitionReplica {
   private static final long TICK_MILLIS = 100;
   private static final long FETCH_TIMEOUT_MILLIS = 5_000;
   private static final long NOT_YET_MILLIS = 40;
-  private static final int MAX_FETCH_PAGES = 256;
-  private static final int MIN_FETCH_PAGES = 16;
+  private static final int MAX_FETCH_PAGES = 768;
+  private static final int MIN_FETCH_PAGES = 24;
 
   /**
    * All partitions fetch a new stage at once. This much is in flight from its host, because more
    * would only queue up on its network link, in front of the ring's parcels.
    */
-  private static final int EXPORT_REPLY_PAGES = 1024;
+  private static final int EXPORT_REPLY_PAGES = 2048;
+
+  /** Merges give way to fetches, because a stage stays in the ring until those are done. */
+  private static final long MERGE_PAUSE_MILLIS = 4;
 
   private static final int SCRUB_PAGES = 512;
 
@@ -171,7 +174,7 @@ final class PartitionReplica {
     }
     try {
       if (!running.step()) {
-        endpoint.loop().execute(() -> continueMerge(running, output));
+        endpoint.loop().after(MERGE_PAUSE_MILLIS, () -> continueMerge(running, output));
         return;
       }
       store.add(output);

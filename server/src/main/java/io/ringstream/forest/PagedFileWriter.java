@@ -22,7 +22,7 @@ public final class PagedFileWriter implements AutoCloseable {
   private static final int BUFFER_PAGES = 64;
 
   /** A large file is synced as it grows, so that no single sync holds the thread for long. */
-  private static final long SYNC_EVERY_BYTES = 16 << 20;
+  private static final long SYNC_EVERY_BYTES = 4 << 20;
 
   private final Path path;
   private final Path temporary;

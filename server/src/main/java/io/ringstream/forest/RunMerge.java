@@ -10,7 +10,7 @@ import java.util.List;
  */
 public final class RunMerge implements AutoCloseable {
   private static final int BUFFER_RECORDS = 1024;
-  private static final int STEP_RECORDS = 32_768;
+  private static final int STEP_RECORDS = 4_096;
 
   private final List<Input> inputs = new ArrayList<>();
   private final PagedFileWriter file;
@@ -27,7 +27,7 @@ public final class RunMerge implements AutoCloseable {
             runs.stream().mapToLong(run -> run.field(0)).sum());
   }
 
-  /** Does a few milliseconds of work, and returns true once the output is committed. */
+  /** Does less than a millisecond of work, and returns true once the output is committed. */
   public boolean step() {
     inputs.forEach(Input::load);
     for (int records = 0; records < STEP_RECORDS; records++) {

@@ -110,7 +110,11 @@ final class StageRecovery {
   }
 
   private void replay(Journal.Frames frames, boolean local) {
-    if (!stage.replay(frames)) {
+    // No question is answered until the stage is loaded.
+    Runnable stepBack = site.loop().goFirst();
+    boolean fitted = stage.replay(frames);
+    stepBack.run();
+    if (!fitted) {
       throw new IllegalStateException("a journal has more blocks than its checkpoint");
     }
     reached = frames.end();
