@@ -34,6 +34,7 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [Keeping up with a scan](scans.md)
 - [The sieve](sieve.md) and [the atlas](atlas.md)
 - [Admitting requests at the gateway](admission.md), and [refusing them slowly](refusals.md)
+- [Overload: one deadline, one queue, and refusals that come late](overload.md)
 - [Forty thousand small senders](swarm.md)
 
 **Sensors, analysts and operators**

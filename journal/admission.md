@@ -11,7 +11,7 @@ not starve the others. Nobody knows in advance how many senders there are.
 Equal fixed shares would shut out the largest batch. Reserving the declared length would let a
 client hold the room by promising a body and never sending it. Neither was built. Instead bytes are
 counted as they arrive, and a sender may hold a multiple of what it leaves free (`FairShare`). The
-same rule shares one second of the parser's time (`ParseQueue`).
+same rule shared one second of the parser's time, until [a simpler design](overload.md) made memory the only bound.
 
 | Multiple | A lone sender gets | Two floods of 1 MiB requests settle at |
 |---|---|---|

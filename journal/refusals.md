@@ -71,4 +71,3 @@ Precedence takes a privilege, which the service's unit grants with `LimitNICE`. 
 - While control is silent, whoever has a known token can fill a node's connections with held refusals, as with batches that wait for a shard.
 - A starting node also answers 429 quickly, while its parser is cold. That makes a second, smaller storm.
 - The client ignores `Retry-After`. Politer ones would have suffered less, and gain less.
-- A machine that is slow but alive keeps the shards that it leads.
