@@ -174,3 +174,47 @@ tests:
         exp_alerts:
           - exp_labels: {job: ringstream, severity: warning}
             exp_annotations: {summary: "Links that a cut dropped are still on some disk after six hours."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_ring_lag_seconds{job="ringstream",instance="a"}', values: '1x5 60x20'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RingstreamAnswersLate}
+      - eval_time: 12m
+        alertname: RingstreamAnswersLate
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "Links wait for over 30 seconds before answers include them."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_acknowledgement_seconds_bucket{job="ringstream",instance="a",le="1.0"}', values: '0+995x20 20880+980x30'}
+      - {series: 'ringstream_acknowledgement_seconds_bucket{job="ringstream",instance="a",le="5.0"}', values: '0+1000x51'}
+      - {series: 'ringstream_acknowledgement_seconds_bucket{job="ringstream",instance="a",le="+Inf"}', values: '0+1000x51'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: RingstreamAcknowledgementsSlow}
+      - eval_time: 36m
+        alertname: RingstreamAcknowledgementsSlow
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "More than 1% of acknowledgements take over a second."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_question_seconds_bucket{job="ringstream",instance="a",route="GET /v1/connected",le="1.0"}', values: '0+995x20 20880+980x30'}
+      - {series: 'ringstream_question_seconds_bucket{job="ringstream",instance="a",route="GET /v1/connected",le="5.0"}', values: '0+1000x51'}
+      - {series: 'ringstream_question_seconds_bucket{job="ringstream",instance="a",route="GET /v1/connected",le="+Inf"}', values: '0+1000x51'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: RingstreamQuestionsSlow}
+      - eval_time: 36m
+        alertname: RingstreamQuestionsSlow
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "More than 1% of connected questions take over a second."}
+  - interval: 1m
+    input_series:
+      - {series: 'jvm_gc_collection_seconds_sum{job="ringstream",instance="a",gc="Copy"}', values: '0+6x20 150+30x30'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: RingstreamGarbageCollectionBusy}
+      - eval_time: 36m
+        alertname: RingstreamGarbageCollectionBusy
+        exp_alerts:
+          - exp_labels: {job: ringstream, instance: a, severity: warning}
+            exp_annotations: {summary: "A node spends over a quarter of its time collecting garbage."}

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md says what to do for each.
+# Prometheus alert rules. docs/watching.md says what to do for each.
 # Scrape every node of one cluster in one job, whose name starts with "ringstream".
 groups:
   - name: ringstream
@@ -67,6 +67,26 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The ring is far behind the saved links."}
+      - alert: RingstreamAnswersLate
+        expr: max by (job) (ringstream_ring_lag_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Links wait for over 30 seconds before answers include them."}
+      - alert: RingstreamAcknowledgementsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(ringstream_acknowledgement_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "More than 1% of acknowledgements take over a second."}
+      - alert: RingstreamQuestionsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(ringstream_question_seconds_bucket{route="GET /v1/connected"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "More than 1% of connected questions take over a second."}
+      - alert: RingstreamGarbageCollectionBusy
+        expr: sum by (job, instance) (rate(jvm_gc_collection_seconds_sum{job=~"ringstream.*"}[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A node spends over a quarter of its time collecting garbage."}
       - alert: RingstreamRecordsUnreadable
         expr: sum by (job) (rate(ringstream_records_skipped_total{reason="unreadable"}[5m])) > 1
         for: 15m

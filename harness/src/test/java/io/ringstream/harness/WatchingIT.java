@@ -44,11 +44,17 @@ class WatchingIT {
     assertThat(page)
         .contains(Stream.of(Metric.values()).map(it -> "\n" + it.fullName()).toList())
         .contains(
-            "\nringstream_links_acknowledged_total 101\n",
-            "\nringstream_cluster_links_saved_total 101\n",
-            "\nringstream_records_skipped_total{reason=\"unreadable\"} 1\n",
-            "\nringstream_refusals_total{code=\"invalid_link\"} 1\n",
-            "\nringstream_cuts{state=\"done\"} 1\n",
+            "\nringstream_links_acknowledged_total 101.0\n",
+            "\nringstream_cluster_links_saved_total 101.0\n",
+            "\nringstream_records_skipped_total{reason=\"unreadable\"} 1.0\n",
+            "\nringstream_refusals_total{code=\"invalid_link\"} 1.0\n",
+            "\nringstream_cuts{state=\"done\"} 1.0\n",
+            "\nringstream_acknowledgement_seconds_count 2\n",
+            "\nringstream_question_seconds_count{route=\"GET /v1/summary\"} 1\n",
+            "\nringstream_ring_lag_seconds 0.0\n",
+            "\njvm_memory_used_bytes{area=\"heap\"} ",
+            "\njvm_gc_collection_seconds_sum{",
+            "\nprocess_resident_memory_bytes ",
             "\nringstream_peer_sent_bytes_total{kind=\"RaftCall\",peer=\"1\"} ");
     assertThat(sample(page, "ringstream_disk_fill_ratio"))
         .isCloseTo(fillByDf(cluster.dir()), within(0.05));
@@ -61,11 +67,16 @@ class WatchingIT {
       said.addAll(quietLog(cluster, id));
     }
     assertThat(said).filteredOn(line -> line.contains("Founded")).hasSizeLessThan(2);
+    assertThat(said)
+        .anyMatch(line -> line.endsWith(" leads control"))
+        .anyMatch(line -> line.endsWith("The cut one has started"))
+        .anyMatch(line -> line.matches(".*The cut one took effect .* dropped 1 links"))
+        .noneMatch(line -> line.contains("src =="));
 
     cluster.kill(2);
-    awaitSample(node, "ringstream_cluster_copies_missing 3");
+    awaitSample(node, "ringstream_cluster_copies_missing 3.0");
     cluster.kill(1);
-    awaitSample(node, "ringstream_in_touch 0");
+    awaitSample(node, "ringstream_in_touch 0.0");
     Await.until("unreadiness", () -> status(stranger, "/readyz"), status -> status == 503);
     assertThat(status(stranger, "/healthz")).isEqualTo(200);
   }
@@ -93,6 +104,7 @@ class WatchingIT {
         Request.links("{}\n" + Handmade.line("c", "d")).with("on_error", "skip").from("p", 0));
     client.orderCut("one", "src == 'c'");
     client.awaitCut("one", Order::purged);
+    client.send(Request.get("/v1/summary"));
   }
 
   private static String metrics(Endpoint node) {

@@ -76,6 +76,7 @@ final class Reign implements Rounds.Listener {
   private final ForestRebuilder rebuilder;
   private final CopySteward copies;
   private final OrderSteward orders;
+  private final OrderLogger orderLogger;
   private final MemberSteward members;
   private final HistoryRetention retention;
   private final WatchCoordinator watches;
@@ -116,6 +117,7 @@ final class Reign implements Rounds.Listener {
         new ForestRebuilder(roster, watch, directory, loop::nowMillis, config.replaceAfter());
     this.copies = new CopySteward(roster, config.replaceAfter());
     this.orders = new OrderSteward(roster, watch, loop::nowMillis);
+    this.orderLogger = new OrderLogger(requireNonNull(machine.state()).plan());
     this.retention = new HistoryRetention(roster::isUp);
     this.members = new MemberSteward(roster);
     this.slowNodes = new SlowNodes(roster, loop::nowMillis);
@@ -315,6 +317,7 @@ final class Reign implements Rounds.Listener {
   @Override
   public void committed(ControlState state) {
     roster.committed(state.plan());
+    orderLogger.committed(state.plan());
     watch.committed(state);
     watches.committed();
     Generation serving = state.plan().serving();

@@ -247,7 +247,7 @@ final class Exchange {
       if (reply.body().length > FREE_REPLY_BYTES && request.method().equals(HttpMethod.GET)) {
         call.claim().growTo(reply.body().length);
       }
-      watching.served(call.route(), value);
+      watching.served(call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));
       return reply;
     } catch (RuntimeException e) {
       return problem(e);

@@ -64,11 +64,18 @@ final class Watching {
         completedFuture(cluster)
             .thenCompose(it -> it.orders().list(Order.Kind.CUT))
             .handle((all, _) -> Optional.ofNullable(all));
-    return cluster.status().thenCombine(cuts, this::page);
+    // Writing the page must not hold up the event loop that delivered the status.
+    return cluster.status().thenCombineAsync(cuts, this::page);
   }
 
-  void served(Route route, Object value) {
-    counters.add(Metric.REQUESTS_TOTAL, 1, route.method() + " " + route.path());
+  void served(Route route, Object value, Duration took) {
+    String name = route.method() + " " + route.path();
+    counters.add(Metric.REQUESTS_TOTAL, 1, name);
+    if (route.cost() == Admission.Cost.BATCH) {
+      counters.observe(Metric.ACKNOWLEDGEMENT_SECONDS, took);
+    } else if (value instanceof Answer) {
+      counters.observe(Metric.QUESTION_SECONDS, took, name);
+    }
     if (value instanceof Receipt receipt) {
       counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, receipt.links());
       receipt
@@ -105,7 +112,7 @@ final class Watching {
   }
 
   private Reply page(Status status, Optional<List<Order>> cuts) {
-    String text = scrape.of(status, cuts, Duration.ofNanos(System.nanoTime()).toSeconds());
+    String text = scrape.of(status, cuts, System.nanoTime() / 1e9);
     return new Reply(200, Map.of("content-type", Scrape.MEDIA_TYPE), text.getBytes(UTF_8));
   }
 }

@@ -1,33 +1,72 @@
 package io.ringstream.metrics;
 
-import java.util.List;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** One node's counters. No label may come from a client, and that is what bounds their number. */
+/**
+ * One node's counters, gauges and histograms. No label may come from a client, and that is what
+ * bounds their number.
+ */
 public final class Counters {
-  private final Map<Series, AtomicLong> counts = new ConcurrentHashMap<>();
+  private static final double[] BUCKET_SECONDS = {
+    0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10
+  };
 
-  private final Map<Metric, LongSupplier> gauges = new ConcurrentHashMap<>();
-
-  private record Series(Metric metric, List<Object> labels) {}
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Map<Metric, Counter> counters = new ConcurrentHashMap<>();
+  private final Map<Metric, Histogram> histograms = new ConcurrentHashMap<>();
 
   public void add(Metric metric, long amount, Object... labels) {
-    counts
-        .computeIfAbsent(new Series(metric, List.of(labels)), _ -> new AtomicLong())
-        .addAndGet(amount);
+    counters
+        .computeIfAbsent(metric, this::registerCounter)
+        .labelValues(Metric.spellAll(labels))
+        .inc(amount);
   }
 
-  /** {@code value} is asked at each scrape, on any thread. */
+  public void observe(Metric metric, Duration time, Object... labels) {
+    histograms
+        .computeIfAbsent(metric, this::registerHistogram)
+        .labelValues(Metric.spellAll(labels))
+        .observe(time.toNanos() / 1e9);
+  }
+
+  /** Each scrape calls {@code value}, on any thread. */
   public void gauge(Metric metric, LongSupplier value) {
-    gauges.put(metric, value);
+    GaugeWithCallback.builder()
+        .name(metric.fullName())
+        .help(metric.help())
+        .callback(gauge -> gauge.call((double) value.getAsLong()))
+        .register(registry);
   }
 
-  void writeTo(Exposition page) {
-    gauges.forEach((metric, value) -> page.put(metric, value.getAsLong()));
-    counts.forEach(
-        (series, count) -> page.put(series.metric(), count.get(), series.labels().toArray()));
+  MetricSnapshots snapshots() {
+    return registry.scrape();
+  }
+
+  private Counter registerCounter(Metric metric) {
+    return Counter.builder()
+        .name(metric.fullName())
+        .help(metric.help())
+        .labelNames(metric.labelNames())
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private Histogram registerHistogram(Metric metric) {
+    return Histogram.builder()
+        .name(metric.fullName())
+        .help(metric.help())
+        .labelNames(metric.labelNames())
+        .classicOnly()
+        .classicUpperBounds(BUCKET_SECONDS)
+        .withoutExemplars()
+        .register(registry);
   }
 }

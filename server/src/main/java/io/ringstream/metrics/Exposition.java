@@ -1,41 +1,69 @@
 package io.ringstream.metrics;
 
-import static java.util.stream.Collectors.joining;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 
-/** Samples in Prometheus's text format. Labels are the node's own words, and need no escapes. */
+/** Collects the samples of one scrape, and writes them in Prometheus's text format. */
 final class Exposition {
-  private final Map<Metric, SortedSet<String>> lines = new EnumMap<>(Metric.class);
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
+  private final Map<Metric, Gauge> gauges = new EnumMap<>(Metric.class);
 
-  void put(Metric metric, long value, Object... labels) {
-    put(metric, Long.toString(value), labels);
+  void putAll(MetricSnapshots more) {
+    more.forEach(snapshots::add);
   }
 
-  void putReal(Metric metric, double value, Object... labels) {
-    put(metric, Double.isInfinite(value) ? "+Inf" : Double.toString(value), labels);
+  void putTotal(Metric metric, long total) {
+    Counter counter =
+        Counter.builder().name(metric.fullName()).help(metric.help()).withoutExemplars().build();
+    counter.inc(total);
+    snapshots.add(counter.collect());
+  }
+
+  void put(Metric metric, long value, Object... labels) {
+    putReal(metric, (double) value, labels);
   }
 
   void put(Metric metric, boolean value, Object... labels) {
-    put(metric, value ? "1" : "0", labels);
+    putReal(metric, value ? 1 : 0, labels);
+  }
+
+  void putReal(Metric metric, double value, Object... labels) {
+    gauges
+        .computeIfAbsent(metric, Exposition::gauge)
+        .labelValues(Metric.spellAll(labels))
+        .set(value);
   }
 
   String text() {
-    var text = new StringBuilder();
-    lines.forEach((metric, samples) -> samples.forEach(text.append(metric.heading())::append));
-    return text.toString();
+    var all = new ArrayList<>(snapshots);
+    gauges.values().forEach(gauge -> all.add(gauge.collect()));
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString(UTF_8);
   }
 
-  private void put(Metric metric, String value, Object[] labels) {
-    String pairs =
-        IntStream.range(0, metric.labels().size())
-            .mapToObj(i -> metric.labels().get(i) + "=\"" + Metric.spell(labels[i]) + "\"")
-            .collect(joining(","));
-    String series = metric.fullName() + (pairs.isEmpty() ? "" : "{" + pairs + "}");
-    lines.computeIfAbsent(metric, _ -> new TreeSet<>()).add(series + " " + value + "\n");
+  private static Gauge gauge(Metric metric) {
+    return Gauge.builder()
+        .name(metric.fullName())
+        .help(metric.help())
+        .labelNames(metric.labelNames())
+        .withoutExemplars()
+        .build();
   }
 }

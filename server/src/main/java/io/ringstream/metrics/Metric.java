@@ -1,5 +1,6 @@
 package io.ringstream.metrics;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -7,6 +8,8 @@ import java.util.Locale;
 public enum Metric {
   REQUESTS_TOTAL("Requests that this node has served.", "route"),
   REFUSALS_TOTAL("Requests that this node has refused.", "code"),
+  ACKNOWLEDGEMENT_SECONDS("The time from a batch's first byte to its acknowledgement."),
+  QUESTION_SECONDS("The time from a question's first byte to its answer.", "route"),
   STALE_ANSWERS_TOTAL("Answers that this node has marked stale."),
   LINKS_ACKNOWLEDGED_TOTAL("Links in the batches that this node has acknowledged, retries too."),
   RECORDS_SKIPPED_TOTAL("Records in those batches that gave no link.", "reason"),
@@ -37,6 +40,7 @@ public enum Metric {
   CLUSTER_SHARDS_LEADERLESS("Shards that take no links, for want of a leader."),
   RING_STATE("1 for the state that the answering ring is in.", "state"),
   RING_LAG_LINKS("Links that are saved and that the ring has yet to take in."),
+  RING_LAG_SECONDS("The age of the oldest of those links, or 0."),
   RING_STAGES("The stages that the answering ring has in memory."),
   FOREST_RETIRED_STAGES("The stages of the answering forest that are on disk."),
   FOREST_ENTITIES("The entities of the answering forest, in memory and on disk.", "place"),
@@ -64,16 +68,21 @@ public enum Metric {
     return "ringstream_" + spell(this);
   }
 
-  String heading() {
-    String type = name().endsWith("_TOTAL") ? "counter" : "gauge";
-    return "# HELP %s %s\n# TYPE %s %s\n".formatted(fullName(), help, fullName(), type);
+  String help() {
+    return help;
   }
 
-  List<String> labels() {
-    return labels;
+  String[] labelNames() {
+    return labels.toArray(String[]::new);
   }
 
-  static String spell(Object label) {
+  static String[] spellAll(Object[] labels) {
+    var values = new String[labels.length];
+    Arrays.setAll(values, i -> spell(labels[i]));
+    return values;
+  }
+
+  private static String spell(Object label) {
     return label instanceof Enum<?> constant
         ? constant.name().toLowerCase(Locale.ROOT)
         : label.toString();

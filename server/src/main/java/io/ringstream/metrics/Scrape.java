@@ -1,31 +1,50 @@
 package io.ringstream.metrics;
 
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.ringstream.api.Order;
 import io.ringstream.api.Status;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Writes a node's metrics. Between scrapes it remembers only how things have been filling. */
+/** Writes a node's metrics. Between scrapes it remembers only the disk's fill and the lag. */
 public final class Scrape {
   public static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Counters counters;
   private final Trend disk = new Trend();
+  private final LagEstimator lag = new LagEstimator();
+
+  /** The first scrape loads this class, so that the JVM's management beans do not slow a start. */
+  private static final class JvmRegistry {
+    static final PrometheusRegistry INSTANCE = new PrometheusRegistry();
+
+    static {
+      JvmMemoryMetrics.builder().register(INSTANCE);
+      JvmBufferPoolMetrics.builder().register(INSTANCE);
+      JvmGarbageCollectorMetrics.builder().register(INSTANCE);
+      ProcessMetrics.builder().register(INSTANCE);
+    }
+  }
 
   public Scrape(Counters counters) {
     this.counters = counters;
   }
 
   /** Without {@code cuts}, which only control knows, their metrics are left out. */
-  public String of(Status status, Optional<List<Order>> cuts, long nowSeconds) {
+  public String of(Status status, Optional<List<Order>> cuts, double nowSeconds) {
     var page = new Exposition();
-    counters.writeTo(page);
+    page.putAll(counters.snapshots());
+    page.putAll(JvmRegistry.INSTANCE.scrape());
     page.put(Metric.IN_TOUCH, status.controlLeader() != null);
     if (status.controlLeader() != null) {
-      putOwn(page, status, nowSeconds);
+      putOwn(page, status, (long) nowSeconds);
       putCluster(page, status);
-      putRing(page, status);
+      putRing(page, status, nowSeconds);
       cuts.ifPresent(all -> putCuts(page, all));
     }
     return page.text();
@@ -55,7 +74,7 @@ public final class Scrape {
     page.put(Metric.CLUSTER_NODES, up, "up");
     page.put(Metric.CLUSTER_NODES, status.nodes().size() - up, "down");
     page.put(Metric.CLUSTER_WATERMARK, status.watermark());
-    page.put(Metric.CLUSTER_LINKS_SAVED_TOTAL, status.linksSaved());
+    page.putTotal(Metric.CLUSTER_LINKS_SAVED_TOTAL, status.linksSaved());
     page.put(Metric.CLUSTER_THROTTLED, status.throttled());
     page.put(
         Metric.CLUSTER_COPIES_MISSING,
@@ -65,13 +84,15 @@ public final class Scrape {
         status.shards().stream().filter(shard -> shard.leader() == null).count());
   }
 
-  private void putRing(Exposition page, Status status) {
+  private void putRing(Exposition page, Status status, double nowSeconds) {
     Status.Generation ring =
         status.generations().stream().filter(Status.Generation::serving).findFirst().orElseThrow();
     for (Status.RingState state : Status.RingState.values()) {
       page.put(Metric.RING_STATE, ring.state() == state, state);
     }
     page.put(Metric.RING_LAG_LINKS, status.lagLinks());
+    page.putReal(
+        Metric.RING_LAG_SECONDS, lag.seconds(nowSeconds, status.linksSaved(), status.lagLinks()));
     page.put(Metric.RING_STAGES, ring.stages().size());
     Status.Directory directory = ring.directory();
     page.put(Metric.FOREST_RETIRED_STAGES, directory.retiredStages());

@@ -21,7 +21,7 @@ class MonitoringFilesTest {
   @ParameterizedTest
   @ValueSource(strings = {ALERTS, "dist/monitoring/dashboard.json"})
   void namesOnlyMetricsThatExist(String file) throws IOException {
-    assertThat(find("ringstream_\\w+", file))
+    assertThat(find("ringstream_\\w+?(?=(_bucket)?\\b)", file))
         .isNotEmpty()
         .isSubsetOf(Stream.of(Metric.values()).map(Metric::fullName).toList());
   }

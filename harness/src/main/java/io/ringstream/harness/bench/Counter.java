@@ -63,6 +63,6 @@ record Counter(Map<Series, Long> counts) {
         .collect(
             toMap(
                 line -> new Series(node, line.substring(metric.length(), line.lastIndexOf(' '))),
-                line -> Long.valueOf(line.substring(line.lastIndexOf(' ') + 1))));
+                line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1))));
   }
 }

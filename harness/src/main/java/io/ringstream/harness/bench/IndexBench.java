@@ -190,7 +190,7 @@ final class IndexBench implements Callable<Integer> {
     return client.nodes().stream()
         .flatMap(node -> node.send(Request.get("/metrics")).body().lines())
         .filter(line -> line.startsWith("ringstream_index_lag_links "))
-        .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' ') + 1)))
         .max()
         .orElse(Long.MAX_VALUE);
   }
