@@ -72,8 +72,8 @@ class DeletionIT {
     LocalCluster cluster = clusters.start(Ring.withTinyStages(1));
     Client client = cluster.client();
     client.save(doomed(0, 10_000) + line("spared-name", "host:1", day(30), "tap"));
-    Predicate<Path> isRun = file -> file.toString().endsWith(".run");
-    Await.until("an index", () -> cluster.files(".run"), runs -> !runs.isEmpty());
+    Predicate<Path> isRun = file -> file.toString().endsWith(".index");
+    Await.until("an index", () -> cluster.files(".index"), runs -> !runs.isEmpty());
     assertThat(DOOMED.filesUnder(cluster.dir())).anyMatch(isRun);
 
     purgeOldLinks(client, "old");

@@ -137,8 +137,8 @@ final class IndexBench implements Callable<Integer> {
     }
     figures.put("merged_s", Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
     figures.put("index_ns_per_link", indexCpuNanos(local) / saved.get());
-    figures.put("index_bytes_per_link", Figures.ratio(local.diskBytes(".run"), saved.get()));
-    figures.put("runs", local.files(".run").size());
+    figures.put("index_bytes_per_link", Figures.ratio(local.diskBytes(".index"), saved.get()));
+    figures.put("runs", local.files(".index").size());
     return figures;
   }
 

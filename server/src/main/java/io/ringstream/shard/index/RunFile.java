@@ -32,7 +32,7 @@ import java.util.zip.CRC32C;
  * since the index can always be built again.
  */
 public final class RunFile implements AutoCloseable {
-  static final String SUFFIX = ".run";
+  static final String SUFFIX = ".index";
 
   /** A block ends with the first entry that takes it past this size. */
   static final int BLOCK_BYTES = 8192;
