@@ -62,8 +62,11 @@ cache held all files.**
 | Reach of three hops, `max_degree` 100 | 137, 2,644 ms | 883, 1,911 ms | none |
 | `connected` without and with that analyst: median, p99 | 6, 14 → 7, 33 ms | 6, 15 → 7, 33 ms | "never slower": **p99 rises by 19 ms** |
 | CPU of the index's thread a link, three copies | **4.2 µs** | 10.4 µs | 3 µs on `Desk`: **missed** |
-| Bytes a link, three copies | 24.4 | 60.1 | 30 on `Desk`: met |
+| Bytes a link, three copies, **with the forest's runs** | 24.4 | 60.1 | 30 on `Desk`: met |
 | Caught up after loading at full speed | 108 s, after 259 s of load | 122 s, after 154 s | met |
+
+The bytes are upper bounds: the forest's files then had the same suffix, and the benchmark counted both. One node with one shard of the same size
+(37 million links of `Desk`) later had 3.7 bytes a link, which is 11 for three copies, in 5 runs.
 
 The thread's time leaves out the garbage collection that it causes. A profile of a smaller run was flat: sorting and zstd took about a fifth each, and merging a quarter.
 
@@ -78,16 +81,19 @@ and 1,000 paths, equalled a separate count in Python. All 837 chains were proven
 
 This is arithmetic, not a measurement. On 64 shards, each has 39 times as many links as above.
 
-- The first page of links and a search depend on the number of runs, which grows from about 28 to about 40 a replica. They should take half as long again, plus
+- The first page of links and a search depend on the number of runs, which grows by about ten a replica. They should take up to twice as long, plus
   reads from disk: some 100 for each shard, or 10 ms on an SSD.
 - Neighbours take time in proportion to the entity's links. One with the same share of the traffic would take about 1.3 s at the median and 25 s at worst, over
   several empty pages, and up to twice that from disk. **Both would miss the targets.** An entity with a few thousand links takes as long as today.
 - A search for a path through such entities would run out of time, and return the forest's chain.
-- The index would take about 35 GB on each node. Indexing everything again after a cut would take 1.7 hours of each node's core, and `purged` waits for it.
+- The index would take about 16 GB on each node. Indexing everything again after a cut would take 1.7 hours of each node's core, and `purged` waits for it.
 
 ## Wrong guesses
 
-- Checking every found name against its links looked cheap. It was most of a search's time, because each later run displaces names that were already checked.
-  Since the measurement, a search skips the check when no unpurged cut, mute or predicate could hide a name. With a mute in force, the figures above still hold.
+- Checking every found name against its links looked cheap. It was slow, because each later run displaces names that were already checked.
+  Since the measurement, a search skips the check when no unpurged cut, mute or predicate could hide a name. That one node then took 26 ms
+  (worst 32), on a busy machine. With a mute in force, the figures above still hold.
+- Shortest paths are not free. On a busy machine, with 60 analysts of whose questions a fifth were paths, three unpinned nodes taking 200,000 links/s used 25 µs of CPU
+  a link, against 14 without paths, and p99 from send to answer was 330 ms against 229. The query thread has a lower priority, but on a full core it can still take a quarter.
 - Far pairs on `Desk` use up the whole 2.2 s and gain nothing. Stopping beyond four hops after 0.4 s was tried; the simulation then found quiet clusters that
   never proved a chain of five links in a small graph, and it was taken out. What stayed: a plain `path` does not search while an index is far behind, which is when the cores are needed.
