@@ -226,13 +226,13 @@
             <systemPropertyVariables>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <!-- Its tests damage hundreds of files on purpose. -->
-              <org.slf4j.simpleLogger.log.io.ringstream.store>off</org.slf4j.simpleLogger.log.io.ringstream.store>
+              <org.slf4j.simpleLogger.log.io.ringstream.shard.store>off</org.slf4j.simpleLogger.log.io.ringstream.shard.store>
               <!-- Its tests break connections on purpose. -->
-              <org.slf4j.simpleLogger.log.io.ringstream.net.Detours>off</org.slf4j.simpleLogger.log.io.ringstream.net.Detours>
+              <org.slf4j.simpleLogger.log.io.ringstream.platform.rpc.RequestRelay>off</org.slf4j.simpleLogger.log.io.ringstream.platform.rpc.RequestRelay>
               <!-- The simulation brings about thousands of repairs. -->
-              <org.slf4j.simpleLogger.log.io.ringstream.control>off</org.slf4j.simpleLogger.log.io.ringstream.control>
+              <org.slf4j.simpleLogger.log.io.ringstream.controller>off</org.slf4j.simpleLogger.log.io.ringstream.controller>
               <org.slf4j.simpleLogger.log.io.ringstream.node>off</org.slf4j.simpleLogger.log.io.ringstream.node>
-              <org.slf4j.simpleLogger.log.io.ringstream.plan>off</org.slf4j.simpleLogger.log.io.ringstream.plan>
+              <org.slf4j.simpleLogger.log.io.ringstream.metadata>off</org.slf4j.simpleLogger.log.io.ringstream.metadata>
               <org.slf4j.simpleLogger.log.io.ringstream.ring>off</org.slf4j.simpleLogger.log.io.ringstream.ring>
               <org.slf4j.simpleLogger.log.io.ringstream.shard>off</org.slf4j.simpleLogger.log.io.ringstream.shard>
             </systemPropertyVariables>

@@ -20,7 +20,7 @@ info:
     minutes, or sooner if the node has too many.
 
     Everything under `/v1` needs a bearer token: 401 without a valid one, and 403 if its role falls
-    short. A *sensor* sends links. A *viewer* asks questions, and reads orders, policies and status.
+    short. A *sensor* sends links. A *viewer* asks questions, and reads jobs, policies and status.
     An *analyst* also tags, mutes, cuts, sets watches and makes dry runs. An *admin* does everything.
 security:
   - token: []
@@ -521,7 +521,7 @@ paths:
         The cut takes effect all at once, and never touches a link that arrives after it is ordered.
         It spares the links that a hold is true of.
         The same request again returns the same cut; another under that id gets 409.
-        An analyst's token may place 30 orders at once, and then one in 30 s; beyond that it gets 429.
+        An analyst's token may place 30 jobs at once, and then one in 30 s; beyond that it gets 429.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -535,7 +535,7 @@ paths:
           description: The cut is ordered.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -552,7 +552,7 @@ paths:
           description: The cut.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -567,10 +567,10 @@ paths:
         - $ref: "#/components/parameters/CutId"
       responses:
         "200":
-          description: The order as it now stands.
+          description: The job as it now stands.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -637,7 +637,7 @@ paths:
           description: The mute is ordered.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -654,7 +654,7 @@ paths:
           description: The mute.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -664,16 +664,16 @@ paths:
       tags: [mutes]
       summary: Cancel or lift a mute
       description: |
-        Nothing is lost. Lifting is an order of its own, of kind `unmute`, which GET then shows.
+        Nothing is lost. Lifting is a job of its own, of kind `unmute`, which GET then shows.
         It fails, and the mute stays, if the disks have no room for the larger forest.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
         "202":
-          description: The order as it now stands.
+          description: The job as it now stands.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -720,7 +720,7 @@ paths:
           description: The tagging is ordered.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -737,7 +737,7 @@ paths:
           description: The tagging.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -752,10 +752,10 @@ paths:
         - $ref: "#/components/parameters/Id"
       responses:
         "200":
-          description: The order as it now stands.
+          description: The job as it now stands.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -1301,7 +1301,7 @@ paths:
           description: The mute is ordered.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Order"}
+              schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -1355,7 +1355,7 @@ paths:
       tags: [access]
       summary: Who changed what, oldest first
       description: |
-        Orders with their whole predicates, holds, policies, tokens, membership, backups, and requests
+        Jobs with their whole predicates, holds, policies, tokens, membership, backups, and requests
         that got 403. Every entry is kept.
       parameters:
         - name: after
@@ -1382,7 +1382,7 @@ paths:
       tags: [cluster]
       summary: The cluster as this node sees it
       description: |
-        A node that is out of touch still answers, and says so.
+        A node that cannot reach the controller still answers, and says so.
       responses:
         "200":
           description: The status.
@@ -1651,7 +1651,7 @@ components:
     Tags: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Label"}}
     Predicate:
       description: |
-        A CEL expression over `time` and `now` (timestamps; `now` is fixed by the order), `src`,
+        A CEL expression over `time` and `now` (timestamps; `now` is fixed by the job), `src`,
         `dst`, `sensor`, `kind` and `sender` (strings), `tags` (a list of strings), and `received`
         (a timestamp).
       type: string
@@ -1955,7 +1955,7 @@ components:
       properties:
         tag: {$ref: "#/components/schemas/Label"}
         where: {$ref: "#/components/schemas/Predicate"}
-    Order:
+    Job:
       type: object
       required: [kind, id, state, predicate, ordered_by, ordered_at, scope, purged]
       properties:
@@ -1989,17 +1989,17 @@ components:
       type: object
       required: [cuts]
       properties:
-        cuts: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        cuts: {type: array, items: {$ref: "#/components/schemas/Job"}}
     Mutes:
       type: object
       required: [mutes]
       properties:
-        mutes: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        mutes: {type: array, items: {$ref: "#/components/schemas/Job"}}
     Taggings:
       type: object
       required: [taggings]
       properties:
-        taggings: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        taggings: {type: array, items: {$ref: "#/components/schemas/Job"}}
     DryRun:
       type: object
       required: [watermark, would_drop, would_keep, held, exact]
@@ -2100,11 +2100,11 @@ components:
       properties:
         whole:
           type: boolean
-          description: This node has caught up, every member is up, and everything has all its copies.
+          description: This node has caught up, every member is up, and everything has all its replicas.
         node: {type: integer, description: "The node that answered."}
         control_leader:
           type: [integer, "null"]
-          description: Null if this node is out of touch with control.
+          description: Null if this node cannot reach the controller.
         watermark: {$ref: "#/components/schemas/Watermark"}
         links_saved: {type: integer, description: "All links ever saved, dropped ones too."}
         lag_links: {type: integer, description: "Saved links that the ring has yet to take in."}
@@ -2151,7 +2151,7 @@ components:
         leader: {type: [integer, "null"]}
         copies: {type: integer, description: "The members that are up and complete."}
     Generation:
-      description: One forest, either the one that answers or the next, which an order is building.
+      description: One forest, either the one that answers or the next, which a job is building.
       type: object
       required: [id, serving, layout, state, watermark, head, stages, directory]
       properties:

@@ -10,7 +10,7 @@ not starve the others. Nobody knows in advance how many senders there are.
 
 Equal fixed shares would shut out the largest batch. Reserving the declared length would let a
 client hold the room by promising a body and never sending it. Neither was built. Instead bytes are
-counted as they arrive, and a sender may hold a multiple of what it leaves free (`FairShare`). The
+counted as they arrive, and a sender may hold a multiple of what it leaves free (`FairShareLimiter`). The
 same rule shared one second of the parser's time, until [a simpler design](overload.md) made memory the only bound.
 
 | Multiple | A lone sender gets | Two floods of 1 MiB requests settle at |
@@ -20,7 +20,7 @@ same rule shared one second of the parser's time, until [a simpler design](overl
 | **8 while the others hold under a sixteenth, else 2** | 71 MiB | within a quarter of each other |
 
 The first guess was that any multiple converges to equal shares. With requests that are large
-beside the free room it stops short, and `AdmissionTest` caught that before it was committed.
+beside the free room it stops short, and `AdmissionControlTest` caught that before it was committed.
 
 The parser lets go of each piece of the raw body as it reads it, and packed chunks move into that
 room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
@@ -28,7 +28,7 @@ room. Otherwise 16 MiB raw and 60 MB packed would not fit in 71 MiB.
 ## Slow clients
 
 A fixed minimum rate lets a client send 15 MB at once and then hold it with a trickle. So in every
-five seconds a body must grow by a sixteenth of what it holds (`ArrivalRate`). Patience is counted in ticks
+five seconds a body must grow by a sixteenth of what it holds (`MinimumUploadRate`). Patience is counted in ticks
 of the event loop, so that a node that was paused does not refuse its clients as slow. The
 first version still did (`f7803cc`): its timer ran at a fixed rate, and the ticks missed in a cold start came in a
 burst. It also refused with 408, which the contract does not tell clients to send again; now it is 429 (`c854d27`).
@@ -64,18 +64,18 @@ The process never held more than 451 MB.
 
 With the ring slowed to 22,000 links a second and eight producers flooding, a quiet one got as many 429s
 a batch as they did (2.75 against 3.33, and 3.69 against 3.32). A round of turns took two seconds, a batch
-waits one, and each retry joined at the back. Newcomers now go first (`Rota`, `6b90990`), as new flows do in FQ-CoDel.
+waits one, and each retry joined at the back. Newcomers now go first (`RoundRobin`, `6b90990`), as new flows do in FQ-CoDel.
 
 That still left the case of few, large batches. On a starved machine, one flood batch of 100,000 links
 used up a shard's credit for seconds, and 13 of the 14 refusals that a producer of single links got were for
-that. Small batches may now overdraw the credit (`Overdraft`, `8b78a9d`), by a sixteenth of what has gone in.
+that. Small batches may now overdraw the credit (`SmallBatchAllowance`, `8b78a9d`), by a sixteenth of what has gone in.
 
 ## A storm of reconnections
 
 The limit on connections was kept by the event loop, but Vert.x accepts sockets on another thread. When
 16,000 clients called one busy node of 1 GB, each calling again as soon as it was hung up on, that
 thread ran ahead until the process had used all its 20,000 descriptors. The next look at the disk
-failed, and the node stopped. `gateway.Turnstile` now counts sockets where they are accepted, and leaves
+failed, and the node stopped. `gateway.admission.BoundedAcceptChannel` now counts sockets where they are accepted, and leaves
 callers in the kernel's queue while there are too many (`f9cf2f4`).
 
 ## Parsing in vain
@@ -88,7 +88,7 @@ the head's too, so the overload made itself worse.
 |---|---|
 | Refuse at random before parsing, in proportion to recent refusals | Not built: it would turn a quiet producer away as often as a flood |
 | Refuse only senders that were lately refused | Not built: with 40,000 senders who retry at another node, it would seldom know one |
-| **A window on parsed bodies, which each refusal narrows** (`gateway.Outflow`), `08d9d49` | 2 refusals for each batch taken, on the same machines. The rest wait unparsed, in the fair queue. |
+| **A window on parsed bodies, which each refusal narrows** (`gateway.admission.AdaptiveIngestWindow`), `08d9d49` | 2 refusals for each batch taken, on the same machines. The rest wait unparsed, in the fair queue. |
 
 Its first version set the window to what was under way at a refusal. Refusals come last, a second after the batches
 that were taken, so a unit test saw it collapse to its minimum while the shards had room for twice that. That version

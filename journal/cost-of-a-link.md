@@ -28,7 +28,7 @@ is never hot enough to be compiled well, and costs each copy about a millisecond
 - **Fewer entries.** A busy shard writes every 60 ms instead of every 17, and control every 26 (`20adaa6`). An idle
   one still writes at once.
 - **No metrics inside Ratis.** Its timers kept a sampled skip list for each step of each entry.
-- **A fast path for usual links** (`UsualLink`, `44bf1ce`), in front of Jackson. It only ever declines, so what is
+- **A fast path for usual links** (`FastLinkParser`, `44bf1ce`), in front of Jackson. It only ever declines, so what is
   valid is still decided in one place.
 - **A sieve at each shard**, which has [its own entry](sieve.md).
 - **Pooled buffers** for the connections between nodes (`1696ae9`).

@@ -18,7 +18,7 @@ our test of a broken link cut one of those. We had looked where the light was.
 | A shard's leader that cannot reach control hands its lead over | Not built. The node would still refuse questions, and still could not pass batches to a shard that control's leader leads. Each pair of roles would need a remedy of its own. |
 | Control evicts a node that some other cannot reach | Not built. It gives up a whole node for one link, and someone must decide which of the two is to blame. |
 | Tunnel the connection through a third node | Not built. It keeps requests in order, but needs flow control of its own. |
-| **Pass each request through a third node** (`net.Detours`, `ea248e7`) | Chosen. It is 130 lines below `Peers`, and no role knows of it. |
+| **Pass each request through a third node** (`platform.rpc.RequestRelay`, `ea248e7`) | Chosen. It is 130 lines below `Rpc`, and no role knows of it. |
 
 A detour is taken only once it is proved: the node has answered a knock through the third, and then has not answered a
 direct one within half a second. Trying a detour on every failure would have been shorter, but a dead node's

@@ -45,10 +45,10 @@ follower is left with a gap, and one piece of code fills gaps. The copy is not `
   links out of the log, so it overfills the file with zeros. The first version (`e272000`) sent fillers of 1 MB
   until the file rolled, and the last of them stayed behind: a test's cluster grew from 15 MB to 31 MB
   by being purged. Now one filler larger than a file is followed by a one-byte entry, which rolls it (`6751516`).
-- It never syncs a folder. `RatisMachine.syncLogFolder` does, before anything is acknowledged.
+- It never syncs a folder. `RatisStateMachine.syncLogFolder` does, before anything is acknowledged.
 - Its snapshot storage prefers any snapshot with an MD5 file to a newer one without. A copy that had
   once been sent a snapshot went back to it at its next start, found that its log no longer reached that
-  far, and spun for ever. It took a wipe and then a restart of everything to show. Hence `Snapshots` (`a4f580c`).
+  far, and spun for ever. It took a wipe and then a restart of everything to show. Hence `SnapshotStore` (`a4f580c`).
 - An unknown setting is ignored. We misspelt the one that stops it logging each commit index, and found
   out from a hex dump.
 - Two appends that overlap on a follower fail, and it chains every later append to the failed one. After

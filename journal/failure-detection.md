@@ -14,7 +14,7 @@ a cold cluster took its own head for dead in four runs of eight. And when contro
 |---|---|
 | A longer timeout, or one that adapts to the gaps seen so far | Not built. A cold node has no history, and every real death would cost more. |
 | Send heartbeats from a thread of their own | Not built. They would still queue for the leader's main loop, and prove nothing about a death. |
-| **Ask the node's network thread after 400 ms** | Chosen (`control.FailureDetector`). A refusal means dead, and a reply means alive, for up to 10 s. Silence still takes 2 s. |
+| **Ask the node's network thread after 400 ms** | Chosen (`controller.FailureDetector`). A refusal means dead, and a reply means alive, for up to 10 s. Silence still takes 2 s. |
 
 The reply names the process, so a node that has restarted cannot keep its old heartbeat alive. The leader does not count its own stalls as the others' silence.
 For 8 s after its own start it also waits for nodes that it has never heard, since after a power cut they start at different times.

@@ -47,9 +47,9 @@ after 4.5 s, both times that they were sent, and a shipper obeys a 503 for ever.
 million that 64 MiB of the `links` format can.
 
 - The JDK's `GZIPInputStream` (25) overflows the stack on 100,000 empty members, and returns only the
-  first member, with no error, if the second one's header is damaged. Hence `StrictGzip`.
+  first member, with no error, if the second one's header is damaged. Hence `StrictGzipStream`.
 - `Instant.parse` takes `24:00:00`, `OffsetDateTime.parse` takes a time with no seconds, both take a
-  year of five digits, and both refuse a tenth decimal. None of that is RFC 3339. Hence `Times`.
+  year of five digits, and both refuse a tenth decimal. None of that is RFC 3339. Hence `TimestampParser`.
 - A wrong guess: that Jackson lets an overlong `C1 81` through. Version 2.23 refuses it. The check of
   UTF-8 stays, since the formats that are not JSON need it.
 

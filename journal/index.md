@@ -40,7 +40,7 @@ is that all three replicas sort and merge strings, which is why the CPU target i
 - **A purge marks runs obsolete.** They serve questions until their spans have been indexed again, and `purged` waits for that. After 3 s plus
   10 µs a link they are deleted anyway, because deleting names on time matters more than fast questions.
 - **A restart drops the runs beyond the snapshot,** since a new epoch may put other links there. Merges keep those runs under 2 million links.
-- **The indexer sleeps in proportion to how long it waited for the core** (`net.BackgroundLoop`). A threshold on the rate of links would let
+- **The indexer sleeps in proportion to how long it waited for the core** (`platform.loop.BackgroundEventLoop`). A threshold on the rate of links would let
   the index fall behind on an idle node. The lowest thread priority would let a starved thread hold up a garbage collection. Both were only reasoned.
 - **A neighbour's count is exact only after all the entity's links have been read.** That can outlast a request, and partial counts do not fit
   in a cursor. So replicas keep a few counts in memory, and the client gets empty pages meanwhile.

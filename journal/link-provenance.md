@@ -24,7 +24,7 @@ to keep the forgeries or to delete the victim's links too.
 `received` has whole seconds, so that in a merged chunk it is long runs of one byte.
 
 The figures are for 40,960 links between random hosts, and for the real logs of a defence competition.
-A throwaway program called `BodyReader.read` and `PackedChunk.unpack`. Times are the least CPU time of 300
+A throwaway program called `BodyParser.read` and `PackedChunk.unpack`. Times are the least CPU time of 300
 rounds, in three runs on a machine that others were using, so they are rough.
 
 | | Version 0.1 | Now |
@@ -43,7 +43,7 @@ first copy that is saved keeps its `received`.
 
 They count as received at the upgrade, and every replica must agree on that time, or a cut by `received`
 would drop different links from each. A node's own start time does not do. Rewriting all segments would take hours.
-So control commits the time once, in its first round, as `Plan.upgradedMillis`, and every read fills it in
+So control commits the time once, in its first round, as `ClusterMetadata.upgradedMillis`, and every read fills it in
 where a chunk has none. Any plan that holds a predicate on `received` therefore holds that time as well.
 
 ## Limits on a token

@@ -3,7 +3,7 @@
 - **Decision:** every node keeps settled orders and the audit log on disk, and a purge writes each tagging's tag, with its number, into the links.
 - **Stands:** yes.
 - **Evidence:** before and after for what an analyst can exhaust; the rivals were only reasoned about.
-- **Repeat it:** `HistoryRetentionTest`, `RulesTest`, `OrderLimitsTest` and `HistoryIT`.
+- **Repeat it:** `ArchiveRetentionTest`, `ReadFilterTest`, `JobLimitsTest` and `HistoryIT`.
 
 ## The problem
 

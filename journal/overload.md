@@ -7,13 +7,13 @@
 
 ## The design
 
-1. **One deadline.** A request must be answered 4.5 s after its last byte (`gateway.Deadline`). The time that is left travels
+1. **One deadline.** A request must be answered 4.5 s after its last byte (`gateway.request.RequestDeadline`). The time that is left travels
    with the batch to its shard. No other step has a time limit of its own.
-2. **One bound at the gateway: memory.** Bodies and the batches made of them share it fairly (`gateway.Admission`).
-3. **One fair queue** before the parser (`gateway.Ingest`). Tokens take turns, and within a token its producers do. A body that has
+2. **One bound at the gateway: memory.** Bodies and the batches made of them share it fairly (`gateway.admission.AdmissionControl`).
+3. **One fair queue** before the parser (`gateway.endpoints.IngestEndpoint`). Tokens take turns, and within a token its producers do. A body that has
    waited a third of its time is refused unparsed, so whatever is parsed has time left to be saved.
-4. **Credits at the shard.** `control.Throttle` gives each shard credit for as many links as keep the ring about a second behind.
-   Batches wait for it, again in turns (`shard.Lobby`), and get 429 once only 0.6 s is left for the log and a watermark.
+4. **Credits at the shard.** `controller.IngestCredits` gives each shard credit for as many links as keep the ring about a second behind.
+   Batches wait for it, again in turns (`shard.write.AppendQueue`), and get 429 once only 0.6 s is left for the log and a watermark.
 5. **A late refusal.** A batch that is refused for lack of room is told so no sooner than 1.5 s after it began. Its body is
    discarded meanwhile, so the wait costs a timer and no memory.
 
@@ -21,9 +21,9 @@ Three more mechanisms stay, because each was measured to pay:
 
 | Mechanism | What it does | Without it |
 |---|---|---|
-| `gateway.Outflow` | While shards refuse batches, it limits the bodies that are parsed ahead. Bodies under 32 KiB pass. | [24 batches were parsed in vain](admission.md#parsing-in-vain) for each one taken, against 2 |
-| `shard.Overdraft` | A small batch may overdraw the shard's credit | [13 of a quiet producer's 14 refusals](admission.md#taking-turns-was-not-enough) |
-| `shard.Carpool`, `shard.Medley` | Small batches share a message and a chunk | [A quarter more CPU](swarm.md#options) for each tiny batch |
+| `gateway.admission.AdaptiveIngestWindow` | While shards refuse batches, it limits the bodies that are parsed ahead. Bodies under 32 KiB pass. | [24 batches were parsed in vain](admission.md#parsing-in-vain) for each one taken, against 2 |
+| `shard.write.SmallBatchAllowance` | A small batch may overdraw the shard's credit | [13 of a quiet producer's 14 refusals](admission.md#taking-turns-was-not-enough) |
+| `shard.protocol.BatchCoalescer`, `shard.state.MergedBatches` | Small batches share a message and a chunk | [A quarter more CPU](swarm.md#options) for each tiny batch |
 
 The design removed the parser's speed estimate and the second fair share that rested on it (`ParseQueue`). It also removed six
 fixed time limits: 1 s and 1.5 s at the parser, 3.5 s in the router, and 2.5 s, 4 s and 5 s at the shard. They did not add up. A batch
@@ -69,9 +69,9 @@ sets of cores differed in speed, so only the counts of refusals and large differ
 | **Refuse after 1.5 s, queue bounded only by the gateway's memory** | 1,394,000 | 9,532 | 2.3 s |
 
 With tiny batches the same options lay within 10% of each other (272,000 to 301,000), and a delay of 3 s was no better than one
-of 1.5 s for large ones. Behind a ring that was the bottleneck (`scan`), the rate was 1,186,000 with `Outflow` and 985,000 without.
+of 1.5 s for large ones. Behind a ring that was the bottleneck (`scan`), the rate was 1,186,000 with `AdaptiveIngestWindow` and 985,000 without.
 
-Two replacements for `Outflow` were only reasoned about. A fixed window is too wide for 64 gateways or too narrow for one busy
+Two replacements for `AdaptiveIngestWindow` were only reasoned about. A fixed window is too wide for 64 gateways or too narrow for one busy
 gateway. A window of what was acknowledged in the last second collapses whenever an acknowledgement takes longer than that, as it does on a cold cluster.
 
 ## Wrong guesses

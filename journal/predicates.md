@@ -29,7 +29,7 @@ hardly recur in its chunks, so dictionaries save nothing on them.
 | `dst.matches('(?i)EXAMPLE$')` | 953 | 783 |
 
 The first two regular expressions took 296 and 793 ns at first (`86ee35e`), since both sides spend
-their time in RE2/J. Searching beforehand for text that every match must contain (`RequiredText`,
+their time in RE2/J. Searching beforehand for text that every match must contain (`RegexPrefilter`,
 `5caac58`) gave the figures above. It cannot help the last one, which misses the 2 million a second.
 
 ## The first compile
@@ -68,7 +68,7 @@ A loop repeated the third pattern 1,600 times, on the thread that also feeds cut
 step, although it may run once for each character: 10,000 of them could take 60 ms for a link.
 
 A time limit would have been simpler, but RE2/J cannot be interrupted, and nodes would disagree about what is valid. So
-the cost of compiling is estimated from the text (`Regexes.compileSteps`), an instruction on a name counts as 16 steps,
+the cost of compiling is estimated from the text (`RegexValidator.compileSteps`), an instruction on a name counts as 16 steps,
 and both count against the predicate's one budget. Mutes, which had no common limit, now have one. Compiling has its own
 loop, and a predicate that has waited 4 s for it is dropped.
 

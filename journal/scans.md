@@ -30,7 +30,7 @@ costs 12 to 16.
   It was not built.
 - **Short records.** A journal's fields now hold the step from the record before. Only the label stays
   16 bytes. That halves what the builder writes, checksums and sends twice.
-- **Giving way.** The parser and the thread that reads history run at niceness 5 (`net.Deference`). They
+- **Giving way.** The parser and the thread that reads history run at niceness 5 (`platform.loop.ThreadPriorities`). They
   have the same, on purpose: if history gave way further, a cut under full load would read links more slowly
   than the parser adds them, and never end.
 
@@ -70,7 +70,7 @@ again (`08d9d49`): its ring thread had 38 to 42%, and the rest went to the node'
 - **The head switches the atlas off** while four in five links that enter are tree links (`ring.Redundancy`, `9f039da`).
   Unlike a shard, it knows, and it switches it on again by the same measure.
 - **Bundles and journals are no longer copied to be sent.** A head allocated 256 MB/s at 700,000 links/s, and a node
-  without a stage 51. Most of the difference was copies made by the encoder and by reading the journal (`net.Message`,
+  without a stage 51. Most of the difference was copies made by the encoder and by reading the journal (`platform.rpc.EncodedMessage`,
   `6fbef21`).
 
 Single runs of these steps could not be told apart: the same code took 47 and 74 core-seconds for one cut, an hour

@@ -3,7 +3,7 @@
 - **Decision:** control has five members, of which any four can start again. It records the log entry that each shard has acknowledged, and on that evidence lets two members of a shard go on in a new epoch.
 - **Stands:** yes.
 - **Evidence:** reasoned, checked by planted bugs in the simulation, and run on eight separate machines.
-- **Repeat:** `bin/simulate 1 3000`, the unit test `EpochTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
+- **Repeat:** `bin/simulate 1 3000`, the unit test `RaftEpochTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
 
 ## The problem
 
@@ -28,10 +28,10 @@ has gone back in time. The cluster may refuse if the absent node alone has an ac
 
 A committed entry is on three disks of five. Any four voters include two of those three, and at least one of the two
 remembers. That one refuses a candidate that lacks the entry. The same count rules out two leaders in one term.
-`consensus.Quorum` is this rule for any size: it discounts one voter on probation, and also every voter whose log is empty.
-`QuorumTest` checks it against every majority of up to five members.
+`platform.raft.VoteCounter` is this rule for any size: it discounts one voter on probation, and also every voter whose log is empty.
+`VoteCounterTest` checks it against every majority of up to five members.
 
-A cluster is still founded with three members, and `control.CopySteward` adds two. So new and upgraded clusters take the
+A cluster is still founded with three members, and `controller.reconcile.ReplicaReconciler` adds two. So new and upgraded clusters take the
 same path, and every test with five nodes covers it. If a member stays away and no node can take its place, control
 shrinks, because three of four can start again. A cluster of four nodes keeps three members: four would stop in an even split.
 
@@ -40,7 +40,7 @@ shrinks, because three of four can start again. A cluster of four nodes keeps th
 A link is acknowledged only after control has committed the shard's position. Each report now names a committed entry
 of the leader's own term that covers the position, and control stores both in one round. That entry is the *floor*.
 
-When one member is down and the others cannot elect, `control.ShardRecovery` begins a new *epoch*. Epoch n owns the Raft
+When one member is down and the others cannot elect, `controller.reconcile.ShardRecovery` begins a new *epoch*. Epoch n owns the Raft
 terms from n × 10⁹ on. Each copy closes its log, and opens it again in the new epoch once its node has the plan.
 
 1. **Nothing is acknowledged beyond the floor.** The round that begins the epoch also fixes the floor. From then on control
@@ -52,7 +52,7 @@ terms from n × 10⁹ on. Each copy closes its log, and opens it again in the ne
    time that they open the log. Every other start is on probation as before.
 4. **No copy keeps what the others lost.** If a disk really was old, entries that Raft had committed beyond the floor may be gone.
    Opening the log again takes the machine back to its snapshot, and Raft cuts the rest off. A snapshot beyond the floor
-   is neither read nor extended until the leader confirms that it has that entry. If it cannot, the copy is set aside and fetched again (`consensus.SnapshotCheck`).
+   is neither read nor extended until the leader confirms that it has that entry. If it cannot, the copy is set aside and fetched again (`platform.raft.SnapshotEpochGuard`).
 5. **No reader sees them.** The absent member may be alive, with other links at positions that the new epoch has given out again. So every read
    names an epoch or a version of the plan, and a copy that has not reached it refuses.
 
@@ -61,7 +61,7 @@ three processes are then vouched for, and two lists of members cannot each find 
 
 ## Would a mistake be noticed?
 
-The simulation's logs now have their own entries on each disk, and elect by the product's `Quorum` and `Epoch`. A new fault lets a leader commit
+The simulation's logs now have their own entries on each disk, and elect by the product's `VoteCounter` and `RaftEpoch`. A new fault lets a leader commit
 with one follower, rolls that follower back, and keeps the leader away. Each of these bugs was planted by itself.
 
 | Bug | Seeds that failed |
@@ -75,7 +75,7 @@ with one follower, rolls that follower back, and keeps the leader away. Each of 
 
 **The fence and the snapshot went unnoticed in the first 400 seeds.** The fence matters only between the start of an epoch and its first report, so
 the fault now often reconnects the old leader at that moment. A wrong snapshot was seldom read afterwards, so the logs now check it when a member follows.
-The simulation stands in for Ratis; `EpochTest` plays the same story with three real members.
+The simulation stands in for Ratis; `RaftEpochTest` plays the same story with three real members.
 
 ## On separate machines
 
@@ -101,7 +101,7 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - That a voter with an empty log could be the one that has forgotten. A lost machine that came back with a new disk then
   completed a quorum which its absence would have denied, and one old disk beside it lost an entry of control. A review found this.
 - That a member without a leader says so. Ratis never times out a new member that is still catching up, so a restart during
-  the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `EpochTest` has the case.
+  the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `RaftEpochTest` has the case.
 
 ## Limits
 

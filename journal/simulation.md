@@ -14,7 +14,7 @@ At the end every answer is held against a naive graph at its watermark, and the 
 
 - **A model in place of Ratis.** Ratis has its own threads and clocks, so it cannot be replayed. The model sees all members and is
   safe by construction, but tells them no more than Raft would. So the simulation tests what is built on the log, and says
-  nothing about Ratis, `RatisLog` or `Probation`; the fault tests on real processes do. Nor does it run the gateway, the throttle
+  nothing about Ratis, `RatisLog` or `RejoinGuard`; the fault tests on real processes do. Nor does it run the gateway, the throttle
   (which needs a lag of 250,000 links), or a crash in the middle of one task.
 - **Answers are judged last.** An answer can include a batch whose acknowledgement was lost. Producers send such a batch until they
   learn its watermark, so by the end the oracle needs no look inside the cluster. A batch without a producer cannot be sent again; each is

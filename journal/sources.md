@@ -26,7 +26,7 @@ small to make a backlog.
 |---|---|
 | Always ask the leader | Not built again; `fcff7b0` has it. The head's own shard was the straggler of every cut. |
 | Ask only copies that control hears | Not enough, by reasoning: control may hear a node that the head cannot reach. |
-| **That, and shun for ten seconds a node whose failure took over a second** (`ring.Sources`, `83533ba`) | Chosen. Six runs of six passed under the same load. |
+| **That, and shun for ten seconds a node whose failure took over a second** (`ring.head.ReplicaSelector`, `83533ba`) | Chosen. Six runs of six passed under the same load. |
 
 A failure is judged by its time and not its kind. "I do not have those links yet" and "out of reach" are both
 refusals, but only the second holds up a round.

@@ -24,7 +24,7 @@ The three checks cover different mistakes. The list (`stored-names.txt`) covers 
 happens to contain. The decoder covers data from a later release: the node leaves it alone and exits with status 2.
 The fixture covers what names cannot: byte layouts, and changes of meaning.
 
-`CheckedFile` went to version 2, and a node rewrites its `identity` file when it starts. Release 0.1 therefore refuses
+`ChecksummedFile` went to version 2, and a node rewrites its `identity` file when it starts. Release 0.1 therefore refuses
 an upgraded folder. Otherwise it would skip the holds in the plan, and let a cut delete what they protect.
 
 Messages have a list too (`wire-names.txt`). It is weaker on purpose: nodes with different protocol numbers never talk,
@@ -32,7 +32,7 @@ so a name may go once the number has been raised, and the test does not demand t
 
 ## What happened
 
-The list reported a renamed field of `Checkpoint` on its first merge. That rename had an alias for old data, which the
+The list reported a renamed field of `RingCheckpoint` on its first merge. That rename had an alias for old data, which the
 check did not yet understand. It does now, but it cannot tell whether the alias reads the old type correctly. Only the
 fixture shows that.
 

@@ -32,8 +32,8 @@ designs ran two at a time, in turn. All held the rate, with every answer checked
 | | CPU, µs a request | p99, ms | Bytes between nodes, a link |
 |---|---|---|--:|
 | As it was, `952a8b2` | 348, 351, 341 | 1,418, 872, 883 | 90 |
-| **Small batches share a message** (`shard.Carpool`, `c8a3ec3`) | 321, 306, 304 | 807, 639, 684 | 90 |
-| **And the leader packs them into one chunk** (`shard.Medley`, `4ecfea9`) | 280, 274, 248 | 828, 578, 382 | 97 |
+| **Small batches share a message** (`shard.protocol.BatchCoalescer`, `c8a3ec3`) | 321, 306, 304 | 807, 639, 684 | 90 |
+| **And the leader packs them into one chunk** (`shard.state.MergedBatches`, `4ecfea9`) | 280, 274, 248 | 828, 578, 382 | 97 |
 | And the kernel does not let a waking thread preempt another (`chrt -b 0`) | 238, beside the 248 | 476, beside the 382 | 97 |
 
 The last two rows are `f418c88`, and the second is that with medleys switched off. The first two designs were kept, and

@@ -34,7 +34,7 @@ again, about 150 times a second a node. Five nodes finished almost none in time 
 well as soon as the client stopped (`9f1236b`). They greeted callers in order of arrival, so all their work went to
 clients that had left. The limit of 512 handshakes bounded the memory, and I had taken that for the whole problem.
 
-`gateway.Hellos` holds each client's first bytes. At `f418c88` it let one handshake begin at a time, the newest first, and
+`gateway.admission.TlsHandshakeLimiter` holds each client's first bytes. At `f418c88` it let one handshake begin at a time, the newest first, and
 then rested as long as that took, in which the loop served open connections and learnt who had hung up.
 
 | 300 such calls a second to a cold node on a shared core | Done in time, a second, in each 5 s |
@@ -63,7 +63,7 @@ Four hundred clients called one pinned node at once, and each asked one question
 
 Turns matter only to a busy loop: in the flood, the slowest reply took 0.9 to 1.3 s with them and 2.0 to 3.0 without.
 **The table flatters BoringSSL.** These clients offered the curve P-384 first. The JDK accepts it, while BoringSSL asks for
-a second hello with a cheaper curve, which `Hellos` does not pace. Clients that offer X25519 first were not timed.
+a second hello with a cheaper curve, which `TlsHandshakeLimiter` does not pace. Clients that offer X25519 first were not timed.
 
 The handshake's time now also comes off the first request's patience (`8ef05bb`). Before, 2 s of handshake and an orderly refusal after
 3.5 s made a late reply.
@@ -84,7 +84,7 @@ Three pinned nodes were started three times, under clients that went on calling 
 | 400 | As it was | 0, 0, 0 | 8.5, 12.3, 11.9 |
 | | Open the port only when the node is ready | **190, 301**, 0 | 8.9, 11.4, 10.2 |
 | 400, on cores shared with the rival, twice | As it was | 560 to 1,175 | 20 to over 25 |
-| | `Hellos` rests only 1 ms | 625 to 1,140 | 19 to over 25 |
+| | `TlsHandshakeLimiter` rests only 1 ms | 625 to 1,140 | 19 to over 25 |
 | The same | As it was | 618 to 742 | 25 to 28 |
 | | An archive of classes, of 47 MB | 532 to 927 | 15 to 25 |
 | 1,200 | As it was (`897f3eb`) | 243, 754, 412 | 11.3, 12.8, 16.7 |

@@ -44,7 +44,7 @@ would raise a second alert after a harmless cut. `WatchMatcher` says what counts
 **A cut can overtake a pass.** The first idea was only to let a cut wait until the watches have been checked
 at its scope. That leaves two holes. A link that arrives during the rebuild can complete a connection through
 links that the cut then drops. And a link that arrives just after the cut can restore a connection before
-anyone has seen it end, so that no second alert comes. `SwitchBarrier` closes both by giving out no watermark for
+anyone has seen it end, so that no second alert comes. `GenerationSwitchBarrier` closes both by giving out no watermark for
 one pass on each side of the switch. Only acknowledgements wait, and for a second at most on each side.
 
 ## Webhooks

@@ -62,16 +62,16 @@ class Client:
     urls: a list, or one string with commas. Default: $RINGSTREAM_URL.
     token: default $RINGSTREAM_TOKEN.
     ca_file: the authority to trust for https, in place of the system's. Default: $RINGSTREAM_CA.
-    patience: for how many seconds a request goes from node to node.
+    timeout: for how many seconds a request goes from node to node.
     """
 
-    def __init__(self, urls=None, *, token=None, ca_file=None, patience=60):
+    def __init__(self, urls=None, *, token=None, ca_file=None, timeout=60):
         urls = urls or os.environ.get("RINGSTREAM_URL", "")
         urls = urls.split(",") if isinstance(urls, str) else urls
         # A file's last line break would otherwise put the token in an exception's message.
         token = (token or os.environ.get("RINGSTREAM_TOKEN", "")).strip()
         ca_file = ca_file or os.environ.get("RINGSTREAM_CA") or None
-        self._nodes = _Nodes(urls, token, ca_file, patience)
+        self._nodes = _Nodes(urls, token, ca_file, timeout)
         self._become_producer()
         self._sending = threading.Lock()
         self._seeing = threading.Lock()
@@ -334,18 +334,18 @@ class _Nodes:
     That is always safe: questions change nothing, cuts have ids, and batches have sequences.
     """
 
-    def __init__(self, urls, token, ca_file, patience):
+    def __init__(self, urls, token, ca_file, timeout):
         self._urls = [urllib.parse.urlsplit(url.strip()) for url in urls]
         if not self._urls or any(url.scheme not in ("http", "https") for url in self._urls):
             raise ValueError("Name the nodes, such as http://127.0.0.1:7400, or set RINGSTREAM_URL.")
         self._headers = {"Authorization": "Bearer " + token} if token else {}
         self._tls = ssl.create_default_context(cafile=ca_file)
-        self._patience = patience
+        self._timeout = timeout
         self._turns = itertools.count(random.randrange(len(self._urls)))
         self._shunned_until = dict.fromkeys(self._urls, 0)
 
     def call(self, method, target, body=None, headers=None):
-        deadline = time.monotonic() + self._patience
+        deadline = time.monotonic() + self._timeout
         backoff = 0.02
         while True:
             status, retry_after, reply = self._attempt(method, target, body, headers or {})

@@ -233,7 +233,7 @@ class ClientTest(unittest.TestCase):
             client = Client([dead, NODE])
             self.assertEqual([client.send([("a", "b")]) for _ in range(2)], [1, 1])
             with self.assertRaises(Refusal) as refused:
-                Client(dead, patience=0.1).summary()
+                Client(dead, timeout=0.1).summary()
         self.assertTrue(refused.exception.is_temporary)
 
     def test_a_bad_link_is_refused_with_its_line(self):

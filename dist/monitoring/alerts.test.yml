@@ -15,14 +15,14 @@ tests:
             exp_annotations: {summary: "Prometheus cannot reach a node."}
   - interval: 1m
     input_series:
-      - {series: 'ringstream_in_touch{job="ringstream",instance="a"}', values: '1x5 0x20'}
+      - {series: 'ringstream_controller_reachable{job="ringstream",instance="a"}', values: '1x5 0x20'}
     alert_rule_test:
-      - {eval_time: 6m, alertname: RingstreamOutOfTouch}
+      - {eval_time: 6m, alertname: RingstreamControllerUnreachable}
       - eval_time: 8m
-        alertname: RingstreamOutOfTouch
+        alertname: RingstreamControllerUnreachable
         exp_alerts:
           - exp_labels: {job: ringstream, instance: a, severity: critical}
-            exp_annotations: {summary: "A node cannot reach control, and serves nothing."}
+            exp_annotations: {summary: "A node cannot reach the controller, and serves nothing."}
   - interval: 1m
     input_series:
       - {series: 'ringstream_cluster_nodes{job="ringstream",instance="a",state="down"}', values: '0x5 1x20'}
@@ -45,24 +45,24 @@ tests:
             exp_annotations: {summary: "Node 3 is slow because of its disk."}
   - interval: 1m
     input_series:
-      - {series: 'ringstream_peer_detours_total{job="ringstream",instance="a"}', values: '0x5 600+600x30'}
+      - {series: 'ringstream_peer_relayed_requests_total{job="ringstream",instance="a"}', values: '0x5 600+600x30'}
     alert_rule_test:
-      - {eval_time: 14m, alertname: RingstreamLinkBroken}
+      - {eval_time: 14m, alertname: RingstreamRequestsRelayed}
       - eval_time: 18m
-        alertname: RingstreamLinkBroken
+        alertname: RingstreamRequestsRelayed
         exp_alerts:
           - exp_labels: {job: ringstream, instance: a, severity: warning}
             exp_annotations: {summary: "A node reaches another only through a third."}
   - interval: 1m
     input_series:
-      - {series: 'ringstream_cluster_copies_missing{job="ringstream",instance="a"}', values: '0x5 3x30'}
+      - {series: 'ringstream_cluster_replicas_missing{job="ringstream",instance="a"}', values: '0x5 3x30'}
     alert_rule_test:
-      - {eval_time: 20m, alertname: RingstreamCopiesMissing}
+      - {eval_time: 20m, alertname: RingstreamReplicasMissing}
       - eval_time: 22m
-        alertname: RingstreamCopiesMissing
+        alertname: RingstreamReplicasMissing
         exp_alerts:
           - exp_labels: {job: ringstream, severity: critical}
-            exp_annotations: {summary: "Some links have fewer than three copies."}
+            exp_annotations: {summary: "Some links have fewer than three replicas."}
   - interval: 1m
     input_series:
       - {series: 'ringstream_cluster_shards_leaderless{job="ringstream",instance="a"}', values: '0x5 1x20'}

@@ -8,11 +8,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Prometheus cannot reach a node."}
-      - alert: RingstreamOutOfTouch
-        expr: ringstream_in_touch == 0
+      - alert: RingstreamControllerUnreachable
+        expr: ringstream_controller_reachable == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A node cannot reach control, and serves nothing."}
+        annotations: {summary: "A node cannot reach the controller, and serves nothing."}
       - alert: RingstreamNodeDown
         expr: max by (job) (ringstream_cluster_nodes{state="down"}) > 0
         for: 5m
@@ -23,16 +23,16 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} is slow because of its {{ $labels.resource }}."}
-      - alert: RingstreamLinkBroken
-        expr: rate(ringstream_peer_detours_total[5m]) > 0
+      - alert: RingstreamRequestsRelayed
+        expr: rate(ringstream_peer_relayed_requests_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "A node reaches another only through a third."}
-      - alert: RingstreamCopiesMissing
-        expr: max by (job) (ringstream_cluster_copies_missing) > 0
+      - alert: RingstreamReplicasMissing
+        expr: max by (job) (ringstream_cluster_replicas_missing) > 0
         for: 15m
         labels: {severity: critical}
-        annotations: {summary: "Some links have fewer than three copies."}
+        annotations: {summary: "Some links have fewer than three replicas."}
       - alert: RingstreamShardLeaderless
         expr: max by (job) (ringstream_cluster_shards_leaderless) > 0
         for: 1m

@@ -22,14 +22,16 @@ class ImportsTest {
   @Test
   void packagesImportInOneDirection() {
     slices().matching("io.ringstream.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    slices().matching("io.ringstream.(**)").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test
   void linksAndTheForestKnowNoSocketThreadOrClock() {
-    noWorldIn("..link", "..forest")
+    noWorldIn("..model", "..forest..")
         .orShould()
         .dependOnClassesThat()
-        .resideInAnyPackage("io.ringstream.net", "java.util.concurrent..")
+        .resideInAnyPackage(
+            "..platform.rpc", "..platform.loop", "..platform.codec", "java.util.concurrent..")
         .check(PRODUCT);
   }
 
@@ -37,23 +39,23 @@ class ImportsTest {
   @Test
   void theProtocolsTakeTheirTimeThreadsAndChanceFromOutside() {
     noWorldIn(
-            "..control",
+            "..controller..",
+            "io.ringstream.admin",
+            "io.ringstream.ingest",
             "..shard..",
-            "..query",
-            "..ring",
-            "..question",
-            "..cut",
-            "..plan",
-            "..store",
+            "..query..",
+            "..ring..",
+            "..job",
+            "..metadata",
             "..watch")
         .check(PRODUCT);
   }
 
   @Test
-  void onlyConsensusKnowsRatis() {
+  void onlyTheRaftPackageKnowsRatis() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("..consensus")
+        .resideOutsideOfPackage("..platform.raft")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")

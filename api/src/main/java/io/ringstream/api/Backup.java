@@ -7,7 +7,7 @@ import java.util.Map;
  * The point at which a backup is made. The cluster keeps nothing for it: whoever makes the backup
  * hands this back with each request for a page.
  *
- * @param planVersion a node whose plan is older cannot know all the orders up to the watermark
+ * @param planVersion a node whose plan is older cannot know all the jobs up to the watermark
  * @param ends for each shard, the position at which its links end
  * @param mutes those in force at the watermark
  * @param holds the predicate of each hold that was in force when the backup began, by id

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as one node sees it.
  *
- * @param whole the node has caught up, every member is up, and everything has all its copies
+ * @param whole the node has caught up, every member is up, and everything has all its replicas
  * @param node the node that answered
- * @param controlLeader {@code null} if this node is out of touch with control
+ * @param controlLeader {@code null} if this node cannot reach the controller
  * @param linksSaved all links ever saved, dropped ones too; its growth is the ingest rate
  * @param lagLinks links saved that the ring has yet to take in
  * @param warnings what needs doing, in plain sentences
@@ -49,7 +49,7 @@ public record Status(
   /**
    * A member.
    *
-   * @param caughtUp all its copies are complete and may vote
+   * @param caughtUp all its replicas are complete and may vote
    * @param slow the cluster keeps work away from it, because it lags behind the others
    * @param slowCause "cpu", "disk" or "network" if it is slow, and otherwise {@code null}
    */
@@ -79,7 +79,7 @@ public record Status(
   public record Shard(int id, List<Integer> members, @Nullable Integer leader, int copies) {}
 
   /**
-   * One forest: the one that answers, or the next one, which an order is building.
+   * One forest: the one that answers, or the next one, which a job is building.
    *
    * @param layout grows each time the ring is repaired
    * @param watermark the last that has been all the way round

@@ -6,44 +6,44 @@ import io.ringstream.api.Refusal;
 import io.ringstream.cli.access.AuditCommand;
 import io.ringstream.cli.access.InitCommand;
 import io.ringstream.cli.access.TokenCommand;
-import io.ringstream.cli.ask.ConnectedCommand;
-import io.ringstream.cli.ask.ExportCommand;
-import io.ringstream.cli.ask.GroupCommand;
-import io.ringstream.cli.ask.GroupsCommand;
-import io.ringstream.cli.ask.HubsCommand;
-import io.ringstream.cli.ask.LinksCommand;
-import io.ringstream.cli.ask.LookupCommand;
-import io.ringstream.cli.ask.MembersCommand;
-import io.ringstream.cli.ask.NeighborsCommand;
-import io.ringstream.cli.ask.PathCommand;
-import io.ringstream.cli.ask.ReachCommand;
-import io.ringstream.cli.ask.SearchCommand;
-import io.ringstream.cli.ask.StatusCommand;
-import io.ringstream.cli.ask.SummaryCommand;
+import io.ringstream.cli.admin.BackupCommand;
+import io.ringstream.cli.admin.CheckCommand;
+import io.ringstream.cli.admin.NodesCommand;
+import io.ringstream.cli.admin.RestoreCommand;
 import io.ringstream.cli.demo.DemoCommand;
+import io.ringstream.cli.job.CutCommand;
+import io.ringstream.cli.job.HoldCommand;
+import io.ringstream.cli.job.MuteCommand;
+import io.ringstream.cli.job.PolicyCommand;
+import io.ringstream.cli.job.TagCommand;
 import io.ringstream.cli.kafka.KafkaCommand;
 import io.ringstream.cli.local.LocalCommand;
 import io.ringstream.cli.local.NodeCommand;
-import io.ringstream.cli.order.CutCommand;
-import io.ringstream.cli.order.HoldCommand;
-import io.ringstream.cli.order.MuteCommand;
-import io.ringstream.cli.order.PolicyCommand;
-import io.ringstream.cli.order.TagCommand;
+import io.ringstream.cli.query.ConnectedCommand;
+import io.ringstream.cli.query.ExportCommand;
+import io.ringstream.cli.query.GroupCommand;
+import io.ringstream.cli.query.GroupsCommand;
+import io.ringstream.cli.query.HubsCommand;
+import io.ringstream.cli.query.LinksCommand;
+import io.ringstream.cli.query.LookupCommand;
+import io.ringstream.cli.query.MembersCommand;
+import io.ringstream.cli.query.NeighborsCommand;
+import io.ringstream.cli.query.PathCommand;
+import io.ringstream.cli.query.ReachCommand;
+import io.ringstream.cli.query.SearchCommand;
+import io.ringstream.cli.query.StatusCommand;
+import io.ringstream.cli.query.SummaryCommand;
 import io.ringstream.cli.remote.ConsoleCommand;
 import io.ringstream.cli.send.SendCommand;
 import io.ringstream.cli.terminal.CompletionCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.cli.upkeep.BackupCommand;
-import io.ringstream.cli.upkeep.CheckCommand;
-import io.ringstream.cli.upkeep.NodesCommand;
-import io.ringstream.cli.upkeep.RestoreCommand;
 import io.ringstream.cli.watch.AlertsCommand;
 import io.ringstream.cli.watch.WatchCommand;
-import io.ringstream.config.StartFailure;
-import io.ringstream.config.Units;
-import io.ringstream.disk.NewerFormat;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.config.UnitParser;
+import io.ringstream.platform.disk.NewerFormatException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -68,7 +68,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Done, or the answer is yes.",
-      "1:The answer is no: not connected, unknown, not whole, or not carried out.",
+      "1:The answer is no: not connected, unknown, not healthy, or not carried out.",
       "2:It cannot work as written. The message says what to change.",
       "3:No sure answer now. Try again."
     },
@@ -141,7 +141,7 @@ public final class Main {
 
   private static Duration duration(String text) {
     try {
-      return Units.duration(text);
+      return UnitParser.duration(text);
     } catch (IllegalArgumentException bad) {
       throw new TypeConversionException(bad.getMessage());
     }
@@ -165,7 +165,7 @@ public final class Main {
     String message = Objects.requireNonNullElse(failure.getMessage(), "");
     return switch (failure) {
       case CancellationException _, InterruptedException _ -> Exit.INTERRUPTED;
-      case Failure _, StartFailure _, NewerFormat _ -> {
+      case Failure _, StartupException _, NewerFormatException _ -> {
         terminal.note(message);
         yield Exit.INVALID;
       }

@@ -1,7 +1,7 @@
 package io.ringstream.client;
 
 import io.ringstream.api.Backup;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Watch;
 import java.time.Duration;
@@ -10,15 +10,15 @@ import java.util.Map;
 /** The steps of a backup, and of a restore. Each is harmless to repeat. */
 public final class Backups {
   private final Transport transport;
-  private final Duration patience;
+  private final Duration timeout;
 
-  Backups(Transport transport, Duration patience) {
+  Backups(Transport transport, Duration timeout) {
     this.transport = transport;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   public Backup begin() {
-    return transport.call(new Request("GET", "/v1/backup"), Backup.class, patience);
+    return transport.call(new Request("GET", "/v1/backup"), Backup.class, timeout);
   }
 
   /** Refused with {@code CONFLICT} once a cut has taken effect after the backup's watermark. */
@@ -29,26 +29,26 @@ public final class Backups {
             .query("to", backup.ends().get(shard))
             .query("watermark", backup.watermark())
             .query("plan_version", backup.planVersion());
-    return transport.call(request, Backup.Page.class, patience);
+    return transport.call(request, Backup.Page.class, timeout);
   }
 
   /** A watch as it was set, with its webhook's secrets. Setting it again restores it. */
   public Watch.Definition watch(String id) {
     return transport.call(
-        new Request("GET", "/v1/backup/watches", id), Watch.Definition.class, patience);
+        new Request("GET", "/v1/backup/watches", id), Watch.Definition.class, timeout);
   }
 
   /** Saves a page's links once, as a producer of that name would. */
   public void restore(String stream, long sequence, byte[] page) {
     Request request =
         new Request("PUT", "/v1/restore/streams", stream).query("sequence", sequence).body(page);
-    transport.saw(transport.call(request, Receipt.class, patience).watermark());
+    transport.saw(transport.call(request, Receipt.class, timeout).watermark());
   }
 
-  public Order restore(Backup.Mute mute) {
+  public Job restore(Backup.Mute mute) {
     Request request =
         new Request("PUT", "/v1/restore/mutes", mute.id())
             .json(Map.of("where", mute.where(), "now_millis", mute.nowMillis()));
-    return transport.call(request, Order.class, patience);
+    return transport.call(request, Job.class, timeout);
   }
 }

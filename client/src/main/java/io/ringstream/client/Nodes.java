@@ -9,11 +9,11 @@ public final class Nodes {
   private static final String PATH = "/v1/nodes";
 
   private final Transport transport;
-  private final Duration patience;
+  private final Duration timeout;
 
-  Nodes(Transport transport, Duration patience) {
+  Nodes(Transport transport, Duration timeout) {
     this.transport = transport;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   public Roll roll() {
@@ -40,6 +40,6 @@ public final class Nodes {
   }
 
   private Roll call(Request request) {
-    return transport.call(request, Roll.class, patience);
+    return transport.call(request, Roll.class, timeout);
   }
 }

@@ -21,8 +21,8 @@ public final class Producer implements AutoCloseable {
 
   private final Transport transport;
   private final String name;
-  private final Duration patience;
-  private final Window window = new Window();
+  private final Duration timeout;
+  private final SequenceWindow window = new SequenceWindow();
   private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
   private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
   private boolean lingering;
@@ -36,10 +36,10 @@ public final class Producer implements AutoCloseable {
       List<String> tags,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String kind) {}
 
-  Producer(Transport transport, String name, Duration patience) {
+  Producer(Transport transport, String name, Duration timeout) {
     this.transport = transport;
     this.name = name;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   public String name() {
@@ -131,7 +131,7 @@ public final class Producer implements AutoCloseable {
   private void deliver(
       long sequence, byte[] body, BodyOptions options, CompletableFuture<Receipt> receipt) {
     try {
-      receipt.complete(transport.save(name, sequence, body, options, patience));
+      receipt.complete(transport.save(name, sequence, body, options, timeout));
     } catch (RuntimeException failure) {
       receipt.completeExceptionally(failure);
     } finally {

@@ -4,8 +4,8 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
+import io.ringstream.api.Job;
 import io.ringstream.api.LinkFilter;
-import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
@@ -34,7 +34,7 @@ public final class Ringstream implements AutoCloseable {
   private static final int EXPORT_PAGE = 2_000;
 
   private final Transport transport;
-  private final Duration patience;
+  private final Duration timeout;
   private final boolean allowStale;
 
   private record AuditPage(List<AuditEntry> entries) {}
@@ -46,7 +46,7 @@ public final class Ringstream implements AutoCloseable {
     private final List<URI> urls;
     private @Nullable String token;
     private @Nullable SSLContext trust;
-    private Duration patience = Duration.ofSeconds(30);
+    private Duration timeout = Duration.ofSeconds(30);
     private Duration replyLimit = Duration.ofSeconds(8);
     private Consumer<Refusal> onRetry = _ -> {};
 
@@ -67,8 +67,8 @@ public final class Ringstream implements AutoCloseable {
     }
 
     /** How long to go on trying a request or a batch: 30 s at first. With zero, it gets one try. */
-    public Builder patience(Duration patience) {
-      this.patience = patience;
+    public Builder timeout(Duration timeout) {
+      this.timeout = timeout;
       return this;
     }
 
@@ -85,7 +85,7 @@ public final class Ringstream implements AutoCloseable {
     }
 
     public Ringstream connect() {
-      var rotation = new Rotation(urls);
+      var rotation = new NodeSelector(urls);
       HttpClient.Builder http =
           HttpClient.newBuilder()
               .version(HttpClient.Version.HTTP_1_1)
@@ -94,13 +94,13 @@ public final class Ringstream implements AutoCloseable {
         http.sslContext(trust);
       }
       return new Ringstream(
-          new Transport(http.build(), rotation, token, replyLimit, onRetry), patience, false);
+          new Transport(http.build(), rotation, token, replyLimit, onRetry), timeout, false);
     }
   }
 
-  private Ringstream(Transport transport, Duration patience, boolean allowStale) {
+  private Ringstream(Transport transport, Duration timeout, boolean allowStale) {
     this.transport = transport;
-    this.patience = patience;
+    this.timeout = timeout;
     this.allowStale = allowStale;
   }
 
@@ -115,7 +115,7 @@ public final class Ringstream implements AutoCloseable {
 
   /** The same connections and watermark, but questions take an older graph over a refusal. */
   public Ringstream allowingStale() {
-    return new Ringstream(transport, patience, true);
+    return new Ringstream(transport, timeout, true);
   }
 
   /** The highest watermark that this client has been given. */
@@ -135,7 +135,7 @@ public final class Ringstream implements AutoCloseable {
   /** Its name starts with {@code prefix}, and ends at random, as its sequences start from 0. */
   public Producer producer(String prefix) {
     String ending = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    return new Producer(transport, prefix + "-" + ending, patience);
+    return new Producer(transport, prefix + "-" + ending, timeout);
   }
 
   /**
@@ -143,7 +143,7 @@ public final class Ringstream implements AutoCloseable {
    * Others want a {@link #producer}.
    */
   public Receipt save(String producer, long sequence, byte[] body, BodyOptions options) {
-    return transport.save(producer, sequence, body, options, patience);
+    return transport.save(producer, sequence, body, options, timeout);
   }
 
   /** Look at the answer's {@code unknown} before you trust a "no": see {@link #suggestions}. */
@@ -167,7 +167,7 @@ public final class Ringstream implements AutoCloseable {
 
   /** The entities that an unknown name may have meant, such as host:10.1.2.3 for 10.1.2.3. */
   public List<String> suggestions(String unknown) {
-    List<String> candidates = Spellings.of(unknown);
+    List<String> candidates = NameVariants.of(unknown);
     return candidates.isEmpty()
         ? List.of()
         : lookup(candidates).entities().stream()
@@ -276,12 +276,12 @@ public final class Ringstream implements AutoCloseable {
   }
 
   /** Orders that the links saved so far be deleted, if they match the CEL predicate. */
-  public Order cut(String id, String drop) {
+  public Job cut(String id, String drop) {
     return cuts().place(id, Map.of("drop", drop));
   }
 
   /** The same, but the cut fails and drops nothing if it would drop more than so many links. */
-  public Order cut(String id, String drop, long maxDropped) {
+  public Job cut(String id, String drop, long maxDropped) {
     return cuts().place(id, Map.of("drop", drop, "max_dropped", maxDropped));
   }
 
@@ -302,33 +302,33 @@ public final class Ringstream implements AutoCloseable {
   }
 
   /** Orders that matching links, past and future, be kept out of the groups. */
-  public Order mute(String id, String where) {
+  public Job mute(String id, String where) {
     return mutes().place(id, Map.of("where", where));
   }
 
   /** Orders that the matching links saved so far be given the tag. */
-  public Order tag(String id, String tag, String where) {
+  public Job tag(String id, String tag, String where) {
     return taggings().place(id, Map.of("tag", tag, "where", where));
   }
 
-  public Orders cuts() {
-    return new Orders(transport, "/v1/cuts", patience);
+  public Jobs cuts() {
+    return new Jobs(transport, "/v1/cuts", timeout);
   }
 
-  public Orders mutes() {
-    return new Orders(transport, "/v1/mutes", patience);
+  public Jobs mutes() {
+    return new Jobs(transport, "/v1/mutes", timeout);
   }
 
-  public Orders taggings() {
-    return new Orders(transport, "/v1/taggings", patience);
+  public Jobs taggings() {
+    return new Jobs(transport, "/v1/taggings", timeout);
   }
 
   public Backups backups() {
-    return new Backups(transport, patience);
+    return new Backups(transport, timeout);
   }
 
   public Nodes nodes() {
-    return new Nodes(transport, patience);
+    return new Nodes(transport, timeout);
   }
 
   /** One page of the audit log: the first entries with a number above {@code after}, if any. */
@@ -337,11 +337,11 @@ public final class Ringstream implements AutoCloseable {
   }
 
   public Watches watches() {
-    return new Watches(transport, patience);
+    return new Watches(transport, timeout);
   }
 
   public Tokens tokens() {
-    return new Tokens(transport, patience);
+    return new Tokens(transport, timeout);
   }
 
   public Map<String, Policy> policies() {
@@ -381,7 +381,7 @@ public final class Ringstream implements AutoCloseable {
   }
 
   private <T> T call(Request request, Class<T> type) {
-    return transport.call(request, type, patience);
+    return transport.call(request, type, timeout);
   }
 
   private static Request groupsUpTo(long maxSize, int limit) {

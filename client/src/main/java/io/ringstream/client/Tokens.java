@@ -13,21 +13,21 @@ public final class Tokens {
   private static final String PATH = "/v1/tokens";
 
   private final Transport transport;
-  private final Duration patience;
+  private final Duration timeout;
 
   private record Ticket(String ticket) {}
 
   private record Listing(List<Token> tokens) {}
 
-  Tokens(Transport transport, Duration patience) {
+  Tokens(Transport transport, Duration timeout) {
     this.transport = transport;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   /** A ticket that the node which gets this request exchanges, once, for this client's token. */
   public String ticket() {
     Request request = new Request("POST", "/v1/tickets").json(Map.of());
-    return transport.call(request, Ticket.class, patience).ticket();
+    return transport.call(request, Ticket.class, timeout).ticket();
   }
 
   public List<Token> list() {
@@ -84,6 +84,6 @@ public final class Tokens {
   }
 
   private List<Token> call(Request request) {
-    return transport.call(request, Listing.class, patience).tokens();
+    return transport.call(request, Listing.class, timeout).tokens();
   }
 }

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a request from node to node until one serves it. That is safe for every request that the
- * client makes: questions change nothing, orders have ids, and batches have sequences.
+ * client makes: questions change nothing, jobs have ids, and batches have sequences.
  */
 final class Transport implements AutoCloseable {
   private static final long FIRST_BACKOFF_MILLIS = 20;
   private static final long LONGEST_BACKOFF_MILLIS = 1000;
 
   private final HttpClient http;
-  private final Rotation rotation;
+  private final NodeSelector rotation;
   private final @Nullable String token;
   private final Duration replyLimit;
   private final Consumer<Refusal> onRetry;
@@ -47,7 +47,7 @@ final class Transport implements AutoCloseable {
 
   Transport(
       HttpClient http,
-      Rotation rotation,
+      NodeSelector rotation,
       @Nullable String token,
       Duration replyLimit,
       Consumer<Refusal> onRetry) {
@@ -58,8 +58,8 @@ final class Transport implements AutoCloseable {
     this.onRetry = onRetry;
   }
 
-  /** Starts no new try once {@code patience} is used up, and then throws the last refusal. */
-  <T> T call(Request request, Class<T> type, Duration patience) {
+  /** Starts no new try once {@code timeout} is used up, and then throws the last refusal. */
+  <T> T call(Request request, Class<T> type, Duration timeout) {
     long startNanos = System.nanoTime();
     long backoffMillis = FIRST_BACKOFF_MILLIS;
     boolean hasHadDoubt = false;
@@ -75,7 +75,7 @@ final class Transport implements AutoCloseable {
             Duration spent = pause.plusNanos(System.nanoTime() - startNanos);
             if (!refusal.code().isTemporary()
                 || rotation.trustsNone()
-                || spent.compareTo(patience) >= 0) {
+                || spent.compareTo(timeout) >= 0) {
               throw hasHadDoubt ? refusal.afterDoubt() : refusal;
             }
             hasHadDoubt |= refusal.isInDoubt();
@@ -90,15 +90,14 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  Receipt save(
-      String producer, long sequence, byte[] body, BodyOptions options, Duration patience) {
+  Receipt save(String producer, long sequence, byte[] body, BodyOptions options, Duration timeout) {
     Request request =
         options
             .addTo(new Request("POST", "/v1/links"))
             .header("Ringstream-Producer", producer)
             .header("Ringstream-Sequence", Long.toString(sequence))
             .body(body);
-    Receipt receipt = call(request, Receipt.class, patience);
+    Receipt receipt = call(request, Receipt.class, timeout);
     saw(receipt.watermark());
     return receipt;
   }

@@ -15,39 +15,39 @@ public final class Watches {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final Transport transport;
-  private final Duration patience;
+  private final Duration timeout;
 
   private record Listing(List<Watch> watches) {}
 
   private record Prefixes(List<String> prefixes) {}
 
-  Watches(Transport transport, Duration patience) {
+  Watches(Transport transport, Duration timeout) {
     this.transport = transport;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   /** Sets or replaces a watch. Names that have alerted already do not alert again. */
   public Watch.Saved set(String id, Watch.Definition watch) {
-    return transport.call(new Request("PUT", PATH, id).json(watch), Watch.Saved.class, patience);
+    return transport.call(new Request("PUT", PATH, id).json(watch), Watch.Saved.class, timeout);
   }
 
   public List<Watch> list() {
-    return transport.call(new Request("GET", PATH), Listing.class, patience).watches();
+    return transport.call(new Request("GET", PATH), Listing.class, timeout).watches();
   }
 
   /** A watch's two lists, without its webhook. */
   public Watch.Definition names(String id) {
-    return transport.call(new Request("GET", PATH, id), Watch.Definition.class, patience);
+    return transport.call(new Request("GET", PATH, id), Watch.Definition.class, timeout);
   }
 
   public void remove(String id) {
-    transport.call(new Request("DELETE", PATH, id), Listing.class, patience);
+    transport.call(new Request("DELETE", PATH, id), Listing.class, timeout);
   }
 
   /** The next page of alerts. Later answers are no older than these, so they show the paths. */
   public Alert.Page alerts(long after) {
     Request request = new Request("GET", "/v1/alerts").query("after", after).query("limit", PAGE);
-    Alert.Page page = transport.call(request, Alert.Page.class, patience);
+    Alert.Page page = transport.call(request, Alert.Page.class, timeout);
     page.alerts().forEach(alert -> transport.saw(alert.watermark()));
     return page;
   }
@@ -70,13 +70,13 @@ public final class Watches {
   }
 
   public List<String> webhookPrefixes() {
-    return transport.call(new Request("GET", PREFIXES), Prefixes.class, patience).prefixes();
+    return transport.call(new Request("GET", PREFIXES), Prefixes.class, timeout).prefixes();
   }
 
   /** Replaces them all. Only an admin may. */
   public void setWebhookPrefixes(List<String> prefixes) {
     transport.call(
-        new Request("PUT", PREFIXES).json(new Prefixes(prefixes)), Prefixes.class, patience);
+        new Request("PUT", PREFIXES).json(new Prefixes(prefixes)), Prefixes.class, timeout);
   }
 
   private List<Alert> alertsIfAvailable(long after) {

@@ -1,5 +1,5 @@
 /**
- * A small client. {@link io.ringstream.client.Ringstream} asks and orders, and its {@link
+ * A small client. {@link io.ringstream.client.Ringstream} asks and jobs, and its {@link
  * io.ringstream.client.Producer}s send links. Any thread may call either.
  *
  * <pre>{@code

@@ -103,9 +103,9 @@ class ProducerTest {
 
   @Test
   void oldestBatchHoldsUpThe64thAfterIt() throws Exception {
-    var window = new Window();
+    var window = new SequenceWindow();
     long oldest = window.enter(1);
-    for (int batch = 1; batch < Window.SEQUENCES; batch++) {
+    for (int batch = 1; batch < SequenceWindow.SEQUENCES; batch++) {
       window.leave(window.enter(1), 1);
     }
     assertBlockedUntil(window, () -> window.leave(oldest, 1));
@@ -113,8 +113,8 @@ class ProducerTest {
 
   @Test
   void bytesUnderWayAreBounded() throws Exception {
-    var window = new Window();
-    int largest = (int) Window.MAX_BYTES;
+    var window = new SequenceWindow();
+    int largest = (int) SequenceWindow.MAX_BYTES;
     long sequence = window.enter(largest);
     assertBlockedUntil(window, () -> window.leave(sequence, largest));
   }
@@ -123,7 +123,7 @@ class ProducerTest {
     return (Refusal) producer.send(new byte[1], BodyOptions.LINKS).handle((_, why) -> why).join();
   }
 
-  private static void assertBlockedUntil(Window window, Runnable release) throws Exception {
+  private static void assertBlockedUntil(SequenceWindow window, Runnable release) throws Exception {
     Thread sender =
         Thread.ofPlatform()
             .start(

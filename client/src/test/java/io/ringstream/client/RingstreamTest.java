@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.client.FakeNode.Reply;
@@ -104,9 +104,9 @@ class RingstreamTest {
   void shunnedNodeGetsOneChanceWhenItsTimeIsUp() {
     var dead = URI.create("http://dead");
     var well = URI.create("http://well");
-    var rotation = new Rotation(List.of(dead, well));
+    var rotation = new NodeSelector(List.of(dead, well));
     rotation.shun(dead, 0);
-    long later = Rotation.SHUNNED_FOR.toNanos();
+    long later = NodeSelector.SHUNNED_FOR.toNanos();
     assertThat(
             List.of(
                 rotation.next(later),
@@ -134,12 +134,12 @@ class RingstreamTest {
   }
 
   @Test
-  void proxysErrorPageIsTriedAgainUntilPatienceEnds() throws IOException {
+  void proxysErrorPageIsTriedAgainUntilTimeoutEnds() throws IOException {
     var retries = new ArrayList<Refusal>();
     try (var node = new FakeNode(_ -> Reply.problem(502, "<html>"));
         var cluster =
             Ringstream.at(List.of(node.url()))
-                .patience(Duration.ofSeconds(2))
+                .timeout(Duration.ofSeconds(2))
                 .onRetry(retries::add)
                 .connect()) {
       assertThatThrownBy(cluster::status).hasMessage("The reply was HTTP 502.");
@@ -156,7 +156,7 @@ class RingstreamTest {
   }
 
   @Test
-  void ordersAreFollowedToTheirEndWithTheToken() throws IOException {
+  void jobsAreFollowedToTheirEndWithTheToken() throws IOException {
     try (var node =
             replying(
                 Reply.ok("{'state':'queued','scope':3}"),
@@ -165,11 +165,11 @@ class RingstreamTest {
                 Reply.ok("{'taggings':[{'id':'t'}]}"));
         var cluster = Ringstream.at(List.of(node.url())).token("secret").connect()) {
       cluster.tag("t", "incident-7", "true");
-      var states = new ArrayList<Order.State>();
-      cluster.taggings().await("t", order -> states.add(order.state()));
-      assertThat(states).containsExactly(Order.State.RUNNING, Order.State.DONE);
+      var states = new ArrayList<Job.State>();
+      cluster.taggings().await("t", job -> states.add(job.state()));
+      assertThat(states).containsExactly(Job.State.RUNNING, Job.State.DONE);
       assertThat(cluster.watermark()).isEqualTo(8);
-      assertThat(cluster.taggings().list()).extracting(Order::id).containsExactly("t");
+      assertThat(cluster.taggings().list()).extracting(Job::id).containsExactly("t");
       assertThat(node.heard.getFirst().body())
           .contains("\"tag\":\"incident-7\"", "\"where\":\"true\"");
       assertThat(node.heard)

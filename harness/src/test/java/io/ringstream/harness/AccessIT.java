@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.AuditEntry;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
 import io.ringstream.api.Trust;
 import io.ringstream.cli.local.Manifest;
 import io.ringstream.client.Ringstream;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
@@ -21,6 +19,8 @@ import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ class AccessIT {
   static void start() throws IOException {
     cluster = clusters.start(ClusterSpec.ofNodes(3).withTls());
     Manifest manifest = Manifest.read(cluster.dir());
-    admin = manifest.client(manifest.urls()).patience(Await.LIMIT).connect();
+    admin = manifest.client(manifest.urls()).timeout(Await.LIMIT).connect();
   }
 
   @AfterAll
@@ -93,9 +93,9 @@ class AccessIT {
     String secret = admin.tokens().create("alice", Token.Role.ANALYST);
     Request cut = Request.put("/v1/cuts/tidy", Map.of("drop", "src == 'nobody'"));
     for (Endpoint node : cluster.client().nodes()) {
-      assertThat(send(node, secret, cut).as(Order.class).orderedBy()).isEqualTo("alice");
+      assertThat(send(node, secret, cut).as(Job.class).orderedBy()).isEqualTo("alice");
     }
-    cluster.client().awaitCut("tidy", Order::purged);
+    cluster.client().awaitCut("tidy", Job::purged);
     admin.setPolicy("weekly", new Policy.Schedule("src == 'nobody'", 604_800));
     admin.removePolicy("weekly");
 
@@ -158,7 +158,7 @@ class AccessIT {
     assertThat(new Endpoint(cluster.endpoint(0).url(), cluster.token()).send(SUMMARY).status())
         .isEqualTo(Reply.SILENCE);
 
-    Member node = ConfigFile.read(cluster.dir().resolve("node-0/node.conf")).self();
+    NodeAddress node = ConfigFile.read(cluster.dir().resolve("node-0/node.conf")).self();
     SSLContext noCertificate = Trust.in(cluster.dir().resolve("ca.pem"));
     try (var socket = new Socket(node.host(), node.peerPort());
         Socket tls =

@@ -45,7 +45,7 @@ class ArchiveIT {
         said -> said.contains("start all the nodes in its members setting"));
     start(1);
     start(2);
-    awaitWhole();
+    awaitHealthy();
     run("echo '{\"src\":\"a\",\"dst\":\"b\"}' >first.json && ringstream send first.json");
 
     nodes.get(2).destroy();
@@ -59,10 +59,10 @@ class ArchiveIT {
     nodes.get(1).destroyForcibly().waitFor();
     run("ringstream init --dir keys --add " + host(3));
     start(3);
-    assertThat(run("ringstream nodes add 3 --patience 2m"))
+    assertThat(run("ringstream nodes add 3 --timeout 2m"))
         .containsPattern(host(3) + "\\S* +working ");
-    run("ringstream nodes replace 1 3 --patience 2m");
-    awaitWhole();
+    run("ringstream nodes replace 1 3 --timeout 2m");
+    awaitHealthy();
 
     run("ringstream connected a b");
     assertThat(run("ringstream backup --to backups/first")).contains("1 link");
@@ -76,7 +76,7 @@ class ArchiveIT {
             .start());
   }
 
-  private void awaitWhole() {
+  private void awaitHealthy() {
     Await.until(
         "a whole cluster", () -> Command.run(bash("ringstream status")), it -> it.exitCode() == 0);
   }

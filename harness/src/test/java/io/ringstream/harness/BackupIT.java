@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -44,7 +44,7 @@ class BackupIT {
       recorder.sendUpTo(0.8, Pace.of(300_000).withoutProbes());
       recorder.awaitSent(0.8);
       Instruction cut = Instruction.cut("old", Rule.before(Workload.day(5)));
-      recorder.order(cut);
+      recorder.job(cut);
       assertDone(recorder, cut);
       recorder.sendUpTo(1, Pace.of(300_000).withoutProbes());
       assertKept(recorder);
@@ -110,8 +110,8 @@ class BackupIT {
     assertThat(before.links()).isEqualTo(10);
     assertThat(page(client, point).as(Backup.Page.class).data()).isEqualTo(before.data());
 
-    client.orderCut("one", "dst == 'b1'");
-    client.awaitCut("one", Order::purged);
+    client.jobCut("one", "dst == 'b1'");
+    client.awaitCut("one", Job::purged);
     assertThat(page(client, point).toString()).startsWith("409").contains("overtaken");
   }
 
@@ -141,11 +141,11 @@ class BackupIT {
   }
 
   private static void order(Client client, String path, Map<String, String> body) {
-    client.send(Request.put(path, body)).as(Order.class);
+    client.send(Request.put(path, body)).as(Job.class);
     Await.until(
         path,
-        () -> client.send(Request.get(path)).as(Order.class),
-        order -> order.state() == Order.State.DONE);
+        () -> client.send(Request.get(path)).as(Job.class),
+        job -> job.state() == Job.State.DONE);
   }
 
   private static void assertSame(Answer.Summary restored, Answer.Summary original) {

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Job;
 import io.ringstream.api.Json;
-import io.ringstream.api.Order;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -91,8 +91,8 @@ class BackupUnderLoadIT {
     for (int day = 1; day <= MAX_CUTS; day++) {
       Instruction cut = Instruction.cut("day-" + day, Rule.before(Workload.day(day)));
       Optional<Taken> taken =
-          backUp(cluster, cut.id(), backup -> orderAheadOf(backup, cut, cluster, recorder));
-      Order done = assertDone(recorder, cut);
+          backUp(cluster, cut.id(), backup -> jobAheadOf(backup, cut, cluster, recorder));
+      Job done = assertDone(recorder, cut);
       assertThat(done.dropped()).isPositive();
       if (taken.isPresent()
           && done.scope() < taken.get().watermark()
@@ -106,10 +106,10 @@ class BackupUnderLoadIT {
   /**
    * Left to run, the backup would pick its watermark before the cut's scope more often than not.
    */
-  private static void orderAheadOf(
+  private static void jobAheadOf(
       Process backup, Instruction cut, LocalCluster cluster, Recorder recorder) {
     Kernel.signal(backup.pid(), "STOP");
-    long scope = recorder.order(cut).scope();
+    long scope = recorder.job(cut).scope();
     Await.until("a later watermark", cluster.client()::status, now -> now.watermark() > scope);
     Kernel.signal(backup.pid(), "CONT");
   }

@@ -102,7 +102,7 @@ class BadInputIT {
   }
 
   @Test
-  void halfASurrogatePairInAnOrderIsRefused() {
+  void halfASurrogatePairInAJobIsRefused() {
     ByteBuffer body = UTF_8.encode("{\"drop\":\"false // \\ud800\"}");
     var order = new Request("PUT", "/v1/cuts/half", Map.of(), body);
 

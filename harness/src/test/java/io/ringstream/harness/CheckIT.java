@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.Io;
@@ -55,8 +55,8 @@ class CheckIT {
       client.save(Handmade.lines(1_000, i -> Handmade.line("a" + i, "b" + i)));
     }
     client.save(Handmade.lines(Ring.TINY_STAGE + 5_000, i -> Handmade.line("hub", "c" + i)));
-    client.orderCut("one", "src == 'a1'");
-    client.awaitCut("one", Order::purged);
+    client.jobCut("one", "src == 'a1'");
+    client.awaitCut("one", Job::purged);
     Await.until(
         "one retired stage, and only the builder in memory",
         client::status,

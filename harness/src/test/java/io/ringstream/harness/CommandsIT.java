@@ -45,7 +45,7 @@ class CommandsIT {
         .containsExactlyInAnyOrder("a1", "a2", "a3");
     assertThat(ok("ringstream path a3 a1"))
         .containsSubsequence("a3", "seen by tap  tagged t", "a2", "a1");
-    assertThat(ok("ringstream status")).contains("Whole", "builder");
+    assertThat(ok("ringstream status")).contains("Healthy", "builder");
   }
 
   @Test
@@ -238,7 +238,7 @@ class CommandsIT {
 
   @Test
   void unreachableClusterIsNoAnswerAtAll() {
-    Command status = shell("ringstream summary --url http://127.0.0.1:1 --patience 0s");
+    Command status = shell("ringstream summary --url http://127.0.0.1:1 --timeout 0s");
     assertThat(status.output()).isEqualTo("http://127.0.0.1:1 accepts no connection.\n");
     assertThat(status.exitCode()).isEqualTo(3);
   }

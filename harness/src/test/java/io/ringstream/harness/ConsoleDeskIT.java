@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Client;
@@ -153,8 +153,8 @@ class ConsoleDeskIT {
     assertThat(cut("after-lifting").dropped()).isEqualTo(1);
   }
 
-  private static Order cut(String id) {
-    client.orderCut(id, "sensor == 'held'");
+  private static Job cut(String id) {
+    client.jobCut(id, "sensor == 'held'");
     return client.awaitCut(id, Client::hasEnded);
   }
 

@@ -4,7 +4,7 @@ import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.Handmade.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Client;
@@ -66,14 +66,14 @@ class ConsoleInTroubleIT {
   }
 
   private void showsBothGenerationsUntilACutIsCancelled() {
-    client.orderCut("slow", LABORIOUS);
+    client.jobCut("slow", LABORIOUS);
     browser.await("[aria-label$='being built']", "For cut slow");
     browser.await("[aria-label$=answering]", "running");
 
     browser.click("footer.building a");
     browser.click("[aria-label='Cancel cut slow']");
     browser.await("[data-order='cut/slow']", "cancelled");
-    assertThat(client.cut("slow").state()).isEqualTo(Order.State.CANCELLED);
+    assertThat(client.cut("slow").state()).isEqualTo(Job.State.CANCELLED);
     browser.press("3");
     browser.await("h2", "Next generation");
   }

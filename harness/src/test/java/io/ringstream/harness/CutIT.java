@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.DryRun;
-import io.ringstream.api.Order;
-import io.ringstream.api.Order.State;
+import io.ringstream.api.Job;
+import io.ringstream.api.Job.State;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
@@ -41,7 +41,7 @@ class CutIT {
             + line("t:a", "t:b", day(1), "tags", "vpn", "incident-7")
             + line("t:b", "t:c", day(1), "tags", "incident-77"));
 
-    Order cut = cut("tags", "!('incident-7' in tags)");
+    Job cut = cut("tags", "!('incident-7' in tags)");
 
     assertThat(cut.dropped()).isEqualTo(2);
     assertThat(client.connected("t:a", "t:b")).isTrue();
@@ -71,20 +71,20 @@ class CutIT {
             + line("n:x.example", "n:old-but-unmatched", old, "now")
             + line("n:2.example", "n:recent", old.plus(2, HOURS), "now"));
 
-    Order cut = cut("now", "time < now - duration('720h') && src.matches('^n:[0-9]+[.]')");
+    Job cut = cut("now", "time < now - duration('720h') && src.matches('^n:[0-9]+[.]')");
 
     assertThat(cut.dropped()).isEqualTo(1);
     assertThat(client.group("n:old").size()).isZero();
   }
 
   @Test
-  void aLinkSavedAfterTheOrderStaysHoweverOldItIs() {
+  void aLinkSavedAfterTheJobStaysHoweverOldItIs() {
     client.save(line("l:hub", "l:early", day(0), "late"));
 
-    client.orderCut("late", "sensor == 'late'");
+    client.jobCut("late", "sensor == 'late'");
     client.save(line("l:hub", "l:late", day(0), "late"));
 
-    assertThat(client.awaitCut("late", Order::purged).dropped()).isEqualTo(1);
+    assertThat(client.awaitCut("late", Job::purged).dropped()).isEqualTo(1);
     assertThat(client.connected("l:hub", "l:late")).isTrue();
     assertThat(client.connected("l:hub", "l:early")).isFalse();
   }
@@ -113,14 +113,14 @@ class CutIT {
 
     for (String id : ids) {
       Instant limit = day(Integer.parseInt(id.substring(4)));
-      client.orderCut(id, "sensor == 'row' && time < timestamp('" + limit + "')");
+      client.jobCut(id, "sensor == 'row' && time < timestamp('" + limit + "')");
     }
     ids.forEach(id -> client.awaitCut(id, Client::hasEnded));
 
-    List<Order> listed = client.cuts().stream().filter(cut -> ids.contains(cut.id())).toList();
-    assertThat(listed).extracting(Order::id).isEqualTo(ids);
-    assertThat(listed).extracting(Order::dropped).containsExactly(2L, 5L, 0L);
-    assertThat(listed).extracting(Order::watermark).isSorted();
+    List<Job> listed = client.cuts().stream().filter(cut -> ids.contains(cut.id())).toList();
+    assertThat(listed).extracting(Job::id).isEqualTo(ids);
+    assertThat(listed).extracting(Job::dropped).containsExactly(2L, 5L, 0L);
+    assertThat(listed).extracting(Job::watermark).isSorted();
     assertThat(listed.getFirst().predicate()).startsWith("sensor == 'row'");
     assertThat(listed.getFirst().orderedBy()).isNotBlank();
     assertThat(listed.getFirst().orderedAt())
@@ -129,9 +129,9 @@ class CutIT {
 
   @Test
   void theSameOrderAgainIsTheSameCutAndAnotherIsAConflict() {
-    Order first = client.orderCut("twice", "sensor == 'twice'");
+    Job first = client.jobCut("twice", "sensor == 'twice'");
 
-    assertThat(client.orderCut("twice", "sensor == 'twice'").scope()).isEqualTo(first.scope());
+    assertThat(client.jobCut("twice", "sensor == 'twice'").scope()).isEqualTo(first.scope());
     assertThat(put("twice", "true").status()).isEqualTo(409);
     assertThat(client.awaitCut("twice", Client::hasEnded).dropped()).isZero();
   }
@@ -156,7 +156,7 @@ class CutIT {
     for (int attempt = 0; attempt < 30; attempt++) {
       String id = "regret-" + attempt;
       client.save(line(id, "c:kept", day(0), id));
-      client.orderCut(id, "sensor == '" + id + "'");
+      client.jobCut(id, "sensor == '" + id + "'");
 
       boolean cancelled = client.send(Request.delete("/v1/cuts/" + id)).isSuccess();
 
@@ -199,9 +199,9 @@ class CutIT {
     assertThat(client.send(Request.get("/v1/cuts/refused")).status()).isEqualTo(404);
   }
 
-  private static Order cut(String sensor, String predicate) {
-    client.orderCut(sensor, "sensor == '" + sensor + "' && " + predicate);
-    Order cut = client.awaitCut(sensor, Client::hasEnded);
+  private static Job cut(String sensor, String predicate) {
+    client.jobCut(sensor, "sensor == '" + sensor + "' && " + predicate);
+    Job cut = client.awaitCut(sensor, Client::hasEnded);
     assertThat(cut.state()).as("%s", cut).isEqualTo(State.DONE);
     return cut;
   }

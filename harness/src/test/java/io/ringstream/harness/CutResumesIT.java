@@ -5,7 +5,7 @@ import static io.ringstream.harness.Promises.assertKept;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.Instruction;
@@ -33,25 +33,25 @@ class CutResumesIT {
       recorder.sendUpTo(0.95, Pace.of(400_000));
       recorder.sendUpTo(1, Pace.of(10_000));
 
-      assertThat(Client.hasEnded(recorder.order(cut))).isFalse();
+      assertThat(Client.hasEnded(recorder.job(cut))).isFalse();
       killAllAndStartAgain(cluster);
 
-      Order halfway = client.awaitCut("week", seen -> isUnderWay(seen) || Client.hasEnded(seen));
+      Job halfway = client.awaitCut("week", seen -> isUnderWay(seen) || Client.hasEnded(seen));
       killAllAndStartAgain(cluster);
-      assertThat(halfway.state()).as("when it was killed").isEqualTo(Order.State.RUNNING);
+      assertThat(halfway.state()).as("when it was killed").isEqualTo(Job.State.RUNNING);
 
       assertDone(recorder, cut);
       killAllAndStartAgain(cluster);
       recorder.audit(Freshness.FRESH);
 
-      client.awaitCut("week", Order::purged);
+      client.awaitCut("week", Job::purged);
       killAllAndStartAgain(cluster);
-      assertThat(client.cuts()).singleElement().matches(Order::purged);
+      assertThat(client.cuts()).singleElement().matches(Job::purged);
       assertKept(recorder);
     }
   }
 
-  private static boolean isUnderWay(Order cut) {
+  private static boolean isUnderWay(Job cut) {
     return cut.progress() != null && cut.progress() > 0.1 && cut.secondsLeft() != null;
   }
 

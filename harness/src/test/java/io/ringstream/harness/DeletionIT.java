@@ -6,7 +6,7 @@ import static io.ringstream.harness.workload.Workload.day;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
@@ -50,8 +50,8 @@ class DeletionIT {
         .anyMatch(file -> file.endsWith(".journal"));
     long bytesBefore = cluster.diskBytes("");
 
-    client.orderCut("old", "time < timestamp('" + day(7) + "')");
-    Order cut = client.awaitCut("old", Order::purged);
+    client.jobCut("old", "time < timestamp('" + day(7) + "')");
+    Job cut = client.awaitCut("old", Job::purged);
 
     assertThat(DOOMED.filesUnder(cluster.dir())).as("once purged").isEmpty();
     assertThat(filesOfGeneration(cluster, generation)).as("of the old forest").isEmpty();
@@ -86,11 +86,11 @@ class DeletionIT {
   void aDamagedSegmentOfAClusterThatHasGrownFromOneNodeIsPurgedToo() {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1).withSetting("scrub-every=1s"));
     cluster.client().save(doomed(0, 2_000) + line("first", "first", day(30), "tap"));
-    cluster.client().orderCut("closes-the-segment", "src == 'first'");
-    cluster.client().awaitCut("closes-the-segment", Order::purged);
+    cluster.client().jobCut("closes-the-segment", "src == 'first'");
+    cluster.client().awaitCut("closes-the-segment", Job::purged);
     cluster.add();
     cluster.add();
-    cluster.client().awaitWhole();
+    cluster.client().awaitHealthy();
     Await.until(
         "three copies",
         () -> cluster.files(".segment").keySet(),
@@ -100,8 +100,8 @@ class DeletionIT {
         "the damage to be found",
         () -> damageFirstSegment(cluster),
         _ -> cluster.log(0).contains("is damaged"));
-    cluster.client().orderCut("all", "true");
-    cluster.client().awaitCut("all", Order::purged);
+    cluster.client().jobCut("all", "true");
+    cluster.client().awaitCut("all", Job::purged);
 
     assertThat(cluster.files(".damaged")).isEmpty();
     assertThat(DOOMED.filesUnder(cluster.dir())).isEmpty();
@@ -149,8 +149,8 @@ class DeletionIT {
   }
 
   private static void purgeOldLinks(Client client, String id) {
-    client.orderCut(id, "time < timestamp('" + day(7) + "')");
-    client.awaitCut(id, Order::purged);
+    client.jobCut(id, "time < timestamp('" + day(7) + "')");
+    client.awaitCut(id, Job::purged);
   }
 
   /** Each as its name, its place on the disk and the time it was written. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
@@ -109,7 +109,7 @@ class FullDiskIT {
         IntStream.range(0, count)
             .mapToObj(sensor -> Instruction.cut("sensor-" + sensor, Rule.seenBy(sensor)))
             .toList();
-    cuts.forEach(recorder::order);
+    cuts.forEach(recorder::job);
     await("the cuts to end", _ -> Client.hasEnded(recorder.lastSeen(cuts.getLast())));
     cuts.forEach(cut -> assertThat(assertDone(recorder, cut).dropped()).isPositive());
     assertThat(mostBytesOnANode).as("the most bytes on a node").isLessThan(DISK_BYTES);
@@ -117,9 +117,9 @@ class FullDiskIT {
 
   private void takesLinksAgainAfterACutThatFreesMuch(Recorder recorder) {
     Instruction bold = Instruction.cut("bold", Rule.before(Workload.day(28)));
-    recorder.order(bold);
+    recorder.job(bold);
     assertDone(recorder, bold);
-    client.awaitCut(bold.id(), Order::purged);
+    client.awaitCut(bold.id(), Job::purged);
     recorder.sendUpTo(sent + 5 * STEP, PACE);
     await("no warning of the disks", status -> status.whole() && !says(status, "full"));
 

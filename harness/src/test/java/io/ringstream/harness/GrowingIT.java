@@ -7,9 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
-import io.ringstream.config.Setting;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Io;
@@ -23,6 +20,9 @@ import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Traffic;
 import io.ringstream.harness.workload.Workload;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +58,7 @@ class GrowingIT {
           .isEqualTo((long) recorder.workload().batches() * recorder.workload().linksPerBatch());
       cluster.restart(0);
 
-      cluster.client().awaitWhole();
+      cluster.client().awaitHealthy();
       assertKept(recorder);
     }
   }
@@ -66,7 +66,7 @@ class GrowingIT {
   @Test
   void theForestSpreadsToANewNodeAndLeavesItAgainWithoutARebuild() {
     LocalCluster cluster = clusters.start(Ring.withTinyStages(3));
-    assertRefused(nodes(cluster, "drain", 2), "too few nodes for three copies");
+    assertRefused(nodes(cluster, "drain", 2), "too few nodes for three replicas");
     try (var recorder = new Recorder(cluster.client(), Traffic.SCAN.of(62, 160_000))) {
       recorder.hireAnalysts(2);
       recorder.sendUpTo(0.75, Pace.of(100_000).withoutProbes());
@@ -105,7 +105,7 @@ class GrowingIT {
       recorder.sendUpTo(1, PACE);
       assertRefused(nodes(cluster, "remove", 0), "drain it first");
       Instruction cut = Instruction.cut("old", Rule.before(Workload.day(2)));
-      recorder.order(cut);
+      recorder.job(cut);
 
       nodes(cluster, "drain", 0).requireSuccess();
       nodes(cluster, "remove", 0).requireSuccess();
@@ -131,10 +131,14 @@ class GrowingIT {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
     cluster.client().save(Handmade.line("a", "b"));
     ConfigFile founder = ConfigFile.load(config(cluster, 0));
-    Member known = founder.config().self();
-    var self = new Member(7, known.host(), known.httpPort() + 50, known.httpPort() + 51);
+    NodeAddress known = founder.config().self();
+    var self = new NodeAddress(7, known.host(), known.httpPort() + 50, known.httpPort() + 51);
     Files.createDirectories(config(cluster, 7).getParent());
-    founder.at(config(cluster, 7)).with(Setting.ID, "7").withMembers(List.of(known, self)).write();
+    founder
+        .at(config(cluster, 7))
+        .with(ConfigKey.ID, "7")
+        .withMembers(List.of(known, self))
+        .write();
     if (cluster.authority().isPresent()) {
       for (String file : List.of("ca.pem", "node.pem", "node-key.pem")) {
         Files.copy(
@@ -169,11 +173,11 @@ class GrowingIT {
       recorder.sendUpTo(1, PACE);
       for (int node = 0; node < 2; node++) {
         cluster.restart(node);
-        cluster.client().awaitWhole();
+        cluster.client().awaitHealthy();
       }
       ConfigFile file = ConfigFile.load(config(cluster, 2));
-      Member old = file.config().self();
-      var moved = new Member(2, old.host(), old.httpPort(), old.peerPort() + 50);
+      NodeAddress old = file.config().self();
+      var moved = new NodeAddress(2, old.host(), old.httpPort(), old.peerPort() + 50);
       file.withMembers(
               file.config().members().stream().map(it -> it.equals(old) ? moved : it).toList())
           .write();
@@ -185,7 +189,7 @@ class GrowingIT {
 
       nodes(cluster, "add", 2).requireSuccess();
 
-      cluster.client().awaitWhole();
+      cluster.client().awaitHealthy();
       Roll roll = cluster.client().send(Request.get("/v1/nodes")).as(Roll.class);
       assertThat(roll.node(2).orElseThrow().address()).isEqualTo(moved.address());
       assertKept(recorder);

@@ -5,7 +5,7 @@ import static io.ringstream.harness.workload.Workload.day;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Orders that have left the plan, and are only in the nodes' histories. */
+/** Jobs that have left the metadata, and are only in the nodes' histories. */
 @Tag("long")
 class HistoryIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -32,13 +32,13 @@ class HistoryIT {
   private static final String UNTAGGED = "!('keep' in tags)";
 
   @Test
-  void anOldDiskAndAnEmptyOneLearnOfRetiredOrdersFromTheirPeers() throws IOException {
+  void anOldDiskAndAnEmptyOneLearnOfRetiredJobsFromTheirPeers() throws IOException {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
     Client client = cluster.client();
     client.save(line("evidence", "a", day(1), "case") + line("doomed-name", "b", day(1), "tap"));
     // This cut closes the segments, so that the old disk's links need no log to come back.
-    client.orderCut("nothing", "false");
-    client.awaitCut("nothing", Order::purged);
+    client.jobCut("nothing", "false");
+    client.awaitCut("nothing", Job::purged);
     Path old = cluster.data(2).resolveSibling("old");
     cluster.kill(2);
     for (Path file : Folders.files(cluster.data(2)).keySet()) {
@@ -50,9 +50,9 @@ class HistoryIT {
 
     client.send(
         Request.put("/v1/taggings/case", Map.of("tag", "keep", "where", "sensor == 'case'")));
-    client.orderCut("week-1", UNTAGGED);
-    Order cut = client.awaitCut("week-1", Order::purged);
-    client.orderCut("week-2", "false");
+    client.jobCut("week-1", UNTAGGED);
+    Job cut = client.awaitCut("week-1", Job::purged);
+    client.jobCut("week-2", "false");
     for (int node = 0; node < 3; node++) {
       Path plan = cluster.data(node).resolve("plan");
       Await.until("the cut to leave the plan", () -> text(plan), text -> !text.contains("week-1"));
@@ -62,24 +62,24 @@ class HistoryIT {
     Files.move(old, cluster.data(2));
     assertThat(DOOMED.filesUnder(cluster.data(2))).isNotEmpty();
     cluster.restart(2);
-    client.awaitWhole();
+    client.awaitHealthy();
     cluster.kill(1);
     cluster.wipe(1);
     cluster.restart(1);
-    client.awaitWhole();
+    client.awaitHealthy();
 
     assertThat(DOOMED.filesUnder(cluster.dir())).isEmpty();
     cluster.kill(0);
     for (int node = 1; node < 3; node++) {
       var one = new Client(List.of(cluster.endpoint(node)));
       assertThat(one.cut("week-1")).isEqualTo(cut);
-      assertThat(one.orderCut("week-1", UNTAGGED)).isEqualTo(cut);
+      assertThat(one.jobCut("week-1", UNTAGGED)).isEqualTo(cut);
       assertThat(one.send(Request.put("/v1/cuts/week-1", Map.of("drop", "true"))).status())
           .isEqualTo(409);
-      assertThat(one.cuts()).extracting(Order::id).containsExactly("nothing", "week-1", "week-2");
+      assertThat(one.cuts()).extracting(Job::id).containsExactly("nothing", "week-1", "week-2");
       assertThat(one.send(Request.get("/v1/audit")).body()).contains("\"number\":1,", UNTAGGED);
     }
-    client.orderCut("week-3", UNTAGGED);
+    client.jobCut("week-3", UNTAGGED);
     assertThat(client.awaitCut("week-3", Client::hasEnded).dropped()).isZero();
     assertThat(client.summary().links()).isOne();
   }

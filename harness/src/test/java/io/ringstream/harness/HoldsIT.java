@@ -5,7 +5,7 @@ import static io.ringstream.harness.Promises.assertKept;
 import static io.ringstream.harness.workload.Workload.day;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.Instruction;
@@ -35,11 +35,11 @@ class HoldsIT {
       recorder.sendUpTo(1, Pace.of(20_000));
       recorder.awaitSent(0.4);
       recorder.setHold("case", Rule.tagged(Tag.LEGAL_HOLD));
-      recorder.order(evidence);
-      recorder.order(overtaken);
+      recorder.job(evidence);
+      recorder.job(overtaken);
       recorder.setHold("retention", Rule.before(day(3)).negate());
-      recorder.order(limited);
-      recorder.order(slip);
+      recorder.job(limited);
+      recorder.job(slip);
       recorder.liftHold("case");
       recorder.liftHold("retention");
       cluster.restart(0);
@@ -47,9 +47,9 @@ class HoldsIT {
       assertThat(assertDone(recorder, evidence).matched()).isPositive();
       assertThat(assertDone(recorder, slip).held()).isPositive();
       // On a very slow machine the first cut may have come in before the hold, and left little.
-      assertThat(recorder.awaitEnd(limited).state() == Order.State.FAILED)
-          .isEqualTo(recorder.awaitEnd(overtaken).state() == Order.State.CANCELLED);
-      recorder.order(later);
+      assertThat(recorder.awaitEnd(limited).state() == Job.State.FAILED)
+          .isEqualTo(recorder.awaitEnd(overtaken).state() == Job.State.CANCELLED);
+      recorder.job(later);
       assertThat(assertDone(recorder, later).dropped()).isPositive();
       assertKept(recorder);
     }

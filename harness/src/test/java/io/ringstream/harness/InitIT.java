@@ -86,7 +86,7 @@ class InitIT {
 
   private Command asAdmin(String words) {
     return Script.shell(
-        "RINGSTREAM_TOKEN=$(cat %s/admin-token) ringstream %s --url https://localhost:%d --ca %s/ca.pem --patience 2m"
+        "RINGSTREAM_TOKEN=$(cat %s/admin-token) ringstream %s --url https://localhost:%d --ca %s/ca.pem --timeout 2m"
             .formatted(dir, words, ports.first(), dir));
   }
 }

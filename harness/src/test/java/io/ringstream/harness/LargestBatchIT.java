@@ -52,7 +52,7 @@ class LargestBatchIT {
       assertThat(client.send(batch).as(Receipt.class).links()).isEqualTo(LINKS);
       assertThat(client.summary().links()).isEqualTo(whole);
       assertThat(client.group(hub(round)).size()).isEqualTo(LINKS + 1);
-      client.awaitWhole();
+      client.awaitHealthy();
     }
 
     assertThat(outcomes).as("batches that a kill cut off").anyMatch(Reply::invitesRetry);

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Setting;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
 import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,7 +48,7 @@ class LockoutIT {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
     String secret = Secrets.generate();
     ConfigFile.load(cluster.dir().resolve("node-2/node.conf"))
-        .with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret))
+        .with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(secret))
         .write();
     cluster.restart(2);
     Await.until(

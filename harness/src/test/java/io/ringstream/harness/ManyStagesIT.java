@@ -54,7 +54,7 @@ class ManyStagesIT {
 
       recorder.sendUpTo(1, pace);
       recorder.awaitSent(0.77);
-      cuts.forEach(recorder::order);
+      cuts.forEach(recorder::job);
 
       assertThat(cuts.stream().mapToLong(cut -> assertDone(recorder, cut).dropped()).sum())
           .isGreaterThan(links / 5);

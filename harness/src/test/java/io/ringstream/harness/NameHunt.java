@@ -6,7 +6,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStream;
 import io.ringstream.harness.cluster.Folders;
-import io.ringstream.store.SegmentFile;
+import io.ringstream.shard.store.SegmentFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

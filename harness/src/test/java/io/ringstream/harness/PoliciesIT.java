@@ -4,7 +4,7 @@ import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.workload.Workload.day;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
@@ -66,7 +66,7 @@ class PoliciesIT {
     set(client, "aging", new Policy.Aging(0.4, 0.4, List.of("incident-7"), 0L));
     awaitGone(client, "host:0");
 
-    Order cut = client.cuts().getFirst();
+    Job cut = client.cuts().getFirst();
     long dropped = client.awaitCut(cut.id(), Client::hasEnded).dropped();
     assertThat((double) dropped / links).isBetween(0.5, 0.7);
     assertThat(client.connected("hub", "host:" + (dropped - 1))).isFalse();

@@ -2,7 +2,7 @@ package io.ringstream.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.oracle.Oracle;
@@ -22,10 +22,10 @@ public final class Promises {
     return history;
   }
 
-  /** The oracle accepts an order that fails, so a test that needs one done must say so. */
-  public static Order assertDone(Recorder recorder, Instruction instruction) {
-    Order order = recorder.awaitEnd(instruction);
-    assertThat(order.state()).as("%s", order).isEqualTo(Order.State.DONE);
-    return order;
+  /** The oracle accepts a job that fails, so a test that needs one done must say so. */
+  public static Job assertDone(Recorder recorder, Instruction instruction) {
+    Job job = recorder.awaitEnd(instruction);
+    assertThat(job.state()).as("%s", job).isEqualTo(Job.State.DONE);
+    return job;
   }
 }

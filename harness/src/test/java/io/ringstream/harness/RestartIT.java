@@ -43,7 +43,7 @@ class RestartIT {
       assertThat(history.sendings())
           .as("batches that met a dead node")
           .anyMatch(sending -> sending.exchanges().getFirst().reply().status() == Reply.SILENCE);
-      cluster.client().awaitWhole();
+      cluster.client().awaitHealthy();
     }
   }
 }

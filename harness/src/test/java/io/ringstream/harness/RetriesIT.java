@@ -92,7 +92,7 @@ class RetriesIT {
 
     cluster.killAll();
     cluster.startAll();
-    client.awaitWhole();
+    client.awaitHealthy();
 
     assertThat(watermark(batch("survivor", 0))).isEqualTo(first);
     assertThat(linksAdded()).isEqualTo(1);

@@ -24,7 +24,7 @@ class RingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   @Test
-  void answersAreExactAcrossRetiredStagesAndThroughEveryKindOfOrder() {
+  void answersAreExactAcrossRetiredStagesAndThroughEveryKindOfJob() {
     Client client = clusters.start(Ring.withTinyStages(3)).client();
     Workload workload = Traffic.TANGLE.of(11, 140_000);
     Instruction hold = Instruction.tagging("hold", Tag.LEGAL_HOLD, Rule.seenBy(1));
@@ -40,14 +40,14 @@ class RingIT {
       Await.until("a retired stage", client::status, status -> Ring.retiredStages(status) > 0);
 
       recorder.sendUpTo(1, Pace.of(4_000));
-      recorder.order(hold);
-      recorder.order(cut);
-      recorder.order(mute);
+      recorder.job(hold);
+      recorder.job(cut);
+      recorder.job(mute);
       assertDone(recorder, hold);
       assertThat(assertDone(recorder, cut).dropped()).isPositive();
       assertDone(recorder, mute);
       recorder.audit(Freshness.FRESH);
-      recorder.order(mute.lifting());
+      recorder.job(mute.lifting());
       assertDone(recorder, mute.lifting());
 
       assertKept(recorder);
@@ -63,7 +63,7 @@ class RingIT {
       recorder.hireAnalysts(8);
       recorder.sendUpTo(1, Pace.of(50_000));
       recorder.awaitSent(0.4);
-      recorder.order(cut);
+      recorder.job(cut);
       recorder.awaitSent(0.6);
       cluster.restart(0);
 

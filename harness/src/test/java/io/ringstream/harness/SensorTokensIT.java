@@ -35,7 +35,7 @@ class SensorTokensIT {
   static void start() throws IOException {
     cluster = clusters.start(ClusterSpec.ofNodes(3));
     Manifest manifest = Manifest.read(cluster.dir());
-    admin = manifest.client(manifest.urls()).patience(Await.LIMIT).connect();
+    admin = manifest.client(manifest.urls()).timeout(Await.LIMIT).connect();
   }
 
   @AfterAll

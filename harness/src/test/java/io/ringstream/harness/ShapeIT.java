@@ -138,7 +138,7 @@ class ShapeIT {
   private static Ringstream connect(LocalCluster cluster) {
     return Ringstream.at(cluster.client().nodes().stream().map(Endpoint::url).toList())
         .token(cluster.endpoint(0).token())
-        .patience(Await.LIMIT)
+        .timeout(Await.LIMIT)
         .connect();
   }
 }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ringstream.api.Answer;
+import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
-import io.ringstream.api.Order;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -72,10 +72,10 @@ class UpgradeIT {
     cluster.client().save("{\"src\":\"host:c4\",\"dst\":\"host:c10\"}");
     cluster
         .client()
-        .orderCut(
+        .jobCut(
             "new",
             "src.startsWith('host:c') && !('incident-7' in tags) && sensor.startsWith('s-')");
-    Order cut = cluster.client().awaitCut("new", Order::purged);
+    Job cut = cluster.client().awaitCut("new", Job::purged);
     assertThat(cut.dropped()).isEqualTo(20);
 
     Link old = oldLink(cluster, upgrade);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.ringstream.api.Alert;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
@@ -194,9 +194,9 @@ class WatchesIT {
     return client.send(Request.put("/v1/watches/" + id, watch)).as(Watch.Saved.class);
   }
 
-  private static Order cut(String id, String drop) {
-    client.orderCut(id, drop);
-    return client.awaitCut(id, cut -> cut.state() == Order.State.DONE);
+  private static Job cut(String id, String drop) {
+    client.jobCut(id, drop);
+    return client.awaitCut(id, cut -> cut.state() == Job.State.DONE);
   }
 
   private static List<Alert> awaitAlerts(String watch, int count) {

@@ -3,7 +3,7 @@ package io.ringstream.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -11,7 +11,7 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.http.Request;
-import io.ringstream.metrics.Metric;
+import io.ringstream.platform.metrics.Metric;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ class WatchingIT {
             "\njvm_memory_used_bytes{area=\"heap\"} ",
             "\njvm_gc_collection_seconds_sum{",
             "\nprocess_resident_memory_bytes ",
-            "\nringstream_peer_sent_bytes_total{kind=\"RaftCall\",peer=\"1\"} ");
+            "\nringstream_peer_sent_bytes_total{kind=\"raft_call\",peer=\"1\"} ");
     assertThat(sample(page, "ringstream_disk_fill_ratio"))
         .isCloseTo(fillByDf(cluster.dir()), within(0.05));
     Path file = Files.writeString(cluster.dir().resolve("metrics"), page);
@@ -74,9 +74,9 @@ class WatchingIT {
         .noneMatch(line -> line.contains("src =="));
 
     cluster.kill(2);
-    awaitSample(node, "ringstream_cluster_copies_missing 3.0");
+    awaitSample(node, "ringstream_cluster_replicas_missing 3.0");
     cluster.kill(1);
-    awaitSample(node, "ringstream_in_touch 0.0");
+    awaitSample(node, "ringstream_controller_reachable 0.0");
     Await.until("unreadiness", () -> status(stranger, "/readyz"), status -> status == 503);
     assertThat(status(stranger, "/healthz")).isEqualTo(200);
   }
@@ -102,8 +102,8 @@ class WatchingIT {
     client.send(Request.links("{}\n"));
     client.send(
         Request.links("{}\n" + Handmade.line("c", "d")).with("on_error", "skip").from("p", 0));
-    client.orderCut("one", "src == 'c'");
-    client.awaitCut("one", Order::purged);
+    client.jobCut("one", "src == 'c'");
+    client.awaitCut("one", Job::purged);
     client.send(Request.get("/v1/summary"));
   }
 

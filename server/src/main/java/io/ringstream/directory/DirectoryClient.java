@@ -6,15 +6,15 @@ import static java.util.function.Predicate.not;
 
 import com.google.common.collect.Sets;
 import io.ringstream.directory.DirectoryMessages.LookUp;
-import io.ringstream.forest.Entries;
-import io.ringstream.forest.Label;
-import io.ringstream.forest.Partitioning;
-import io.ringstream.forest.Sighting;
+import io.ringstream.forest.DirectoryEntries;
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.StageRange;
-import io.ringstream.net.Endpoint;
-import io.ringstream.net.PeerFailure;
-import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Generation;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Label;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks labels up in the directory. It runs on its endpoint's loop. */
-public record DirectoryClient(Endpoint endpoint, Briefing briefing, boolean live) {
+public record DirectoryClient(LoopRpc endpoint, MetadataCache metadataCache, boolean live) {
   private static final long LIVE_TIMEOUT_MILLIS = 700;
   private static final long REBUILD_TIMEOUT_MILLIS = 10_000;
 
@@ -40,8 +40,9 @@ public record DirectoryClient(Endpoint endpoint, Briefing briefing, boolean live
    * @param labels two longs each
    * @param range it must not reach beyond the retired stages
    */
-  public CompletableFuture<Entries> lookUp(long generation, long[] labels, StageRange range) {
-    var found = new Entries(labels.length / 2);
+  public CompletableFuture<DirectoryEntries> lookUp(
+      long generation, long[] labels, StageRange range) {
+    var found = new DirectoryEntries(labels.length / 2);
     if (range.isEmpty()) {
       return completedFuture(found);
     }
@@ -49,40 +50,40 @@ public record DirectoryClient(Endpoint endpoint, Briefing briefing, boolean live
     return new Lookup(generation, labels, range, found).ask(all, Set.of()).thenApply(_ -> found);
   }
 
-  /** Moves sightings on through the first {@code retired} stages. */
-  public CompletableFuture<List<Sighting>> resolve(
-      long generation, List<Sighting> sightings, int retired) {
-    int[] all = IntStream.range(0, sightings.size()).toArray();
-    return follow(generation, new ArrayList<>(sightings), all, retired);
+  /** Moves entity lookups on through the first {@code retired} stages. */
+  public CompletableFuture<List<EntityLookup>> resolve(
+      long generation, List<EntityLookup> entityLookups, int retired) {
+    int[] all = IntStream.range(0, entityLookups.size()).toArray();
+    return follow(generation, new ArrayList<>(entityLookups), all, retired);
   }
 
   /** The replicas of a partition, in the order in which to ask them. */
-  public List<Integer> replicas(Generation generation, int partition) {
-    Set<Integer> ready = briefing.ready();
-    return briefing.plan().slowLast(generation.directory().replicas(partition)).stream()
+  public List<Integer> replicas(ForestGeneration generation, int partition) {
+    Set<Integer> ready = metadataCache.ready();
+    return metadataCache.metadata().slowLast(generation.directory().replicas(partition)).stream()
         .sorted(Comparator.comparing(node -> !ready.contains(node)))
         .toList();
   }
 
-  private CompletableFuture<List<Sighting>> follow(
-      long generation, List<Sighting> sightings, int[] open, int retired) {
+  private CompletableFuture<List<EntityLookup>> follow(
+      long generation, List<EntityLookup> entityLookups, int[] open, int retired) {
     if (open.length == 0) {
-      return completedFuture(sightings);
+      return completedFuture(entityLookups);
     }
-    List<Label> labels = IntStream.of(open).mapToObj(i -> sightings.get(i).label()).toList();
+    List<Label> labels = IntStream.of(open).mapToObj(i -> entityLookups.get(i).label()).toList();
     return lookUp(generation, Label.flatten(labels), StageRange.newestBefore(retired))
         .thenCompose(
             found -> {
               IntStream.Builder joined = IntStream.builder();
               for (int i = 0; i < open.length; i++) {
                 if (found.isFound(i) && found.isRoot(i)) {
-                  sightings.set(open[i], Sighting.ofRoot(labels.get(i), found, i));
+                  entityLookups.set(open[i], EntityLookup.ofRoot(labels.get(i), found, i));
                 } else if (found.isFound(i)) {
-                  sightings.set(open[i], Sighting.of(found.parent(i)));
+                  entityLookups.set(open[i], EntityLookup.of(found.parent(i)));
                   joined.add(open[i]);
                 }
               }
-              return follow(generation, sightings, joined.build().toArray(), retired);
+              return follow(generation, entityLookups, joined.build().toArray(), retired);
             });
   }
 
@@ -91,9 +92,9 @@ public record DirectoryClient(Endpoint endpoint, Briefing briefing, boolean live
     private final long generationId;
     private final long[] labels;
     private final StageRange range;
-    private final Entries found;
+    private final DirectoryEntries found;
 
-    Lookup(long generationId, long[] labels, StageRange range, Entries found) {
+    Lookup(long generationId, long[] labels, StageRange range, DirectoryEntries found) {
       this.generationId = generationId;
       this.labels = labels;
       this.range = range;
@@ -101,11 +102,11 @@ public record DirectoryClient(Endpoint endpoint, Briefing briefing, boolean live
     }
 
     CompletableFuture<?> ask(int[] places, Set<Integer> failed) {
-      Generation generation = briefing.plan().generation(generationId).orElse(null);
+      ForestGeneration generation = metadataCache.metadata().generation(generationId).orElse(null);
       if (generation == null || !generation.isLaidOut()) {
-        return failedFuture(PeerFailure.declined("this node's plan has no such generation"));
+        return failedFuture(RpcException.declined("this node's metadata has no such generation"));
       }
-      Partitioning partitioning = generation.directory().partitioning();
+      DirectoryPartitioner partitioning = generation.directory().partitioning();
       var byNode = new TreeMap<Integer, IntStream.Builder>();
       var byPartition = new IntStream.@Nullable Builder[partitioning.partitions()];
       for (int place : places) {
@@ -116,7 +117,7 @@ public record DirectoryClient(Endpoint endpoint, Briefing briefing, boolean live
               replicas(generation, partition).stream().filter(not(failed::contains)).findFirst();
           if (node.isEmpty()) {
             return failedFuture(
-                PeerFailure.declined(
+                RpcException.declined(
                     "no replica of directory partition " + partition + " answers"));
           }
           group = byNode.computeIfAbsent(node.get(), _ -> IntStream.builder());

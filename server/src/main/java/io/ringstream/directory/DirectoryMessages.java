@@ -1,9 +1,9 @@
 package io.ringstream.directory;
 
-import io.ringstream.forest.ForestFileId;
 import io.ringstream.forest.StageRange;
-import io.ringstream.net.Request;
-import io.ringstream.plan.LayoutId;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcRequest;
 import org.jspecify.annotations.Nullable;
 
 /** What may be asked of a node that stores partitions of the directory. */
@@ -19,7 +19,7 @@ public final class DirectoryMessages {
    * @param live answers wait for it; otherwise it belongs to a rebuild, and gives way
    */
   public record LookUp(long generation, StageRange range, byte[] labels, boolean live)
-      implements Request<LookedUp> {
+      implements RpcRequest<LookedUp> {
     @Override
     public boolean bulk() {
       return labels.length > BULK_BYTES;
@@ -33,11 +33,11 @@ public final class DirectoryMessages {
    * From a replica that lacks a file, to another replica or to the host that exported the stage. A
    * request for the first page may be answered with a merged run that contains the wanted one.
    *
-   * @param export the layout whose export is wanted, or null for a replica's file
+   * @param export the ring epoch whose export is wanted, or null for a replica's file
    */
   public record ReadPages(
-      ForestFileId file, @Nullable LayoutId export, long firstPage, int maxPages)
-      implements Request<Pages> {
+      ForestFileId file, @Nullable RingEpochId export, long firstPage, int maxPages)
+      implements RpcRequest<Pages> {
     @Override
     public boolean bulk() {
       return true;

@@ -3,25 +3,25 @@ package io.ringstream.directory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.config.NodeConfig;
-import io.ringstream.control.Vitals;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
-import io.ringstream.disk.Durably;
-import io.ringstream.forest.DamagedPage;
-import io.ringstream.forest.ForestFileId;
-import io.ringstream.forest.ForestLimits;
-import io.ringstream.forest.PagedFile;
+import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.StageFile;
-import io.ringstream.net.Endpoint;
-import io.ringstream.net.Loops;
-import io.ringstream.net.PeerFailure;
-import io.ringstream.net.Peers;
-import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Generation;
-import io.ringstream.plan.Plan;
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,19 +36,19 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The partitions of the directory that the plan gives this node, and the requests for them. */
+/** The partitions of the directory that the metadata gives this node, and the requests for them. */
 public final class DirectoryServer {
   private static final long REPORT_EVERY_MILLIS = 50;
 
-  private final Endpoint endpoint;
-  private final Briefing briefing;
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
   private final ForestFolders folders;
   private final long filterBytes;
   private final Duration scrubEvery;
-  private final Supplier<Vitals.Disk> disk;
-  private final Map<Long, GenerationStore> stores = new ConcurrentHashMap<>();
+  private final Supplier<NodeReport.Disk> disk;
+  private final Map<Long, LocalPartitions> stores = new ConcurrentHashMap<>();
   private final Map<ReplicaId, PartitionReplica> replicas = new LinkedHashMap<>();
-  private volatile List<Vitals.Partition> report = List.of();
+  private volatile List<NodeReport.Partition> report = List.of();
 
   /** The generations that may have files here; null until the folder has been looked at. */
   private volatile @Nullable Set<Long> generationsOnDisk;
@@ -57,25 +57,25 @@ public final class DirectoryServer {
 
   public DirectoryServer(
       NodeConfig config,
-      Peers peers,
-      Loops loops,
-      Briefing briefing,
-      ForestLimits limits,
-      Supplier<Vitals.Disk> disk) {
-    this.endpoint = new Endpoint(peers, loops.directory());
-    this.briefing = briefing;
+      Rpc peers,
+      EventLoops loops,
+      MetadataCache metadataCache,
+      ForestMemoryLimits limits,
+      Supplier<NodeReport.Disk> disk) {
+    this.endpoint = new LoopRpc(peers, loops.directory());
+    this.metadataCache = metadataCache;
     this.folders = new ForestFolders(config.data());
     this.filterBytes = limits.filterCacheBytes();
     this.scrubEvery = config.scrubEvery();
     this.disk = disk;
-    Durably.createDirectories(folders.forest());
+    DurableFiles.createDirectories(folders.forest());
     peers.serve(
         LookUp.class,
         request ->
             (request.live() ? loops.feed() : loops.scan())
                 .submit(() -> completedFuture(lookUp(request))));
     endpoint.answer(ReadPages.class, this::readPages);
-    briefing.watch(endpoint.loop(), this::arrange);
+    metadataCache.watch(endpoint.loop(), this::arrange);
     endpoint
         .loop()
         .every(
@@ -84,28 +84,28 @@ public final class DirectoryServer {
   }
 
   /** Any thread may call. */
-  public List<Vitals.Partition> report() {
+  public List<NodeReport.Partition> report() {
     return report;
   }
 
-  /** Whether the files of all generations before that plan's are gone. Any thread may call. */
-  public boolean hasOnlyGenerationsOf(Plan plan) {
+  /** Whether the files of all generations before that metadata's are gone. Any thread may call. */
+  public boolean hasOnlyGenerationsOf(ClusterMetadata metadata) {
     Set<Long> onDisk = generationsOnDisk;
-    return onDisk != null && onDisk.stream().allMatch(id -> plan.generation(id).isPresent());
+    return onDisk != null && onDisk.stream().allMatch(id -> metadata.generation(id).isPresent());
   }
 
   /** Opens a retired stage for one request. Any thread may call. */
   public <T> T readStage(long generation, int stage, Function<StageFile, T> request) {
-    GenerationStore store = store(generation);
+    LocalPartitions store = store(generation);
     int partition = store.partitioning().ofStage(stage);
     var id = ForestFileId.ofStage(generation, partition, ForestFileId.Kind.STAGE, stage);
     Path path =
         store
             .get(partition, files -> files.containing(id).map(files::path))
-            .orElseThrow(() -> PeerFailure.declined("this replica lacks stage " + stage));
+            .orElseThrow(() -> RpcException.declined("this replica lacks stage " + stage));
     try (var file = new StageFile(path, id)) {
       return request.apply(file);
-    } catch (DamagedPage damage) {
+    } catch (CorruptPageException damage) {
       throw store.discard(damage);
     }
   }
@@ -122,26 +122,26 @@ public final class DirectoryServer {
       Path folder = folders.export(request.export(), wanted.from());
       return readExport(folder.resolve(wanted.exportName()), request);
     }
-    GenerationStore store = store(wanted.generation());
+    LocalPartitions store = store(wanted.generation());
     ForestFileId id = store.get(wanted.partition(), files -> files.containing(wanted)).orElse(null);
     if (id == null && isAboutToFetch(store, wanted)) {
       return new Pages(wanted, Pages.NOT_YET, new byte[0]);
     }
     if (id == null) {
-      throw PeerFailure.declined("this replica lacks " + wanted.path());
+      throw RpcException.declined("this replica lacks " + wanted.path());
     }
     try {
       return read(store.get(id.partition(), files -> files.path(id)), id, request);
-    } catch (DamagedPage damage) {
+    } catch (CorruptPageException damage) {
       throw store.discard(damage);
     }
   }
 
-  private boolean isAboutToFetch(GenerationStore store, ForestFileId file) {
+  private boolean isAboutToFetch(LocalPartitions store, ForestFileId file) {
     int stages = store.get(file.partition(), PartitionStore::completeStages);
     return mayGrow(file.generation())
-        && briefing
-            .plan()
+        && metadataCache
+            .metadata()
             .generation(file.generation())
             .filter(generation -> stages >= generation.directory().retired())
             .isPresent();
@@ -150,13 +150,13 @@ public final class DirectoryServer {
   /** The host sees that a damaged file is gone, and exports the stage again. */
   private static Pages readExport(Path file, ReadPages request) {
     if (!Files.exists(file)) {
-      throw PeerFailure.declined("that stage has not been exported here");
+      throw RpcException.declined("that stage has not been exported here");
     }
     try {
       return read(file, request.file(), request);
-    } catch (DamagedPage damage) {
+    } catch (CorruptPageException damage) {
       ForestFolders.delete(file);
-      throw PeerFailure.declined(String.valueOf(damage.getMessage()));
+      throw RpcException.declined(String.valueOf(damage.getMessage()));
     }
   }
 
@@ -166,17 +166,17 @@ public final class DirectoryServer {
     }
   }
 
-  private GenerationStore store(long generation) {
-    GenerationStore store = stores.get(generation);
+  private LocalPartitions store(long generation) {
+    LocalPartitions store = stores.get(generation);
     if (store == null) {
-      throw PeerFailure.declined("this node stores nothing of that generation");
+      throw RpcException.declined("this node stores nothing of that generation");
     }
     return store;
   }
 
-  private void arrange(Plan plan) {
-    var wanted = new LinkedHashMap<ReplicaId, Generation>();
-    for (Generation generation : plan.generations()) {
+  private void arrange(ClusterMetadata metadata) {
+    var wanted = new LinkedHashMap<ReplicaId, ForestGeneration>();
+    for (ForestGeneration generation : metadata.generations()) {
       for (int partition = 0; partition < generation.directory().partitions().size(); partition++) {
         if (generation.directory().replicas(partition).contains(endpoint.self())) {
           wanted.put(new ReplicaId(generation.id(), partition), generation);
@@ -208,7 +208,7 @@ public final class DirectoryServer {
         generations.stream().map(folders::generation).collect(Collectors.toSet()));
     for (long generation : generations) {
       Path folder = folders.generation(generation);
-      Durably.createDirectories(folder);
+      DurableFiles.createDirectories(folder);
       ForestFolders.retain(
           folder,
           wanted.stream()
@@ -219,18 +219,18 @@ public final class DirectoryServer {
     generationsOnDisk = generations;
   }
 
-  private PartitionReplica open(Generation generation, int partition) {
-    GenerationStore store =
+  private PartitionReplica open(ForestGeneration generation, int partition) {
+    LocalPartitions store =
         stores.computeIfAbsent(
             generation.id(),
             id ->
-                new GenerationStore(
+                new LocalPartitions(
                     id,
                     generation.directory().partitioning(),
                     folders.generation(id),
                     filterBytes));
     return new PartitionReplica(
-        new DirectoryClient(endpoint, briefing, true),
+        new DirectoryClient(endpoint, metadataCache, true),
         store,
         generation,
         partition,
@@ -240,6 +240,6 @@ public final class DirectoryServer {
 
   /** The last of a disk's room is kept for the generation that a cut builds. */
   private boolean mayGrow(long generation) {
-    return generation != briefing.plan().serving().id() || !disk.get().hasOnlyItsReserve();
+    return generation != metadataCache.metadata().serving().id() || !disk.get().hasOnlyItsReserve();
   }
 }

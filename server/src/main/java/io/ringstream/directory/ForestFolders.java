@@ -1,7 +1,7 @@
 package io.ringstream.directory;
 
-import io.ringstream.disk.Durably;
-import io.ringstream.plan.LayoutId;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,13 +36,14 @@ public record ForestFolders(Path data) {
     return stages().resolve(generation + "-" + stage + ".journal");
   }
 
-  public Path export(LayoutId layout, int stage) {
-    return stages().resolve(layout.generation() + "-" + layout.layout() + "-" + stage + ".export");
+  public Path export(RingEpochId ringEpoch, int stage) {
+    return stages()
+        .resolve(ringEpoch.generation() + "-" + ringEpoch.ringEpoch() + "-" + stage + ".export");
   }
 
   /** Deletes whatever else the folder has, durably. */
   public static void retain(Path folder, Set<Path> wanted) {
-    list(folder).stream().filter(path -> !wanted.contains(path)).forEach(Durably::deleteTree);
+    list(folder).stream().filter(path -> !wanted.contains(path)).forEach(DurableFiles::deleteTree);
   }
 
   public static List<Path> list(Path folder) {

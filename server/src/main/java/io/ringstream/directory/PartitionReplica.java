@@ -1,16 +1,16 @@
 package io.ringstream.directory;
 
-import io.ringstream.control.Vitals;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
-import io.ringstream.forest.DamagedPage;
-import io.ringstream.forest.ForestFileId;
-import io.ringstream.forest.PagedFile;
-import io.ringstream.forest.PagedFileWriter;
-import io.ringstream.forest.RunMerge;
-import io.ringstream.net.Endpoint;
-import io.ringstream.plan.Generation;
-import io.ringstream.plan.LayoutId;
+import io.ringstream.forest.DirectoryRunMerger;
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.loop.LoopRpc;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ final class PartitionReplica {
 
   /**
    * All partitions fetch a new stage at once. This much is in flight from its host, because more
-   * would only queue up on its network link, in front of the ring's parcels.
+   * would only queue up on its network link, in front of the ring's ring messages.
    */
   private static final int EXPORT_REPLY_PAGES = 2048;
 
@@ -44,28 +44,28 @@ final class PartitionReplica {
 
   private static final int SCRUB_PAGES = 512;
 
-  private final Endpoint endpoint;
+  private final LoopRpc endpoint;
   private final DirectoryClient directory;
-  private final GenerationStore store;
+  private final LocalPartitions store;
   private final int partition;
   private final long scrubEveryMillis;
   private final BooleanSupplier mayGrow;
   private final Deque<ForestFileId> unscrubbed = new ArrayDeque<>();
-  private Generation generation;
+  private ForestGeneration generation;
   private @Nullable Fetch fetch;
-  private @Nullable RunMerge merge;
+  private @Nullable DirectoryRunMerger merge;
   private int failedFetches;
   private long scrubbedPages;
   private long nextScrubMillis;
   private boolean closed;
 
-  /** A replica, or the host that exported the stage in that layout. */
-  private record Source(int node, @Nullable LayoutId export) {}
+  /** A replica, or the host that exported the stage in that ring epoch. */
+  private record Source(int node, @Nullable RingEpochId export) {}
 
   PartitionReplica(
       DirectoryClient directory,
-      GenerationStore store,
-      Generation generation,
+      LocalPartitions store,
+      ForestGeneration generation,
       int partition,
       Duration scrubEvery,
       BooleanSupplier mayGrow) {
@@ -81,16 +81,16 @@ final class PartitionReplica {
     endpoint.loop().execute(this::tick);
   }
 
-  void update(Generation next) {
+  void update(ForestGeneration next) {
     generation = next;
     startFetch();
   }
 
-  Vitals.Partition report() {
+  NodeReport.Partition report() {
     return store.get(
         partition,
         files ->
-            new Vitals.Partition(
+            new NodeReport.Partition(
                 generation.id(),
                 partition,
                 files.completeStages(),
@@ -143,7 +143,7 @@ final class PartitionReplica {
           .map(node -> new Source(node, null))
           .toList();
     }
-    var host = new Source(generation.ring().post(stage).host(), generation.layoutId());
+    var host = new Source(generation.ring().assignment(stage).host(), generation.ringEpochId());
     return replicas.getFirst() == endpoint.self()
         ? List.of(host)
         : List.of(new Source(replicas.getFirst(), null), host);
@@ -158,9 +158,9 @@ final class PartitionReplica {
         for (ForestFileId run : next.get().inputs()) {
           inputs.add(new PagedFile(path(run), run));
         }
-        merge = new RunMerge(inputs, writer(next.get().output(), "merge"));
+        merge = new DirectoryRunMerger(inputs, writer(next.get().output(), "merge"));
         continueMerge(merge, next.get().output());
-      } catch (DamagedPage damage) {
+      } catch (CorruptPageException damage) {
         inputs.forEach(PagedFile::close);
         store.discard(damage);
         store.endMerge(partition);
@@ -168,7 +168,7 @@ final class PartitionReplica {
     }
   }
 
-  private void continueMerge(RunMerge running, ForestFileId output) {
+  private void continueMerge(DirectoryRunMerger running, ForestFileId output) {
     if (closed) {
       return;
     }
@@ -178,7 +178,7 @@ final class PartitionReplica {
         return;
       }
       store.add(output);
-    } catch (DamagedPage damage) {
+    } catch (CorruptPageException damage) {
       store.discard(damage);
     }
     running.close();
@@ -196,7 +196,7 @@ final class PartitionReplica {
       int pages = 0;
       try (var file = new PagedFile(path(id), id)) {
         pages = file.readPages(scrubbedPages, budget).length / PagedFile.PAGE_BYTES;
-      } catch (DamagedPage damage) {
+      } catch (CorruptPageException damage) {
         // The store ignores this for a file that a merge has replaced meanwhile.
         store.discard(damage);
       }
@@ -283,7 +283,7 @@ final class PartitionReplica {
     private boolean followsOn(Pages reply) {
       try {
         PagedFile.verify(reply.file(), pages, reply.bytes());
-      } catch (DamagedPage _) {
+      } catch (CorruptPageException _) {
         return false;
       }
       return reply.bytes().length > 0

@@ -2,14 +2,14 @@ package io.ringstream.directory;
 
 import static java.util.Objects.requireNonNull;
 
-import io.ringstream.disk.Durably;
-import io.ringstream.forest.DamagedPage;
+import io.ringstream.forest.BloomFilterCache;
+import io.ringstream.forest.DirectoryEntries;
 import io.ringstream.forest.DirectoryRun;
-import io.ringstream.forest.Entries;
-import io.ringstream.forest.FilterCache;
-import io.ringstream.forest.ForestFileId;
 import io.ringstream.forest.StageRange;
-import io.ringstream.net.PeerFailure;
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * never overlap unless one contains the other, even if different replicas merged them. That lets a
  * replica fill any gap with whatever run another replica has there.
  *
- * <p>It is not thread-safe; {@link GenerationStore} guards it.
+ * <p>It is not thread-safe; {@link LocalPartitions} guards it.
  */
 final class PartitionStore {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionStore.class);
@@ -40,7 +40,7 @@ final class PartitionStore {
   private final int partition;
   private final int partitions;
   private final Path folder;
-  private final FilterCache filters;
+  private final BloomFilterCache filters;
   private final TreeMap<Integer, DirectoryRun> runs = new TreeMap<>();
   private final BitSet stageFiles = new BitSet();
   private final Map<ForestFileId, Long> sizes = new LinkedHashMap<>();
@@ -51,13 +51,14 @@ final class PartitionStore {
    */
   record Merge(ForestFileId output, List<ForestFileId> inputs) {}
 
-  PartitionStore(long generation, int partition, int partitions, Path folder, FilterCache filters) {
+  PartitionStore(
+      long generation, int partition, int partitions, Path folder, BloomFilterCache filters) {
     this.generation = generation;
     this.partition = partition;
     this.partitions = partitions;
     this.folder = folder;
     this.filters = filters;
-    Durably.createDirectories(folder);
+    DurableFiles.createDirectories(folder);
     for (Path file : ForestFolders.list(folder)) {
       ForestFileId.parse(generation, partition, file.getFileName().toString())
           .ifPresentOrElse(this::add, () -> ForestFolders.delete(file));
@@ -113,7 +114,7 @@ final class PartitionStore {
       DirectoryRun run;
       try {
         run = new DirectoryRun(path(file), file, filters);
-      } catch (DamagedPage damage) {
+      } catch (CorruptPageException damage) {
         warn(damage);
         ForestFolders.delete(path(file));
         return;
@@ -125,7 +126,7 @@ final class PartitionStore {
   }
 
   /** Deletes a damaged file, which leaves a gap for the replica to fill. */
-  void discard(DamagedPage damage) {
+  void discard(CorruptPageException damage) {
     if (sizes.containsKey(damage.file())) {
       warn(damage);
       remove(damage.file());
@@ -152,9 +153,9 @@ final class PartitionStore {
         .map(merged -> new Merge(merged, runsIn(merged)));
   }
 
-  void lookUp(long[] labels, int[] places, StageRange range, Entries found) {
+  void lookUp(long[] labels, int[] places, StageRange range, DirectoryEntries found) {
     if (firstMissingRun() < range.to()) {
-      throw PeerFailure.declined("this replica of partition " + partition + " is behind");
+      throw RpcException.declined("this replica of partition " + partition + " is behind");
     }
     NavigableMap<Integer, DirectoryRun> candidates = runs.headMap(range.to(), false);
     for (DirectoryRun run : (range.oldest() ? candidates : candidates.descendingMap()).values()) {
@@ -193,7 +194,7 @@ final class PartitionStore {
     ForestFolders.delete(path(file));
   }
 
-  private static void warn(DamagedPage damage) {
+  private static void warn(CorruptPageException damage) {
     LOG.warn("The forest's file {}; it will be copied from another replica", damage.getMessage());
   }
 }

@@ -1,5 +1,6 @@
 package io.ringstream.forest;
 
+import io.ringstream.model.Label;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ public final class BundleResolver {
     return distinct.toArray();
   }
 
-  public void accept(Entries found) {
+  public void accept(DirectoryEntries found) {
     synchronized (cache) {
       boolean caches = cache.admits(retired);
       int stillOpen = 0;
@@ -84,7 +85,7 @@ public final class BundleResolver {
   }
 
   /** Returns true if the label has moved on to another, which must be looked up in turn. */
-  private boolean follow(int place, Entries found, int entry, boolean caches) {
+  private boolean follow(int place, DirectoryEntries found, int entry, boolean caches) {
     long high = labels[2 * place];
     long low = labels[2 * place + 1];
     if (found.isRoot(entry)) {

@@ -1,6 +1,9 @@
 package io.ringstream.forest;
 
-import io.ringstream.kernel.Readahead;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.platform.os.Readahead;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,10 +22,10 @@ import java.util.Arrays;
  * </pre>
  *
  * With 32 records a bucket, the lines take two bytes a record and let about 0.3% of absent labels
- * through. They are read on demand into a {@link FilterCache}.
+ * through. They are read on demand into a {@link BloomFilterCache}.
  */
 public final class DirectoryRun implements AutoCloseable {
-  static final int RECORD_BYTES = 16 + Entries.ENTRY_BYTES;
+  static final int RECORD_BYTES = 16 + DirectoryEntries.ENTRY_BYTES;
   static final int RECORDS_PER_BUCKET = 32;
   static final int LINE_BYTES = 64;
   static final int FILTER_WORDS = 7;
@@ -41,17 +44,17 @@ public final class DirectoryRun implements AutoCloseable {
   private final PagedFile file;
   private final Readahead readahead;
   private final int buckets;
-  private final Partitioning partitioning;
-  private final FilterCache cache;
-  private final FilterCache.Table lines;
+  private final DirectoryPartitioner partitioning;
+  private final BloomFilterCache cache;
+  private final BloomFilterCache.Table lines;
   private final ByteBuffer records = ByteBuffer.allocate(RECORDS_PER_READ * RECORD_BYTES);
 
-  public DirectoryRun(Path path, ForestFileId id, FilterCache cache) {
+  public DirectoryRun(Path path, ForestFileId id, BloomFilterCache cache) {
     this.id = id;
     this.file = new PagedFile(path, id);
     this.readahead = new Readahead(path);
     this.buckets = (int) file.field(1);
-    this.partitioning = new Partitioning((int) file.field(2));
+    this.partitioning = new DirectoryPartitioner((int) file.field(2));
     this.cache = cache;
     this.lines = cache.open(file, LINES_OFFSET, (long) buckets * LINE_BYTES);
   }
@@ -66,7 +69,7 @@ public final class DirectoryRun implements AutoCloseable {
    *
    * @param labels two longs each
    */
-  public void lookUp(long[] labels, int[] places, StageRange range, Entries found) {
+  public void lookUp(long[] labels, int[] places, StageRange range, DirectoryEntries found) {
     long[] wanted = passFilter(labels, places, found);
     long[] spans = new long[wanted.length];
     for (int i = 0; i < wanted.length; i++) {
@@ -98,7 +101,7 @@ public final class DirectoryRun implements AutoCloseable {
   }
 
   /** Returns the bucket and the place of each label that may be here, in the order of the file. */
-  private long[] passFilter(long[] labels, int[] places, Entries found) {
+  private long[] passFilter(long[] labels, int[] places, DirectoryEntries found) {
     long[] wanted = new long[places.length];
     int count = 0;
     for (int place : places) {
@@ -150,7 +153,8 @@ public final class DirectoryRun implements AutoCloseable {
     return missing == 0;
   }
 
-  private void search(long span, long high, long low, int place, StageRange range, Entries found) {
+  private void search(
+      long span, long high, long low, int place, StageRange range, DirectoryEntries found) {
     long end = endOf(span);
     for (long next = firstOf(span); next < end; next += RECORDS_PER_READ) {
       int bytes = (int) Math.min(RECORDS_PER_READ, end - next) * RECORD_BYTES;

@@ -1,5 +1,6 @@
 package io.ringstream.forest;
 
+import io.ringstream.forest.file.PagedFileWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -9,7 +10,7 @@ final class DirectoryRunWriter {
   private static final int MAX_BUCKETS = 1 << 25;
 
   private final PagedFileWriter file;
-  private final Partitioning partitioning;
+  private final DirectoryPartitioner partitioning;
   private final int buckets;
   private final PagedFileWriter.Section lines;
   private final PagedFileWriter.Section records;
@@ -18,7 +19,8 @@ final class DirectoryRunWriter {
   private long bucketStart;
   private long count;
 
-  DirectoryRunWriter(PagedFileWriter file, Partitioning partitioning, long expectedRecords) {
+  DirectoryRunWriter(
+      PagedFileWriter file, DirectoryPartitioner partitioning, long expectedRecords) {
     this.file = file;
     this.partitioning = partitioning;
     this.buckets = Math.clamp(expectedRecords / DirectoryRun.RECORDS_PER_BUCKET, 1, MAX_BUCKETS);

@@ -4,24 +4,24 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The sum of the tallies of a forest's first stages.
+ * The sum of the statistics of a forest's first stages.
  *
- * @param groups the number of groups in each bucket of a {@link Census}
+ * @param groups the number of groups in each bucket of a {@link GroupSizeHistogram}
  */
 public record ForestTotals(
     int stages, long blocks, long entities, long joins, long largest, List<Long> groups) {
   public static final ForestTotals EMPTY = new ForestTotals(0, 0, 0, 0, 0, List.of());
 
-  /** Adds the tallies of the next stages. */
-  public ForestTotals plus(List<Tally> tallies) {
+  /** Adds the statistics of the next stages. */
+  public ForestTotals plus(List<StageStats> allStats) {
     ForestTotals sum = this;
-    for (Tally tally : tallies) {
-      sum = sum.plus(tally);
+    for (StageStats stats : allStats) {
+      sum = sum.plus(stats);
     }
     return sum;
   }
 
-  private ForestTotals plus(Tally next) {
+  private ForestTotals plus(StageStats next) {
     return new ForestTotals(
         stages + 1,
         blocks + next.blocks(),

@@ -24,7 +24,7 @@ public final class LabelCache implements AutoCloseable {
   private static final int MAX_ROOTS = 1 << 16;
 
   private final long buckets;
-  private final OffHeap memory;
+  private final OffHeapMemory memory;
   private final MemorySegment pointers;
   private final long[] roots;
   private int newestRetired;
@@ -36,7 +36,7 @@ public final class LabelCache implements AutoCloseable {
 
   public LabelCache(long bytes) {
     this.buckets = Math.max(1, bytes / BUCKET_BYTES);
-    this.memory = new OffHeap(buckets * BUCKET_BYTES);
+    this.memory = new OffHeapMemory(buckets * BUCKET_BYTES);
     this.pointers = memory.segment();
     this.roots = new long[4 * Math.clamp(buckets, 1, MAX_ROOTS)];
   }

@@ -1,5 +1,10 @@
 package io.ringstream.forest;
 
+import io.ringstream.forest.journal.JournalContents;
+import io.ringstream.forest.journal.JournalFrame;
+import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -21,13 +26,13 @@ public final class Stage implements AutoCloseable {
   private static final int MAX_LINKS_PER_BLOCK = 2;
 
   private final int index;
-  private final Blocks blocks;
-  private final Journal journal;
-  private final History history;
-  private final Changes changes;
+  private final UnionFind blocks;
+  private final StageJournal journal;
+  private final JournalContents history;
+  private final SizeUndoLog changes;
 
-  /** What this stage adds to the number of groups in each of a census's buckets. */
-  private final long[] groups = new long[Census.BUCKETS];
+  /** What this stage adds to the number of groups in each of a histogram's buckets. */
+  private final long[] groups = new long[GroupSizeHistogram.BUCKETS];
 
   private boolean sealed;
   private long linksTaken;
@@ -36,29 +41,29 @@ public final class Stage implements AutoCloseable {
   private long largest;
 
   /** An empty stage. If the journal is not empty, {@link #replay} must be given all of it. */
-  public Stage(int index, int capacity, Journal journal) {
+  public Stage(int index, int capacity, StageJournal journal) {
     this.index = index;
-    this.blocks = new Blocks(capacity);
+    this.blocks = new UnionFind(capacity);
     this.journal = journal;
-    this.history = new History(journal);
-    this.changes = new Changes(Math.min(2 * capacity, MAX_CHANGES));
+    this.history = new JournalContents(journal);
+    this.changes = new SizeUndoLog(Math.min(2 * capacity, MAX_CHANGES));
   }
 
   /** How many blocks fit in that much memory. */
   public static int capacityOf(long bytes) {
-    return Blocks.capacityOf(bytes);
+    return UnionFind.capacityOf(bytes);
   }
 
   /** The memory that so many blocks take. */
   public static long bytesOf(int capacity) {
-    return Blocks.bytesOf(capacity);
+    return UnionFind.bytesOf(capacity);
   }
 
   /** Does again what the next frames of the journal record. False if the stage is too small. */
-  public boolean replay(Journal.Frames frames) {
+  public boolean replay(StageJournal.Frames frames) {
     int first = blocks.count();
-    for (ByteBuffer contents : Journal.contents(frames.bytes())) {
-      if (blocks.count() + Records.blocksIn(contents) > blocks.capacity()) {
+    for (ByteBuffer contents : StageJournal.contents(frames.bytes())) {
+      if (blocks.count() + JournalFrame.blocksIn(contents) > blocks.capacity()) {
         return false;
       }
       replay(history.replay(contents));
@@ -100,59 +105,60 @@ public final class Stage implements AutoCloseable {
     }
   }
 
-  /** A sighting that the directory resolved through a later stage passes unchanged. */
-  public Sighting pass(Sighting sighting) {
-    int block = blocks.find(sighting.label().high(), sighting.label().low());
-    if (block == Blocks.NONE || sighting.stage() >= index) {
-      return sighting;
+  /** An entity lookup that the directory resolved through a later stage passes unchanged. */
+  public EntityLookup pass(EntityLookup entityLookup) {
+    int block = blocks.find(entityLookup.label().high(), entityLookup.label().low());
+    if (block == UnionFind.NONE || entityLookup.stage() >= index) {
+      return entityLookup;
     }
     int root = blocks.root(block);
     var label = new Label(blocks.high(root), blocks.low(root));
-    return new Sighting(label, blocks.size(root), index, block, blocks.first(root));
+    return new EntityLookup(label, blocks.size(root), index, block, blocks.first(root));
   }
 
   /** Returns where the stage stands, and from now on keeps what it needs to look back to here. */
-  public Census.Moment mark() {
+  public GroupSizeHistogram.SnapshotPoint mark() {
     if (!sealed) {
       changes.watch(blocks.count());
     }
-    return new Census.Moment(blocks.count(), changes.written());
+    return new GroupSizeHistogram.SnapshotPoint(blocks.count(), changes.written());
   }
 
-  /** Returns the encoded {@link Entries} that this stage has for those labels. */
+  /** Returns the encoded {@link DirectoryEntries} that this stage has for those labels. */
   public byte[] lookUp(long[] labels) {
     int[] found = blocks.findAll(labels, labels.length / 2);
-    var out = ByteBuffer.allocate(found.length * (Integer.BYTES + Entries.ENTRY_BYTES));
+    var out = ByteBuffer.allocate(found.length * (Integer.BYTES + DirectoryEntries.ENTRY_BYTES));
     for (int label = 0; label < found.length; label++) {
-      if (found[label] != Blocks.NONE) {
-        Entries.write(out.putInt(label), index, blocks, found[label]);
+      if (found[label] != UnionFind.NONE) {
+        DirectoryEntries.write(out.putInt(label), index, blocks, found[label]);
       }
     }
     return Arrays.copyOf(out.array(), out.position());
   }
 
   /** The stage must be sealed, and must stay open while the export is used. */
-  public StageExport export(long generation, Partitioning partitioning, Path folder) {
+  public StageExport export(long generation, DirectoryPartitioner partitioning, Path folder) {
     history.closeFrame();
     return new StageExport(generation, index, blocks, journal, history, partitioning, folder);
   }
 
   /** Where the stage stands. Its journal can later be cut back to exactly this point. */
-  public Tally tally() {
+  public StageStats stats() {
     history.closeFrame();
-    List<Long> buckets = LongStream.of(groups).limit(Census.bucket(largest) + 1).boxed().toList();
-    return new Tally(
+    List<Long> buckets =
+        LongStream.of(groups).limit(GroupSizeHistogram.bucket(largest) + 1).boxed().toList();
+    return new StageStats(
         journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest, buckets);
   }
 
-  public Evidence evidence() {
+  public StageReader evidence() {
     history.closeFrame();
-    return new Evidence(index, blocks, history);
+    return new StageReader(index, blocks, history);
   }
 
-  /** The moment must be of a census that passed this very object. */
-  public Sets setsAt(Census.Moment moment) {
-    return new Sets(blocks, changes, moment);
+  /** The moment must be of a histogram that passed this very object. */
+  public SetScanner setsAt(GroupSizeHistogram.SnapshotPoint moment) {
+    return new SetScanner(blocks, changes, moment);
   }
 
   @Override
@@ -160,7 +166,7 @@ public final class Stage implements AutoCloseable {
     blocks.close();
   }
 
-  private void replay(Records records) {
+  private void replay(JournalFrame records) {
     for (int block = 0; block < records.blocks(); block++) {
       blocks.append(records.high(block), records.low(block), count(records.origin(block)));
     }
@@ -181,12 +187,12 @@ public final class Stage implements AutoCloseable {
     int srcLabel = bundle.ends[2 * link];
     int dstLabel = bundle.ends[2 * link + 1];
     long address = bundle.firstAddress + bundle.offsets[link];
-    if (found[srcLabel] == Blocks.NONE || found[dstLabel] == Blocks.NONE) {
+    if (found[srcLabel] == UnionFind.NONE || found[dstLabel] == UnionFind.NONE) {
       if (blocks.count() + 2 > blocks.capacity()) {
         return false;
       }
       admit(bundle, srcLabel, address, found);
-      admit(bundle, dstLabel, Address.dstOf(address), found);
+      admit(bundle, dstLabel, LinkAddress.dstOf(address), found);
     }
     int src = found[srcLabel];
     int dst = found[dstLabel];
@@ -201,7 +207,7 @@ public final class Stage implements AutoCloseable {
   }
 
   private void admit(Bundle bundle, int label, long address, int[] found) {
-    if (found[label] == Blocks.NONE) {
+    if (found[label] == UnionFind.NONE) {
       long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
       found[label] =
           blocks.append(bundle.labels[2 * label], bundle.labels[2 * label + 1], count(origin));
@@ -221,7 +227,7 @@ public final class Stage implements AutoCloseable {
 
   private void joinSets(int src, int srcRoot, int dst, int dstRoot) {
     long size = uncount(srcRoot) + uncount(dstRoot);
-    groups[Census.bucket(size)]++;
+    groups[GroupSizeHistogram.bucket(size)]++;
     largest = Math.max(largest, size);
     if (blocks.smaller(srcRoot, dstRoot) == srcRoot) {
       blocks.join(srcRoot, src, dstRoot, dst, joins++);
@@ -233,7 +239,7 @@ public final class Stage implements AutoCloseable {
   /** Takes a set that is about to be joined out of the counts, and returns its size. */
   private long uncount(int root) {
     long size = blocks.size(root);
-    groups[Census.bucket(size)]--;
+    groups[GroupSizeHistogram.bucket(size)]--;
     changes.beforeJoin(root, size);
     return size;
   }
@@ -245,13 +251,13 @@ public final class Stage implements AutoCloseable {
     int[] sameAs = new int[bundle.labelCount];
     int known = 0;
     for (int block : found) {
-      known += block == Blocks.NONE ? 0 : 1;
+      known += block == UnionFind.NONE ? 0 : 1;
     }
     int[] slots = new int[Integer.highestOneBit(known | 1) * 4];
     int mask = slots.length - 1;
     for (int label = 0; label < bundle.labelCount; label++) {
       sameAs[label] = label;
-      if (found[label] == Blocks.NONE) {
+      if (found[label] == UnionFind.NONE) {
         continue;
       }
       int root = blocks.root(found[label]);

@@ -1,5 +1,10 @@
 package io.ringstream.forest;
 
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.forest.journal.JournalContents;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.forest.journal.StageJournal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -22,10 +27,10 @@ public final class StageExport implements AutoCloseable {
 
   private final long generation;
   private final int stage;
-  private final Blocks blocks;
-  private final Journal journal;
-  private final History history;
-  private final Partitioning partitioning;
+  private final UnionFind blocks;
+  private final StageJournal journal;
+  private final JournalContents history;
+  private final DirectoryPartitioner partitioning;
   private final Path folder;
 
   /** What is left to do. A step may put further steps at the front. */
@@ -36,10 +41,10 @@ public final class StageExport implements AutoCloseable {
   StageExport(
       long generation,
       int stage,
-      Blocks blocks,
-      Journal journal,
-      History history,
-      Partitioning partitioning,
+      UnionFind blocks,
+      StageJournal journal,
+      JournalContents history,
+      DirectoryPartitioner partitioning,
       Path folder) {
     this.generation = generation;
     this.stage = stage;
@@ -51,7 +56,7 @@ public final class StageExport implements AutoCloseable {
     steps.add(
         () ->
             new StageFileSteps(open(partitioning.ofStage(stage), ForestFileId.Kind.STAGE))
-                .copyJournal(Extent.EMPTY));
+                .copyJournal(JournalOffset.EMPTY));
     IntStream.range(0, partitioning.partitions())
         .forEach(partition -> steps.add(() -> startRun(partition)));
   }
@@ -59,7 +64,7 @@ public final class StageExport implements AutoCloseable {
   /**
    * Does a few milliseconds of work, and returns true once all files are written.
    *
-   * @throws DamagedJournal if the stage must be loaded again
+   * @throws io.ringstream.forest.journal.CorruptJournalException if the stage must be loaded again
    */
   public boolean step() {
     steps.remove().run();
@@ -101,7 +106,7 @@ public final class StageExport implements AutoCloseable {
       }
       for (int i = from; i < to; i++) {
         record.clear().putLong(blocks.high(sorted[i])).putLong(blocks.low(sorted[i]));
-        Entries.write(record, stage, blocks, sorted[i]);
+        DirectoryEntries.write(record, stage, blocks, sorted[i]);
         run.add(record, 0);
       }
     }
@@ -129,8 +134,8 @@ public final class StageExport implements AutoCloseable {
       this.out = writer.section(StageFile.JOURNAL_OFFSET);
     }
 
-    void copyJournal(Extent from) {
-      Journal.Frames frames = journal.readSound(from, STEP_JOURNAL_BYTES);
+    void copyJournal(JournalOffset from) {
+      StageJournal.Frames frames = journal.readSound(from, STEP_JOURNAL_BYTES);
       out.put(frames.bytes(), 0, frames.bytes().length);
       steps.push(
           frames.end().equals(journal.end())

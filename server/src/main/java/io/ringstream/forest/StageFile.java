@@ -1,5 +1,9 @@
 package io.ringstream.forest;
 
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.journal.JournalIndex;
+import io.ringstream.forest.journal.StageJournal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,13 +51,13 @@ public final class StageFile implements AutoCloseable {
     this.zones = new Rows(3, ZONE_BYTES);
   }
 
-  public Evidence evidence() {
-    return new Evidence(stage, new StoredTree(), new StoredJournal());
+  public StageReader evidence() {
+    return new StageReader(stage, new StoredTree(), new StoredJournal());
   }
 
-  /** Like {@link Sets#find}, for the stage as it was sealed. */
-  public Candidates find(Sets.Search search) {
-    var found = new Candidates.Builder(search.limit());
+  /** Like {@link SetScanner#find}, for the stage as it was sealed. */
+  public SetPage find(SetScanner.Search search) {
+    var found = new SetPage.Builder(search.limit());
     int zonesRead = 0;
     for (int zone = 0; zone < zones.count; zone++) {
       int lastRoot = zones.getInt(zone, 0);
@@ -78,7 +82,7 @@ public final class StageFile implements AutoCloseable {
         return found.build(lastRoot + 1);
       }
     }
-    return found.build(Candidates.END);
+    return found.build(SetPage.END);
   }
 
   @Override
@@ -126,7 +130,7 @@ public final class StageFile implements AutoCloseable {
     }
   }
 
-  private final class StoredTree implements BlockTree {
+  private final class StoredTree implements StageTreeView {
     @Override
     public int joinNumber(int block) {
       return blocks.getInt(block, 0);
@@ -140,22 +144,22 @@ public final class StageFile implements AutoCloseable {
 
   private final class StoredJournal extends JournalIndex {
     @Override
-    int landmarks() {
+    public int landmarks() {
       return landmarks.count;
     }
 
     @Override
-    int blocksBefore(int landmark) {
+    public int blocksBefore(int landmark) {
       return landmarks.getInt(landmark, 8);
     }
 
     @Override
-    int joinsBefore(int landmark) {
+    public int joinsBefore(int landmark) {
       return landmarks.getInt(landmark, 12);
     }
 
     @Override
-    List<ByteBuffer> framesAt(int landmark) {
+    public List<ByteBuffer> framesAt(int landmark) {
       long from = JOURNAL_OFFSET + landmarks.getLong(landmark, 0);
       long to =
           landmark + 1 < landmarks.count
@@ -163,7 +167,7 @@ public final class StageFile implements AutoCloseable {
               : landmarks.offset;
       byte[] frames = new byte[(int) (to - from)];
       file.read(from, frames, frames.length);
-      return Journal.contents(frames);
+      return StageJournal.contents(frames);
     }
   }
 }

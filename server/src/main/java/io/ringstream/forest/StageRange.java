@@ -30,6 +30,6 @@ public record StageRange(int from, int to, boolean oldest) {
   boolean prefers(int stage, int best) {
     return stage >= from
         && stage < to
-        && (best == Entries.NONE || (oldest ? stage < best : stage > best));
+        && (best == DirectoryEntries.NONE || (oldest ? stage < best : stage > best));
   }
 }

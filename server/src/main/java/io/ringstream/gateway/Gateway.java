@@ -2,12 +2,18 @@ package io.ringstream.gateway;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.ringstream.config.NodeConfig;
-import io.ringstream.config.StartFailure;
-import io.ringstream.metrics.Counters;
-import io.ringstream.net.Deference;
-import io.ringstream.net.Tls;
-import io.ringstream.service.Cluster;
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.admission.BoundedAcceptChannel;
+import io.ringstream.gateway.admission.EventLoopPriorityBoost;
+import io.ringstream.gateway.admission.GatewayLimits;
+import io.ringstream.gateway.endpoints.IngestEndpoint;
+import io.ringstream.gateway.request.Authenticator;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.loop.ThreadPriorities;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.rpc.TlsContexts;
+import io.ringstream.service.ClusterApi;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -36,57 +42,64 @@ public final class Gateway implements AutoCloseable {
     System.setProperty("vertx.disableWebsockets", "true");
   }
 
-  private final Limits limits;
-  private final Door door;
-  private final Admission admission;
-  private final Ingest ingest;
-  private final Watching watching;
+  private final GatewayLimits limits;
+  private final Authenticator authenticator;
+  private final AdmissionControl admission;
+  private final IngestEndpoint ingest;
+  private final MonitoringEndpoints watching;
   private final Routes routes;
-  private final Connections connections;
+  private final ConnectionLimiter connections;
   private final Vertx vertx;
-  private final ConsoleFiles console = new ConsoleFiles();
-  private final Precedence precedence = new Precedence(Deference::goFirst);
+  private final ConsoleFileServer console = new ConsoleFileServer();
+  private final EventLoopPriorityBoost priorityBoost =
+      new EventLoopPriorityBoost(ThreadPriorities::goFirst);
 
-  private Gateway(Cluster cluster, Limits limits, @Nullable Tls tls, Counters counters) {
+  private Gateway(
+      ClusterApi cluster, GatewayLimits limits, @Nullable TlsContexts tls, Counters counters) {
     this.limits = limits;
-    this.admission = new Admission(limits);
-    this.ingest = new Ingest(cluster);
-    this.watching = new Watching(cluster, counters);
-    this.door = new Door(cluster.tokens(), watching::forbidden);
+    this.admission = new AdmissionControl(limits);
+    this.ingest = new IngestEndpoint(cluster);
+    this.watching = new MonitoringEndpoints(cluster, counters);
+    this.authenticator = new Authenticator(cluster.tokens(), watching::forbidden);
     this.routes = new Routes(cluster, ingest, watching);
-    this.connections = new Connections(limits.connections(), tls, precedence::crowded);
+    this.connections = new ConnectionLimiter(limits.connections(), tls, priorityBoost::crowded);
     this.vertx =
         Vertx.builder()
             .with(vertxOptions())
-            .withTransport(Turnstile.transport(limits.sockets()))
+            .withTransport(BoundedAcceptChannel.transport(limits.sockets()))
             .build();
   }
 
   /**
    * Returns once the node's HTTP port is open.
    *
-   * @throws StartFailure if it cannot be
+   * @throws StartupException if it cannot be
    */
   public static Gateway start(
-      NodeConfig config, @Nullable Tls tls, Cluster cluster, Counters counters) {
+      NodeConfig config, @Nullable TlsContexts tls, ClusterApi cluster, Counters counters) {
     return start(
         config.listen(),
         config.self().httpPort(),
         tls,
-        Limits.of(config.budget(), tls != null),
+        GatewayLimits.of(config.budget(), tls != null),
         cluster,
         counters);
   }
 
-  static Gateway start(
-      String host, int port, @Nullable Tls tls, Limits limits, Cluster cluster, Counters counters) {
+  public static Gateway start(
+      String host,
+      int port,
+      @Nullable TlsContexts tls,
+      GatewayLimits limits,
+      ClusterApi cluster,
+      Counters counters) {
     Gateway gateway = new Gateway(cluster, limits, tls, counters);
     try {
       gateway.listen(host, port);
       return gateway;
     } catch (CompletionException e) {
       gateway.close();
-      throw new StartFailure(
+      throw new StartupException(
           "Cannot listen on %s port %d (%s): free that port, or give this node another address."
               .formatted(host, port, e.getCause() == null ? e : e.getCause().getMessage()));
     }
@@ -97,7 +110,7 @@ public final class Gateway implements AutoCloseable {
     return admission.heldBytes();
   }
 
-  Routes routes() {
+  public Routes routes() {
     return routes;
   }
 
@@ -114,7 +127,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void listen(String host, int port) {
-    vertx.runOnContext(_ -> precedence.started());
+    vertx.runOnContext(_ -> priorityBoost.started());
     tickLater();
     vertx
         .createHttpServer(serverOptions())
@@ -134,21 +147,21 @@ public final class Gateway implements AutoCloseable {
         limits.tickMillis(),
         _ -> {
           tickLater();
-          precedence.tick();
+          priorityBoost.tick();
           connections.tick();
         });
   }
 
   private void begin(HttpServerRequest request) {
-    Connection connection = connections.find(request.connection());
+    ClientConnection connection = connections.find(request.connection());
     if (connection != null) {
       watching.warnIfSlow(request);
-      Exchange exchange = new Exchange(request, connection, limits, watching);
+      HttpExchange exchange = new HttpExchange(request, connection, limits, watching);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)
           && !console.serve(request, exchange, connection)) {
 
-        exchange.begin(routes, door, admission);
+        exchange.begin(routes, authenticator, admission);
       }
     }
   }

@@ -1,14 +1,14 @@
 package io.ringstream.gateway;
 
-import static io.ringstream.gateway.Admission.Cost.BATCH;
-import static io.ringstream.gateway.Admission.Cost.COSTLY;
-import static io.ringstream.gateway.Admission.Cost.LIGHT;
-import static io.ringstream.gateway.Permission.ADMINISTER;
-import static io.ringstream.gateway.Permission.ASK;
-import static io.ringstream.gateway.Permission.MEASURE;
-import static io.ringstream.gateway.Permission.ORDER;
-import static io.ringstream.gateway.Permission.SEND;
-import static io.ringstream.gateway.Permission.WATCH;
+import static io.ringstream.gateway.admission.AdmissionControl.Cost.BATCH;
+import static io.ringstream.gateway.admission.AdmissionControl.Cost.COSTLY;
+import static io.ringstream.gateway.admission.AdmissionControl.Cost.LIGHT;
+import static io.ringstream.gateway.request.RoutePermission.ADMINISTER;
+import static io.ringstream.gateway.request.RoutePermission.ASK;
+import static io.ringstream.gateway.request.RoutePermission.MEASURE;
+import static io.ringstream.gateway.request.RoutePermission.ORDER;
+import static io.ringstream.gateway.request.RoutePermission.SEND;
+import static io.ringstream.gateway.request.RoutePermission.WATCH;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -16,9 +16,23 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.ringstream.api.Code;
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Refusal;
-import io.ringstream.service.Cluster;
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.endpoints.AuditEndpoint;
+import io.ringstream.gateway.endpoints.BackupEndpoints;
+import io.ringstream.gateway.endpoints.GroupQueryEndpoints;
+import io.ringstream.gateway.endpoints.IngestEndpoint;
+import io.ringstream.gateway.endpoints.JobEndpoints;
+import io.ringstream.gateway.endpoints.LinkQueryEndpoints;
+import io.ringstream.gateway.endpoints.LoginTicketEndpoints;
+import io.ringstream.gateway.endpoints.MembershipEndpoints;
+import io.ringstream.gateway.endpoints.TokenEndpoints;
+import io.ringstream.gateway.endpoints.WatchEndpoints;
+import io.ringstream.gateway.request.HttpReply;
+import io.ringstream.gateway.request.Route;
+import io.ringstream.gateway.request.RoutePermission;
+import io.ringstream.service.ClusterApi;
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,16 +40,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The whole HTTP interface, as one table. A test holds {@code docs/openapi.yaml} to it. */
-final class Routes {
+public final class Routes {
   private static final List<String> NONE = List.of();
 
   private final List<Route> all = new ArrayList<>();
   private final Map<String, List<Route>> byPath;
 
-  Routes(Cluster cluster, Ingest ingest, Watching watching) {
-    add(POST, "/v1/links", SEND, 200, BATCH, Ingest.PARAMETERS, ingest::save);
+  Routes(ClusterApi cluster, IngestEndpoint ingest, MonitoringEndpoints watching) {
+    add(POST, "/v1/links", SEND, 200, BATCH, IngestEndpoint.PARAMETERS, ingest::save);
 
-    QuestionEndpoints ask = new QuestionEndpoints(cluster);
+    GroupQueryEndpoints ask = new GroupQueryEndpoints(cluster);
     add(GET, "/v1/connected", ASK, 200, LIGHT, asking("a", "b"), ask::connected);
     add(GET, "/v1/group", ASK, 200, LIGHT, asking("entity"), ask::group);
     add(GET, "/v1/summary", ASK, 200, LIGHT, asking(), ask::summary);
@@ -53,30 +67,30 @@ final class Routes {
     add(GET, "/v1/path", ASK, 200, COSTLY, filtering("a", "b"), read::path);
     add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), read::hubs);
 
-    OrderEndpoints orders = new OrderEndpoints(cluster);
-    add(GET, "/v1/cuts", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.CUT, "cuts"));
-    add(PUT, "/v1/cuts/{id}", ORDER, 202, LIGHT, NONE, orders::cut);
-    add(GET, "/v1/cuts/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.CUT));
-    add(DELETE, "/v1/cuts/{id}", ORDER, 200, LIGHT, NONE, orders.withdrawing(Kind.CUT));
-    add(POST, "/v1/dry-runs", ORDER, 200, COSTLY, NONE, orders::dryRun);
+    JobEndpoints jobs = new JobEndpoints(cluster);
+    add(GET, "/v1/cuts", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
+    add(PUT, "/v1/cuts/{id}", ORDER, 202, LIGHT, NONE, jobs::cut);
+    add(GET, "/v1/cuts/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.CUT));
+    add(DELETE, "/v1/cuts/{id}", ORDER, 200, LIGHT, NONE, jobs.withdrawing(Kind.CUT));
+    add(POST, "/v1/dry-runs", ORDER, 200, COSTLY, NONE, jobs::dryRun);
 
-    add(GET, "/v1/mutes", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.MUTE, "mutes"));
-    add(PUT, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, orders::mute);
-    add(GET, "/v1/mutes/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.MUTE));
-    add(DELETE, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, orders.withdrawing(Kind.MUTE));
+    add(GET, "/v1/mutes", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.MUTE, "mutes"));
+    add(PUT, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, jobs::mute);
+    add(GET, "/v1/mutes/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.MUTE));
+    add(DELETE, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, jobs.withdrawing(Kind.MUTE));
 
-    add(GET, "/v1/taggings", ASK, 200, LIGHT, NONE, _ -> orders.list(Kind.TAGGING, "taggings"));
-    add(PUT, "/v1/taggings/{id}", ORDER, 202, LIGHT, NONE, orders::tag);
-    add(GET, "/v1/taggings/{id}", ASK, 200, LIGHT, NONE, orders.finding(Kind.TAGGING));
-    add(DELETE, "/v1/taggings/{id}", ORDER, 200, LIGHT, NONE, orders.withdrawing(Kind.TAGGING));
+    add(GET, "/v1/taggings", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.TAGGING, "taggings"));
+    add(PUT, "/v1/taggings/{id}", ORDER, 202, LIGHT, NONE, jobs::tag);
+    add(GET, "/v1/taggings/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.TAGGING));
+    add(DELETE, "/v1/taggings/{id}", ORDER, 200, LIGHT, NONE, jobs.withdrawing(Kind.TAGGING));
 
-    add(GET, "/v1/holds", ASK, 200, LIGHT, NONE, _ -> cluster.orders().holds());
-    add(PUT, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, orders::setHold);
-    add(DELETE, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, orders::liftHold);
+    add(GET, "/v1/holds", ASK, 200, LIGHT, NONE, _ -> cluster.jobs().holds());
+    add(PUT, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setHold);
+    add(DELETE, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::liftHold);
 
-    add(GET, "/v1/policies", ASK, 200, LIGHT, NONE, _ -> orders.policies());
-    add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::setPolicy);
-    add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, orders::removePolicy);
+    add(GET, "/v1/policies", ASK, 200, LIGHT, NONE, _ -> jobs.policies());
+    add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setPolicy);
+    add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::removePolicy);
 
     WatchEndpoints watches = new WatchEndpoints(cluster);
     add(GET, "/v1/watches", ASK, 200, LIGHT, NONE, _ -> watches.list());
@@ -88,7 +102,7 @@ final class Routes {
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
     add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);
 
-    NodeEndpoints nodes = new NodeEndpoints(cluster);
+    MembershipEndpoints nodes = new MembershipEndpoints(cluster);
     add(GET, "/v1/nodes", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().roll());
     add(PUT, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::set);
     add(DELETE, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::remove);
@@ -98,9 +112,9 @@ final class Routes {
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
     add(PUT, "/v1/token-limits/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::limit);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
-    TicketEndpoints tickets = new TicketEndpoints();
+    LoginTicketEndpoints tickets = new LoginTicketEndpoints();
     add(POST, "/v1/tickets", ASK, 200, LIGHT, NONE, tickets::issue);
-    add(DELETE, "/tickets/{id}", Permission.OPEN, 200, LIGHT, NONE, tickets::redeem);
+    add(DELETE, "/tickets/{id}", RoutePermission.OPEN, 200, LIGHT, NONE, tickets::redeem);
     add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
@@ -136,7 +150,7 @@ final class Routes {
     byPath = all.stream().collect(groupingBy(Route::path));
   }
 
-  List<Route> all() {
+  public List<Route> all() {
     return List.copyOf(all);
   }
 
@@ -156,15 +170,17 @@ final class Routes {
     }
     String allowed = String.join(", ", here.stream().map(route -> route.method().name()).toList());
     throw new Refusal(
-        Code.METHOD_NOT_ALLOWED, path + " takes " + allowed + ".", Map.of(Reply.ALLOW, allowed));
+        Code.METHOD_NOT_ALLOWED,
+        path + " takes " + allowed + ".",
+        Map.of(HttpReply.ALLOW, allowed));
   }
 
   private void add(
       HttpMethod method,
       String path,
-      Permission permission,
+      RoutePermission permission,
       int status,
-      Admission.Cost cost,
+      AdmissionControl.Cost cost,
       List<String> parameters,
       Route.Endpoint endpoint) {
     all.add(new Route(method, path, permission, status, cost, parameters, endpoint));

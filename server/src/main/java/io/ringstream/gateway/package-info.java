@@ -1,10 +1,11 @@
 /**
  * The HTTP edge: it admits requests, checks them, and hands them to the {@link
- * io.ringstream.service.Cluster}.
+ * io.ringstream.service.ClusterApi}.
  *
- * <p>A request goes from its {@code Connection} to an {@code Exchange}, which finds its route in
- * {@code Routes}, claims room from {@code Admission}, collects the body and writes the reply. All
- * of that happens on one event loop. One more thread, owned by {@code Ingest}, turns bodies into
- * batches. The two share only {@code Admission} and the queue of bodies.
+ * <p>A request goes from its {@code ClientConnection} to an {@code HttpExchange}, which finds its
+ * route in {@code Routes}, claims room from {@code AdmissionControl}, collects the body and writes
+ * the reply. All of that happens on one event loop. One more thread, owned by {@code
+ * IngestEndpoint}, turns bodies into batches. The two share only {@code AdmissionControl} and the
+ * queue of bodies.
  */
 package io.ringstream.gateway;

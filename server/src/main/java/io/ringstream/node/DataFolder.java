@@ -2,15 +2,15 @@ package io.ringstream.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.ringstream.config.MemoryBudget;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.config.StartFailure;
-import io.ringstream.control.Vitals;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.ForestFolders;
-import io.ringstream.disk.DamagedFile;
-import io.ringstream.disk.Durably;
-import io.ringstream.disk.NewerFormat;
-import io.ringstream.net.Loop;
+import io.ringstream.platform.config.MemoryBudget;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.NewerFormatException;
+import io.ringstream.platform.loop.EventLoop;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +34,7 @@ final class DataFolder {
   /** A stage's journal and export take three times its memory, and a node hosts up to four. */
   private static final int MARGIN_STAGES = 3 * MemoryBudget.STAGES_PER_NODE;
 
-  private static final Vitals.Disk UNMEASURED = new Vitals.Disk(0, false);
+  private static final NodeReport.Disk UNMEASURED = new NodeReport.Disk(0, false);
 
   private final NodeConfig config;
 
@@ -42,41 +42,41 @@ final class DataFolder {
   @SuppressWarnings("UnusedVariable")
   private final FileLock lock;
 
-  private volatile Vitals.Disk disk = UNMEASURED;
+  private volatile NodeReport.Disk disk = UNMEASURED;
 
-  DataFolder(NodeConfig config, Loop upkeep) {
+  DataFolder(NodeConfig config, EventLoop maintenance) {
     this.config = config;
     Path data = config.data();
     try {
-      Durably.createDirectories(data);
+      DurableFiles.createDirectories(data);
       Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
       FileLock taken =
           FileChannel.open(
                   data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
               .tryLock();
       if (taken == null) {
-        throw new StartFailure(
+        throw new StartupException(
             "Another node is using " + data + ": stop it, or give this one a folder of its own.");
       }
       lock = taken;
       claim(data.resolve("identity"));
-    } catch (NewerFormat newer) {
-      throw new StartFailure(newer.sentence());
-    } catch (DamagedFile damage) {
-      throw new StartFailure(
+    } catch (NewerFormatException newer) {
+      throw new StartupException(newer.sentence());
+    } catch (CorruptFileException damage) {
+      throw new StartupException(
           damage.getMessage() + ": run \"ringstream check --data " + data + "\".");
     } catch (IOException | UncheckedIOException failure) {
-      throw new StartFailure(
+      throw new StartupException(
           "Cannot use the folder "
               + data
               + " ("
               + failure.getMessage()
-              + "): mend that, or empty it.");
+              + "): fix that, or empty it.");
     }
-    upkeep.every(MEASURE_EVERY_MILLIS, () -> disk = measure(data.toFile(), config));
+    maintenance.every(MEASURE_EVERY_MILLIS, () -> disk = measure(data.toFile(), config));
   }
 
-  Vitals.Disk disk() {
+  NodeReport.Disk disk() {
     return disk;
   }
 
@@ -92,14 +92,14 @@ final class DataFolder {
   }
 
   private void claim(Path file) throws IOException {
-    var own = new Identity(config.cluster(), config.id());
+    var own = new DataFolderIdentity(config.cluster(), config.id());
     if (!Files.exists(file)) {
       own.write(file);
       return;
     }
-    Identity found = Identity.read(file);
+    DataFolderIdentity found = DataFolderIdentity.read(file);
     if (!found.equals(own)) {
-      throw new StartFailure(
+      throw new StartupException(
           "The folder "
               + config.data()
               + " belongs to node "
@@ -118,7 +118,7 @@ final class DataFolder {
    * is at most a tenth of the disk, so that the warning and aging come first on a small disk too.
    * Unlike a FileStore, a File needs no table of mounts, which a chroot lacks.
    */
-  static Vitals.Disk measure(File folder, NodeConfig config) {
+  static NodeReport.Disk measure(File folder, NodeConfig config) {
     long size = askAgainIfZero(folder::getTotalSpace);
     if (size == 0) {
       requireWorkingDisk(config.data());
@@ -135,7 +135,7 @@ final class DataFolder {
     free -= cutReserve(new ForestFolders(config.data()).forest().toFile());
     long margin =
         Math.min(total / 10, MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
-    return new Vitals.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < margin);
+    return new NodeReport.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < margin);
   }
 
   /** As much again as the largest generation, with room to merge, less what a cut has written. */

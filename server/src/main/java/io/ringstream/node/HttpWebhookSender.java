@@ -3,7 +3,7 @@ package io.ringstream.node;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Suppliers;
-import io.ringstream.net.PeerFailure;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.WebhookSender;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -46,7 +46,7 @@ final class HttpWebhookSender implements WebhookSender {
     return CompletableFuture.supplyAsync(() -> send(url, headers, body), threads)
         .thenCompose(status -> status)
         .exceptionallyCompose(
-            failure -> failedFuture(new IOException(describe(PeerFailure.cause(failure)))));
+            failure -> failedFuture(new IOException(describe(RpcException.cause(failure)))));
   }
 
   private CompletableFuture<Integer> send(String url, Map<String, String> headers, byte[] body) {

@@ -2,21 +2,21 @@ package io.ringstream.node;
 
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.MemoryBudget;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.config.StartFailure;
-import io.ringstream.consensus.RatisLogs;
-import io.ringstream.forest.ForestLimits;
+import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.Stage;
 import io.ringstream.gateway.Gateway;
-import io.ringstream.net.Endpoint;
-import io.ringstream.net.Halt;
-import io.ringstream.net.Loops;
-import io.ringstream.net.TcpPeers;
-import io.ringstream.net.ThreadLoop;
-import io.ringstream.net.Tls;
-import io.ringstream.net.Watchdog;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.MemoryBudget;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.loop.EventLoopWatchdog;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ThreadEventLoop;
+import io.ringstream.platform.raft.RatisLogFactory;
+import io.ringstream.platform.rpc.TcpRpc;
+import io.ringstream.platform.rpc.TlsContexts;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -36,31 +36,31 @@ public final class Main {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           if (failure instanceof VirtualMachineError) {
-            throw Halt.because("the thread " + thread.getName() + " failed", failure);
+            throw FatalExit.because("the thread " + thread.getName() + " failed", failure);
           }
           LoggerFactory.getLogger(Main.class)
               .error("The thread {} failed", thread.getName(), failure);
         });
     try {
       start(ConfigFile.read(Path.of(args[0])));
-    } catch (StartFailure failure) {
+    } catch (StartupException failure) {
       System.err.println(failure.getMessage());
       System.exit(2);
     } catch (RuntimeException | LinkageError failure) {
-      throw Halt.because("the node could not start", failure);
+      throw FatalExit.because("the node could not start", failure);
     }
   }
 
   private static void start(NodeConfig config) {
     requireZstd();
-    Tls tls = Tls.of(config);
-    Loops loops = ThreadLoop.forNode();
-    Watchdog.watch(loops.main(), new ThreadLoop("watchdog"));
-    var folder = new DataFolder(config, loops.upkeep());
-    var peers = new TcpPeers(config, tls);
-    var logs = new RatisLogs(new Endpoint(peers, loops.main()), config.trustDisk());
+    TlsContexts tls = TlsContexts.of(config);
+    EventLoops loops = ThreadEventLoop.forNode();
+    EventLoopWatchdog.watch(loops.main(), new ThreadEventLoop("watchdog"));
+    var folder = new DataFolder(config, loops.maintenance());
+    var peers = new TcpRpc(config, tls);
+    var logs = new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk());
     var world =
-        new Surroundings(
+        new NodeEnvironment(
             peers,
             loops,
             logs,
@@ -76,11 +76,11 @@ public final class Main {
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
   }
 
-  private static Probes.Machine machine(DataFolder folder) {
+  private static LatencyProbes.Machine machine(DataFolder folder) {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    var syncs = new ThreadLoop("disk-probe");
-    return new Probes.Machine(
-        new ThreadLoop("probes"),
+    var syncs = new ThreadEventLoop("disk-probe");
+    return new LatencyProbes.Machine(
+        new ThreadEventLoop("probes"),
         () -> TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()),
         () -> CompletableFuture.runAsync(folder::syncProbe, syncs));
   }
@@ -90,7 +90,7 @@ public final class Main {
     try {
       Native.load();
     } catch (LinkageError failure) {
-      throw new StartFailure(
+      throw new StartupException(
           "Cannot run zstd from %s: name a folder that is not mounted noexec, with RINGSTREAM_JAVA_OPTS=-Djava.io.tmpdir=FOLDER. (%s)"
               .formatted(
                   System.getProperty("java.io.tmpdir"),
@@ -98,8 +98,8 @@ public final class Main {
     }
   }
 
-  private static ForestLimits forestLimits(MemoryBudget budget) {
-    return new ForestLimits(
+  private static ForestMemoryLimits forestLimits(MemoryBudget budget) {
+    return new ForestMemoryLimits(
         Stage.capacityOf(budget.stageBytes()),
         budget.filterCacheBytes(),
         budget.labelCacheBytes(),

@@ -1,36 +1,36 @@
 package io.ringstream.node;
 
-import io.ringstream.access.TokenDesk;
+import io.ringstream.admin.AuditService;
+import io.ringstream.admin.MembershipService;
+import io.ringstream.admin.TokenService;
+import io.ringstream.admin.backup.BackupService;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
-import io.ringstream.backup.BackupDesk;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.control.AuditService;
-import io.ringstream.control.ControlClient;
-import io.ringstream.control.ControlMessages.AskStatus;
-import io.ringstream.control.ControlSeat;
-import io.ringstream.control.HistoryFollower;
-import io.ringstream.control.MemberDesk;
-import io.ringstream.control.Vitals;
-import io.ringstream.control.WatchMessages.Watches;
-import io.ringstream.control.WatchService;
-import io.ringstream.cut.OrderDesk;
-import io.ringstream.cut.PolicyRunner;
+import io.ringstream.controller.ControllerReplica;
+import io.ringstream.controller.client.ArchiveFollower;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.client.WatchService;
+import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.directory.DirectoryServer;
-import io.ringstream.forest.Label;
-import io.ringstream.metrics.Metric;
-import io.ringstream.net.Endpoint;
-import io.ringstream.net.Loops;
-import io.ringstream.plan.Briefing;
-import io.ringstream.plan.Plan;
-import io.ringstream.query.LinkQueryService;
-import io.ringstream.query.QueryContexts;
-import io.ringstream.question.Inquiry;
-import io.ringstream.ring.Ring;
-import io.ringstream.service.Cluster;
-import io.ringstream.shard.Dispatch;
-import io.ringstream.shard.Shards;
+import io.ringstream.ingest.BatchRouter;
+import io.ringstream.job.JobService;
+import io.ringstream.job.PolicyRunner;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Label;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.metrics.Metric;
+import io.ringstream.query.groups.GroupQueryService;
+import io.ringstream.query.links.LinkQueryService;
+import io.ringstream.query.links.LinkQueryStarter;
+import io.ringstream.ring.RingNode;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.shard.LocalShardReplicas;
 import io.ringstream.watch.WatchEnvironment;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -40,98 +40,110 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node, behind its gateway. Every node has all the parts; the plan says which are at work. */
-public final class Node implements Cluster {
+/**
+ * One node, behind its gateway. Every node has all the parts; the metadata says which are at work.
+ */
+public final class Node implements ClusterApi {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final long STATUS_PATIENCE_MILLIS = 2_000;
+  private static final long STATUS_TIMEOUT_MILLIS = 2_000;
 
   private final NodeConfig config;
-  private final Surroundings world;
+  private final NodeEnvironment world;
   private final long incarnation;
-  private final Briefing briefing;
-  private final ControlClient control;
-  private final ControlSeat seat;
-  private final Shards shards;
+  private final MetadataCache metadataCache;
+  private final ControllerClient control;
+  private final ControllerReplica replicaHandle;
+  private final LocalShardReplicas shards;
   private final DirectoryServer directory;
-  private final Ring ring;
-  private final Dispatch dispatch;
-  private final Inquiry inquiry;
+  private final RingNode ring;
+  private final BatchRouter dispatch;
+  private final GroupQueryService groupQueries;
   private final LinkQueryService linkQueries;
-  private final OrderDesk desk;
-  private final TokenDesk tokens;
+  private final JobService service;
+  private final TokenService tokens;
   private final AuditService audit;
-  private final Probes probes;
+  private final LatencyProbes probes;
   private String lastAdvice = "";
 
-  public Node(NodeConfig config, Surroundings world) {
-    Loops loops = world.loops();
-    var main = new Endpoint(world.peers(), loops.main());
+  public Node(NodeConfig config, NodeEnvironment world) {
+    EventLoops loops = world.loops();
+    var main = new LoopRpc(world.peers(), loops.main());
     RandomGenerator random = world.random();
     this.config = config;
     this.world = world;
     this.incarnation = random.nextLong();
-    this.briefing = new Briefing(config.data().resolve("plan"));
-    this.control = new ControlClient(config, main, briefing);
-    this.seat =
-        new ControlSeat(
+    this.metadataCache = new MetadataCache(config.data().resolve("plan"));
+    this.control = new ControllerClient(config, main, metadataCache);
+    this.replicaHandle =
+        new ControllerReplica(
             config,
             incarnation,
             main,
-            loops.upkeep(),
+            loops.maintenance(),
             world.logs(),
-            briefing,
+            metadataCache,
             control,
             world.calendar(),
             () -> new Label(random.nextLong(), random.nextLong()),
-            new WatchEnvironment(new RingGroupLookup(main, briefing), world.webhooks(), random));
+            new WatchEnvironment(
+                new RingGroupLookup(main, metadataCache), world.webhooks(), random));
     this.shards =
-        new Shards(
+        new LocalShardReplicas(
             config,
             incarnation,
             world.peers(),
             loops,
             world.logs(),
-            briefing,
+            metadataCache,
             control,
             world.forest());
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     this.directory =
-        new DirectoryServer(config, world.peers(), loops, briefing, world.forest(), world.disk());
+        new DirectoryServer(
+            config, world.peers(), loops, metadataCache, world.forest(), world.disk());
     this.ring =
-        new Ring(
+        new RingNode(
             config,
             incarnation,
             world.forest().stageCapacity(),
             world.peers(),
             loops,
-            briefing,
+            metadataCache,
             control,
             directory,
             world.counters());
-    this.dispatch = new Dispatch(main, briefing, new SplittableRandom(random.nextLong()));
-    this.inquiry = new Inquiry(main, briefing);
+    this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
+    this.groupQueries = new GroupQueryService(main, metadataCache);
     this.linkQueries =
         new LinkQueryService(
-            new QueryContexts(
-                new Endpoint(world.peers(), loops.query()),
+            new LinkQueryStarter(
+                new LoopRpc(world.peers(), loops.query()),
                 loops.compiler(),
-                briefing,
-                inquiry,
+                metadataCache,
+                groupQueries,
                 world.calendar(),
                 config.budget().queryBytes()),
             loops.main());
-    this.desk = new OrderDesk(main, loops.compiler(), briefing, control, world.calendar());
+    this.service = new JobService(main, loops.compiler(), metadataCache, control, world.calendar());
     var policies =
         new PolicyRunner(
-            loops.main(), briefing, desk, this::status, world.calendar(), seat::reigns);
-    seat.reportPolicyWarnings(policies::warnings);
-    briefing.watch(loops.main(), this::advise);
-    this.tokens = new TokenDesk(config, loops.main(), briefing, control, world.calendar());
-    this.probes = new Probes(world.machine(), world.peers(), briefing);
-    this.audit = new AuditService(loops.main(), loops.scan(), briefing.history(), control);
-    new HistoryFollower(
-        new Endpoint(world.peers(), loops.upkeep()), briefing, control, config.scrubEvery());
-    control.startHeartbeats(this::vitals);
+            loops.main(),
+            metadataCache,
+            service,
+            this::status,
+            world.calendar(),
+            replicaHandle::leaderTerms);
+    replicaHandle.reportPolicyWarnings(policies::warnings);
+    metadataCache.watch(loops.main(), this::advise);
+    this.tokens = new TokenService(config, loops.main(), metadataCache, control, world.calendar());
+    this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache);
+    this.audit = new AuditService(loops.main(), loops.scan(), metadataCache.history(), control);
+    new ArchiveFollower(
+        new LoopRpc(world.peers(), loops.maintenance()),
+        metadataCache,
+        control,
+        config.scrubEvery());
+    control.startHeartbeats(this::nodeReport);
   }
 
   @Override
@@ -141,7 +153,7 @@ public final class Node implements Cluster {
 
   @Override
   public Questions questions() {
-    return asMember(inquiry);
+    return asMember(groupQueries);
   }
 
   @Override
@@ -150,13 +162,13 @@ public final class Node implements Cluster {
   }
 
   @Override
-  public Orders orders() {
-    return asMember(desk);
+  public Jobs jobs() {
+    return asMember(service);
   }
 
   @Override
   public Nodes nodes() {
-    return asMember(new MemberDesk(control));
+    return asMember(new MembershipService(control));
   }
 
   @Override
@@ -172,12 +184,12 @@ public final class Node implements Cluster {
   @Override
   public Backups backups() {
     return asMember(
-        new BackupDesk(
-            new Endpoint(world.peers(), world.loops().scan()),
-            briefing,
+        new BackupService(
+            new LoopRpc(world.peers(), world.loops().scan()),
+            metadataCache,
             control,
             dispatch,
-            desk,
+            service,
             world.calendar()));
   }
 
@@ -194,7 +206,7 @@ public final class Node implements Cluster {
   @Override
   public CompletableFuture<Status> status() {
     return control
-        .call(new AskStatus(config.id(), incarnation), STATUS_PATIENCE_MILLIS)
+        .call(new GetStatus(config.id(), incarnation), STATUS_TIMEOUT_MILLIS)
         .exceptionally(
             _ ->
                 new Status(
@@ -205,7 +217,7 @@ public final class Node implements Cluster {
                     0,
                     0,
                     false,
-                    List.of(control.whyOutOfTouch()),
+                    List.of(control.whyControllerUnreachable()),
                     List.of(),
                     List.of(),
                     List.of()));
@@ -213,29 +225,29 @@ public final class Node implements Cluster {
 
   @Override
   public boolean isReady() {
-    return control.isInTouch() && briefing.ready().contains(config.id());
+    return control.isControllerReachable() && metadataCache.ready().contains(config.id());
   }
 
   @Override
   public boolean isSlow() {
-    Plan plan = briefing.latest();
-    return plan != null && plan.isSlow(config.id());
+    ClusterMetadata metadata = metadataCache.latest();
+    return metadata != null && metadata.isSlow(config.id());
   }
 
   private <T> T asMember(T service) {
-    Plan plan = briefing.latest();
-    if (plan != null && plan.member(config.id()).isEmpty()) {
-      throw Refusal.unavailable(plan.whyOutside(config.id()));
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata != null && metadata.member(config.id()).isEmpty()) {
+      throw Refusal.unavailable(metadata.whyOutside(config.id()));
     }
     return service;
   }
 
-  /** Says once what this node's place in the plan asks of the operator. */
-  private void advise(Plan plan) {
+  /** Says once what this node's place in the metadata asks of the operator. */
+  private void advise(ClusterMetadata metadata) {
     String advice = "";
-    if (plan.member(config.id()).isEmpty()) {
-      advice = plan.whyOutside(config.id());
-    } else if (config.members().size() == 1 && plan.members().size() > 1) {
+    if (metadata.member(config.id()).isEmpty()) {
+      advice = metadata.whyOutside(config.id());
+    } else if (config.members().size() == 1 && metadata.members().size() > 1) {
       advice =
           "Add the other nodes to the members setting: if this node lost its disk, it would found a new cluster.";
     }
@@ -245,22 +257,24 @@ public final class Node implements Cluster {
     lastAdvice = advice;
   }
 
-  private Vitals vitals() {
-    Plan plan = briefing.latest();
+  private NodeReport nodeReport() {
+    ClusterMetadata metadata = metadataCache.latest();
     int purgedThrough =
-        plan != null && ring.hasOnlyGenerationsOf(plan) && directory.hasOnlyGenerationsOf(plan)
-            ? shards.purgedThrough(plan)
+        metadata != null
+                && ring.hasOnlyGenerationsOf(metadata)
+                && directory.hasOnlyGenerationsOf(metadata)
+            ? shards.purgedThrough(metadata)
             : 0;
-    List<Vitals.Copy> copies =
-        Stream.concat(seat.vitals().stream(), shards.vitals().stream()).toList();
-    return new Vitals(
+    List<NodeReport.ReplicaStatus> copies =
+        Stream.concat(replicaHandle.nodeReport().stream(), shards.nodeReport().stream()).toList();
+    return new NodeReport(
         incarnation,
-        plan == null ? 0 : plan.version(),
+        metadata == null ? 0 : metadata.version(),
         world.disk().get(),
         world.forest().stageCapacity(),
         purgedThrough,
         copies,
-        ring.vitals(),
+        ring.nodeReport(),
         directory.report(),
         probes.delays());
   }

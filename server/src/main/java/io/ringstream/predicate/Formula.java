@@ -7,9 +7,9 @@ import java.util.List;
  * true or false of every link, and cannot fail.
  *
  * <p>Formulas are stored for good. The names and meanings of these records, and of those in {@link
- * Text} and {@link Quantity}, may be added to but never changed.
+ * StringExpr} and {@link IntExpr}, may be added to but never changed.
  */
-public sealed interface Formula extends Term {
+public sealed interface Formula extends FormulaNode {
   record Constant(boolean value) implements Formula {}
 
   record Not(Formula operand) implements Formula {}
@@ -31,16 +31,16 @@ public sealed interface Formula extends Term {
   /** The link's arrival minus its time, which may be negative, is less than {@code millis}. */
   record DelayBelow(long millis) implements Formula {}
 
-  record Related(Text left, Relation relation, Text right) implements Formula {}
+  record Related(StringExpr left, Relation relation, StringExpr right) implements Formula {}
 
-  record OneOf(Text text, List<String> words) implements Formula {}
+  record OneOf(StringExpr text, List<String> words) implements Formula {}
 
   /** Some part of {@code text} matches an RE2 expression. */
-  record Matches(Text text, String regex) implements Formula {}
+  record Matches(StringExpr text, String regex) implements Formula {}
 
-  record Less(Quantity left, Quantity right) implements Formula {}
+  record Less(IntExpr left, IntExpr right) implements Formula {}
 
-  record Equal(Quantity left, Quantity right) implements Formula {}
+  record Equal(IntExpr left, IntExpr right) implements Formula {}
 
   enum Relation {
     EQUALS,

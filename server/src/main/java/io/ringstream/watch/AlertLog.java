@@ -2,16 +2,16 @@ package io.ringstream.watch;
 
 import com.github.luben.zstd.Zstd;
 import io.ringstream.api.Alert;
-import io.ringstream.net.Stored;
-import io.ringstream.net.Wire;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.StoredFormat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The newest alerts, in an immutable log. They live in memory and in control's snapshots, so each
- * full thousand is compressed into a block, and the oldest blocks are dropped.
+ * The newest alerts, in an immutable log. They live in memory and in the controller's snapshots, so
+ * each full thousand is compressed into a block, and the oldest blocks are dropped.
  *
  * @param oldest the number of the first alert that is kept
  * @param tail the alerts after the last block
@@ -29,7 +29,7 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   public record Block(int plainBytes, byte[] compressed) {}
 
   /** Like values side by side compress best. No name is empty, so "" stands for no {@code b}. */
-  @Stored
+  @StoredFormat
   private record Columns(String[] watch, String[] a, String[] b, long[] watermark, long[] millis) {}
 
   public long newest() {
@@ -78,7 +78,7 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
 
   private static Block pack(List<Alert> alerts) {
     byte[] plain =
-        Wire.encode(
+        CborCodec.encode(
             new Columns(
                 alerts.stream().map(Alert::watch).toArray(String[]::new),
                 alerts.stream().map(Alert::a).toArray(String[]::new),
@@ -93,7 +93,8 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   private List<Alert> unpack(int index) {
     Block block = blocks.get(index);
     Columns all =
-        Wire.decodeStored(Zstd.decompress(block.compressed(), block.plainBytes()), Columns.class);
+        CborCodec.decodeStored(
+            Zstd.decompress(block.compressed(), block.plainBytes()), Columns.class);
     long first = oldest + (long) index * BLOCK_ALERTS;
     return IntStream.range(0, BLOCK_ALERTS)
         .mapToObj(

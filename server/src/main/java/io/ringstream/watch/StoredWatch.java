@@ -6,7 +6,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One watch as control replicates it.
+ * One watch as the controller replicates it.
  *
  * @param revision changes whenever the watch does, so that findings about an earlier one are void
  * @param alerted a bit for each name in list {@code a}: it has alerted, and has not been seen to
@@ -26,7 +26,7 @@ public record StoredWatch(
     long delivered) {
 
   public Watch summary(@Nullable String webhookError) {
-    NameList b = lists.b();
+    PackedNameList b = lists.b();
     return new Watch(
         id,
         lists.a().size(),
@@ -47,7 +47,7 @@ public record StoredWatch(
   }
 
   /** Which names of {@code next} have alerted under this watch. Both lists are sorted. */
-  BitSet alertedAmong(NameList next) {
+  BitSet alertedAmong(PackedNameList next) {
     var kept = new BitSet();
     int at = 0;
     for (int index : alertedNames().stream().toArray()) {

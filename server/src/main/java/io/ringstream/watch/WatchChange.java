@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A record in control's log that changes the {@link WatchState}. */
+/** A record in the controller's log that changes the {@link WatchState}. */
 public sealed interface WatchChange {
   /**
    * One part of a watch's encoded {@link WatchLists}, which may be larger than a log entry. Part 0

@@ -3,7 +3,7 @@ package io.ringstream.watch;
 import java.util.random.RandomGenerator;
 
 /**
- * What watches need from outside control.
+ * What watches need from outside the controller.
  *
  * @param random for the main loop alone; it must be fit to make secrets
  */

@@ -3,7 +3,7 @@ package io.ringstream.watch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.net.Loop;
+import io.ringstream.platform.loop.EventLoop;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +27,7 @@ public final class WatchEvaluator {
 
   private final WatchLog log;
   private final GroupLookup lookup;
-  private final Loop loop;
+  private final EventLoop loop;
   private final InstantSource calendar;
   private Map<String, WatchMatcher> matchers = Map.of();
   private Checked checked = new Checked(-1, -1, false);
@@ -50,7 +50,7 @@ public final class WatchEvaluator {
     }
   }
 
-  public WatchEvaluator(WatchLog log, GroupLookup lookup, Loop loop, InstantSource calendar) {
+  public WatchEvaluator(WatchLog log, GroupLookup lookup, EventLoop loop, InstantSource calendar) {
     this.log = log;
     this.lookup = lookup;
     this.loop = loop;
@@ -102,7 +102,7 @@ public final class WatchEvaluator {
   }
 
   private void start(WatchLog.View view) {
-    var pass = new LookupPass(view);
+    var pass = new WatchLookupPass(view);
     var next = new HashMap<String, WatchMatcher>();
     for (StoredWatch watch : view.state().watches().values()) {
       WatchMatcher matcher = matchers.get(watch.id());
@@ -122,7 +122,7 @@ public final class WatchEvaluator {
         _ -> retry());
   }
 
-  private CompletableFuture<?> commit(WatchLog.View view, LookupPass pass) {
+  private CompletableFuture<?> commit(WatchLog.View view, WatchLookupPass pass) {
     var entries = new Entries();
     long now = calendar.millis();
     for (StoredWatch watch : view.state().watches().values()) {
@@ -152,7 +152,7 @@ public final class WatchEvaluator {
     return committed;
   }
 
-  private void finish(WatchLog.View view, LookupPass pass) {
+  private void finish(WatchLog.View view, WatchLookupPass pass) {
     checked = new Checked(view.state().revision(), pass.lowestWatermark(), pass.isAtOneWatermark());
     currentAtMillis = loop.nowMillis();
     running = false;

@@ -1,11 +1,11 @@
 package io.ringstream.watch;
 
-import io.ringstream.net.Stored;
+import io.ringstream.platform.codec.StoredFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The two lists of a watch. Without {@code b}, a name in {@code a} matches if it is an entity. */
-@Stored
-public record WatchLists(NameList a, @Nullable NameList b) {
+@StoredFormat
+public record WatchLists(PackedNameList a, @Nullable PackedNameList b) {
   public int names() {
     return a.size() + (b == null ? 0 : b.size());
   }

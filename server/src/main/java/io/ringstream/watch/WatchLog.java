@@ -1,10 +1,10 @@
 package io.ringstream.watch;
 
-import io.ringstream.forest.Label;
+import io.ringstream.model.Label;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Control's log, as the evaluator and the dispatcher see it during one leader's term. */
+/** The controller's log, as the evaluator and the dispatcher see it during one leader's term. */
 public interface WatchLog {
   /**
    * What has been committed.

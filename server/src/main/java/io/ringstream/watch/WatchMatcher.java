@@ -1,7 +1,7 @@
 package io.ringstream.watch;
 
-import io.ringstream.forest.Fingerprints;
-import io.ringstream.forest.Label;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +49,7 @@ final class WatchMatcher {
     final int[] slots;
     final BitSet known = new BitSet();
 
-    Tracked(NameList list, Fingerprints fingerprints) {
+    Tracked(PackedNameList list, NameHasher fingerprints) {
       labels = new Label[list.size()];
       slots = new int[list.size()];
       for (int i = 0; i < labels.length; i++) {
@@ -57,12 +57,12 @@ final class WatchMatcher {
       }
     }
 
-    void ask(int index, LookupPass pass) {
+    void ask(int index, WatchLookupPass pass) {
       slots[index] =
           known.get(index) ? pass.addGroup(labels[index]) : pass.addUnknown(labels[index]);
     }
 
-    @Nullable Label learn(int index, LookupPass pass) {
+    @Nullable Label learn(int index, WatchLookupPass pass) {
       Label group = pass.group(slots[index]);
       if (group != null) {
         labels[index] = group;
@@ -73,8 +73,8 @@ final class WatchMatcher {
   }
 
   WatchMatcher(StoredWatch watch, Label key, long generation) {
-    var fingerprints = new Fingerprints(key);
-    NameList b = watch.lists().b();
+    var fingerprints = new NameHasher(key);
+    PackedNameList b = watch.lists().b();
     this.revision = watch.revision();
     this.generation = generation;
     this.names = new Tracked(watch.lists().a(), fingerprints);
@@ -87,7 +87,7 @@ final class WatchMatcher {
   }
 
   /** Adds the labels that it needs to a pass that has not run yet. */
-  void ask(LookupPass pass) {
+  void ask(WatchLookupPass pass) {
     if (targets != null && !unmatched.isEmpty()) {
       for (int i = 0; i < targets.labels.length; i++) {
         targets.ask(i, pass);
@@ -97,7 +97,7 @@ final class WatchMatcher {
   }
 
   /** Reads the answers of that pass. The caller must commit the findings, or drop this matcher. */
-  Findings read(LookupPass pass, BitSet alerted) {
+  Findings read(WatchLookupPass pass, BitSet alerted) {
     Map<Label, Integer> targetsByGroup = readTargets(pass);
     IntStream.Builder matched = IntStream.builder();
     IntStream.Builder connectedTo = IntStream.builder();
@@ -124,7 +124,7 @@ final class WatchMatcher {
         matched.build().toArray(), connectedTo.build().toArray(), ended.build().toArray());
   }
 
-  private Map<Label, Integer> readTargets(LookupPass pass) {
+  private Map<Label, Integer> readTargets(WatchLookupPass pass) {
     var byGroup = new HashMap<Label, Integer>();
     if (targets != null && !unmatched.isEmpty()) {
       for (int i = 0; i < targets.labels.length; i++) {

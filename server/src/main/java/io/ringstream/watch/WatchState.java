@@ -1,7 +1,7 @@
 package io.ringstream.watch;
 
 import io.ringstream.api.Alert;
-import io.ringstream.net.Wire;
+import io.ringstream.platform.codec.CborCodec;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * All that control replicates about watches. It is immutable, and changes only by {@link #apply}.
+ * All that the controller replicates about watches. It is immutable, and changes only by {@link
+ * #apply}.
  *
  * @param revision how many times a watch has been set or deleted
  * @param prefixes a webhook's URL must begin with one of these
@@ -53,7 +54,7 @@ public record WatchState(
   private WatchState put(WatchChange.Put put) {
     var bytes = new ByteArrayOutputStream(upload.stream().mapToInt(part -> part.length).sum());
     upload.forEach(bytes::writeBytes);
-    WatchLists lists = Wire.decodeStored(bytes.toByteArray(), WatchLists.class);
+    WatchLists lists = CborCodec.decodeStored(bytes.toByteArray(), WatchLists.class);
     StoredWatch old = watches.get(put.id());
     var all = new TreeMap<>(watches);
     all.put(
@@ -83,7 +84,7 @@ public record WatchState(
       return this;
     }
     BitSet alerted = watch.alertedNames();
-    NameList targets = watch.lists().b();
+    PackedNameList targets = watch.lists().b();
     var raised = new ArrayList<Alert>();
     for (int i = 0; i < matched.a().length; i++) {
       if (!alerted.get(matched.a()[i])) {

@@ -1,7 +1,7 @@
 package io.ringstream.watch;
 
 import io.ringstream.api.Alert;
-import io.ringstream.net.Loop;
+import io.ringstream.platform.loop.EventLoop;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,13 +24,14 @@ public final class WebhookDispatcher {
 
   private final WatchLog log;
   private final WebhookSender sender;
-  private final Loop loop;
+  private final EventLoop loop;
   private final InstantSource calendar;
   private final Map<String, Consumer> consumers = new TreeMap<>();
   private final Map<String, Long> uncommitted = new TreeMap<>();
   private boolean committing;
 
-  public WebhookDispatcher(WatchLog log, WebhookSender sender, Loop loop, InstantSource calendar) {
+  public WebhookDispatcher(
+      WatchLog log, WebhookSender sender, EventLoop loop, InstantSource calendar) {
     this.log = log;
     this.sender = sender;
     this.loop = loop;

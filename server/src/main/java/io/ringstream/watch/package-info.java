@@ -1,8 +1,9 @@
 /**
  * Watches, their alerts and their webhooks.
  *
- * <p>{@link io.ringstream.watch.WatchState} is replicated in control's log, and is no part of the
- * plan. The evaluator and the webhook dispatcher run on the main loop of control's leader. They
- * keep nothing that a new leader could not work out again, and the forest knows nothing of them.
+ * <p>{@link io.ringstream.watch.WatchState} is replicated in the controller's log, and is no part
+ * of the metadata. The evaluator and the webhook dispatcher run on the main loop of the active
+ * controller. They keep nothing that a new leader could not work out again, and the forest knows
+ * nothing of them.
  */
 package io.ringstream.watch;

@@ -6,21 +6,21 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Lists;
 import com.google.common.jimfs.Jimfs;
-import io.ringstream.disk.Durably;
-import io.ringstream.forest.DamagedPage;
-import io.ringstream.forest.Entries;
-import io.ringstream.forest.FilterCache;
-import io.ringstream.forest.Fingerprints;
+import io.ringstream.forest.BloomFilterCache;
+import io.ringstream.forest.DirectoryEntries;
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.Forest;
-import io.ringstream.forest.ForestFileId;
-import io.ringstream.forest.Label;
-import io.ringstream.forest.PagedFile;
-import io.ringstream.forest.PagedFileWriter;
-import io.ringstream.forest.Partitioning;
-import io.ringstream.forest.RunMerge;
 import io.ringstream.forest.StageExport;
 import io.ringstream.forest.StageRange;
-import io.ringstream.net.PeerFailure;
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
@@ -37,19 +37,19 @@ import org.junit.jupiter.api.Test;
 /** One partition's files, made by real stages of a few blocks each. */
 class PartitionStoreTest {
   private static final long GENERATION = 1;
-  private static final Partitioning ONE_PARTITION = new Partitioning(1);
+  private static final DirectoryPartitioner ONE_PARTITION = new DirectoryPartitioner(1);
 
   private final FileSystem disk = Jimfs.newFileSystem();
   private final Path folder = disk.getPath("partition");
   private final Path exports = disk.getPath("exports");
-  private final FilterCache filters = new FilterCache(0);
+  private final BloomFilterCache filters = new BloomFilterCache(0);
   private final Forest forest = new Forest(40);
   private PartitionStore store = open();
 
   @BeforeEach
   void buildAndExport() {
     Lists.partition(Forest.randomLinks(new SplittableRandom(1), 900, 900), 30).forEach(forest::add);
-    Durably.createDirectories(exports);
+    DurableFiles.createDirectories(exports);
     for (int stage = 0; stage < 20; stage++) {
       try (StageExport export = forest.stage(stage).export(GENERATION, ONE_PARTITION, exports)) {
         while (!export.step()) {}
@@ -79,7 +79,7 @@ class PartitionStoreTest {
     fetchThrough(3);
 
     assertThat(store.completeStages()).isEqualTo(3);
-    assertThatThrownBy(() -> lookUp(StageRange.newestBefore(4))).isInstanceOf(PeerFailure.class);
+    assertThatThrownBy(() -> lookUp(StageRange.newestBefore(4))).isInstanceOf(RpcException.class);
   }
 
   @Test
@@ -92,7 +92,7 @@ class PartitionStoreTest {
     Files.write(run, bytes);
 
     store.discard(
-        catchThrowableOfType(DamagedPage.class, () -> lookUp(StageRange.newestBefore(1))));
+        catchThrowableOfType(CorruptPageException.class, () -> lookUp(StageRange.newestBefore(1))));
 
     assertThat(store.completeStages()).isZero();
     assertThat(store.firstMissing().name()).isEqualTo("0-1.run");
@@ -105,9 +105,9 @@ class PartitionStoreTest {
     PartitionStore.Merge planned = store.nextMerge().orElseThrow();
     Files.write(folder.resolve("2-3.run"), new byte[0]);
     store.discard(
-        catchThrowableOfType(DamagedPage.class, () -> lookUp(StageRange.newestBefore(4))));
+        catchThrowableOfType(CorruptPageException.class, () -> lookUp(StageRange.newestBefore(4))));
 
-    assertThatThrownBy(() -> merge(planned)).isInstanceOf(DamagedPage.class);
+    assertThatThrownBy(() -> merge(planned)).isInstanceOf(CorruptPageException.class);
     assertThat(store.firstMissing().name()).isEqualTo("2-3.run");
   }
 
@@ -159,7 +159,7 @@ class PartitionStoreTest {
         planned.inputs().stream().map(run -> new PagedFile(store.path(run), run)).toList();
     var output =
         new PagedFileWriter(store.path(merged), merged, "test", PagedFileWriter.Durability.SYNCED);
-    try (var merge = new RunMerge(inputs, output)) {
+    try (var merge = new DirectoryRunMerger(inputs, output)) {
       while (!merge.step()) {}
     }
     store.add(merged);
@@ -174,7 +174,7 @@ class PartitionStoreTest {
 
   /** Some of the names are in no link. */
   private static long[] labels() {
-    var fingerprints = new Fingerprints(Forest.KEY);
+    var fingerprints = new NameHasher(Forest.KEY);
     return Label.flatten(
         IntStream.range(0, 1_000).mapToObj(Forest::name).map(fingerprints::of).toList());
   }
@@ -187,8 +187,8 @@ class PartitionStoreTest {
         StageRange.oldestBefore(20));
   }
 
-  private Entries lookUp(StageRange range) {
-    var found = new Entries(1_000);
+  private DirectoryEntries lookUp(StageRange range) {
+    var found = new DirectoryEntries(1_000);
     store.lookUp(labels(), IntStream.range(0, 1_000).toArray(), range, found);
     return found;
   }
@@ -201,7 +201,7 @@ class PartitionStoreTest {
     return ranges()
         .map(
             range -> {
-              var found = new Entries(1_000);
+              var found = new DirectoryEntries(1_000);
               for (int stage = 0; stage < 20; stage++) {
                 byte[] entries = forest.stage(stage).lookUp(labels());
                 found.merge(entries, IntStream.range(0, 1_000).toArray(), range);

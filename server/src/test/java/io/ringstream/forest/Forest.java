@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
-import io.ringstream.link.Chunks;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.model.Chunks;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
+import io.ringstream.model.NameHasher;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
@@ -25,7 +30,7 @@ public final class Forest implements AutoCloseable {
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   private final int capacity;
   private final List<Stage> stages = new ArrayList<>();
-  private final List<Journal> journals = new ArrayList<>();
+  private final List<StageJournal> journals = new ArrayList<>();
   private final List<Link> stored = new ArrayList<>();
 
   public Forest(int capacity) {
@@ -33,7 +38,7 @@ public final class Forest implements AutoCloseable {
     open();
   }
 
-  static Link link(int src, int dst) {
+  public static Link link(int src, int dst) {
     return new Link(name(src), name(dst), Instant.EPOCH, "", List.of());
   }
 
@@ -47,8 +52,8 @@ public final class Forest implements AutoCloseable {
   static Bundle bundle(long firstAddress, List<Link> links) {
     var rows = new BitSet();
     rows.set(0, links.size());
-    long first = Address.position(firstAddress);
-    Bundler bundler = new Bundler(links.size()).begin(KEY, firstAddress, links.size());
+    long first = LinkAddress.position(firstAddress);
+    BundleBuilder bundler = new BundleBuilder(links.size()).begin(KEY, firstAddress, links.size());
     bundler.add(Chunks.of(links), rows, LongStream.range(first, first + links.size()).toArray());
     return bundler.bundle();
   }
@@ -57,7 +62,7 @@ public final class Forest implements AutoCloseable {
     return "host:" + entity;
   }
 
-  Path file(int stage) {
+  public Path file(int stage) {
     return disk.getPath("/" + stage + ".journal");
   }
 
@@ -65,7 +70,7 @@ public final class Forest implements AutoCloseable {
     return stages.get(index);
   }
 
-  Journal journal(int stage) {
+  public StageJournal journal(int stage) {
     return journals.get(stage);
   }
 
@@ -76,7 +81,7 @@ public final class Forest implements AutoCloseable {
 
   /** The same, but {@code resolver} stands in for the stages before {@code firstStage}. */
   void add(List<Link> links, int firstStage, Consumer<Bundle> resolver) {
-    Bundle bundle = bundle(Address.of(3, stored.size()), links);
+    Bundle bundle = bundle(LinkAddress.of(3, stored.size()), links);
     stored.addAll(links);
     resolver.accept(bundle);
     for (int index = firstStage; bundle.links() > 0; index++) {
@@ -88,22 +93,22 @@ public final class Forest implements AutoCloseable {
     }
   }
 
-  List<Tally> tallies() {
-    return stages.stream().map(Stage::tally).toList();
+  List<StageStats> allStats() {
+    return stages.stream().map(Stage::stats).toList();
   }
 
   /** Forgets every stage, and makes it again from its journal, a few frames at a time. */
   void reload() {
-    List<Tally> before = tallies();
+    List<StageStats> before = allStats();
     for (int index = 0; index < stages.size(); index++) {
       journals.get(index).flush();
       journals.get(index).close();
       stages.get(index).close();
-      var journal = new Journal(file(index));
+      var journal = new StageJournal(file(index));
       var stage = new Stage(index, capacity, journal);
-      Extent end = before.get(index).extent();
-      for (Extent at = Extent.EMPTY; !at.equals(end); ) {
-        Journal.Frames frames = journal.read(at, end.bytes(), 100);
+      JournalOffset end = before.get(index).extent();
+      for (JournalOffset at = JournalOffset.EMPTY; !at.equals(end); ) {
+        StageJournal.Frames frames = journal.read(at, end.bytes(), 100);
         assertThat(frames.bytes()).isNotEmpty();
         assertThat(stage.replay(frames)).isTrue();
         at = frames.end();
@@ -115,25 +120,25 @@ public final class Forest implements AutoCloseable {
     }
   }
 
-  Sighting sight(String entity) {
-    Sighting sighting = Sighting.of(new Fingerprints(KEY).of(entity));
+  public EntityLookup sight(String entity) {
+    EntityLookup entityLookup = EntityLookup.of(new NameHasher(KEY).of(entity));
     for (Stage stage : stages) {
-      sighting = stage.pass(sighting);
+      entityLookup = stage.pass(entityLookup);
     }
-    return sighting;
+    return entityLookup;
   }
 
   /** The members as they were when the entity was sighted, worked out a page at a time. */
-  List<String> members(Sighting seen, int page) {
-    List<Portion> rest = List.of(new Portion.Run(seen.stage(), seen.first(), seen.size()));
+  public List<String> members(EntityLookup seen, int page) {
+    List<MemberRange> rest = List.of(new MemberRange.Run(seen.stage(), seen.first(), seen.size()));
     var names = new ArrayList<String>();
     while (!rest.isEmpty()) {
       rest = expand(rest, page);
-      int listed = (int) rest.stream().takeWhile(Portion.Entity.class::isInstance).count();
+      int listed = (int) rest.stream().takeWhile(MemberRange.Entity.class::isInstance).count();
       assertThat(listed).isEqualTo(Math.min(page, seen.size() - names.size()));
-      for (Portion portion : rest.subList(0, listed)) {
-        long address = ((Portion.Entity) portion).address();
-        names.add(Address.isDst(address) ? linkAt(address).dst() : linkAt(address).src());
+      for (MemberRange memberRange : rest.subList(0, listed)) {
+        long address = ((MemberRange.Entity) memberRange).address();
+        names.add(LinkAddress.isDst(address) ? linkAt(address).dst() : linkAt(address).src());
       }
       rest = rest.subList(listed, rest.size());
     }
@@ -141,11 +146,11 @@ public final class Forest implements AutoCloseable {
   }
 
   /** The entities on the way between two connected ones, after the first. */
-  List<String> way(String from, String to) {
+  public List<String> way(String from, String to) {
     var way = new ArrayList<String>();
     String at = from;
-    for (Evidence.Hop hop :
-        from.equals(to) ? List.<Evidence.Hop>of() : hops(from, to, Integer.MAX_VALUE)) {
+    for (StageReader.Hop hop :
+        from.equals(to) ? List.<StageReader.Hop>of() : hops(from, to, Integer.MAX_VALUE)) {
       Link link = linkAt(hop.address());
       way.addAll(way(at, hop.forward() ? link.src() : link.dst()));
       at = hop.forward() ? link.dst() : link.src();
@@ -158,9 +163,9 @@ public final class Forest implements AutoCloseable {
   }
 
   /** The tree links between two entities in the stage that joined them. */
-  List<Evidence.Hop> hops(String from, String to, int limit) {
-    Sighting one = Sighting.of(new Fingerprints(KEY).of(from));
-    Sighting other = Sighting.of(new Fingerprints(KEY).of(to));
+  List<StageReader.Hop> hops(String from, String to, int limit) {
+    EntityLookup one = EntityLookup.of(new NameHasher(KEY).of(from));
+    EntityLookup other = EntityLookup.of(new NameHasher(KEY).of(to));
     for (Stage stage : stages) {
       one = stage.pass(one);
       other = stage.pass(other);
@@ -171,24 +176,25 @@ public final class Forest implements AutoCloseable {
     throw new AssertionError(from + " and " + to + " are not connected");
   }
 
-  private List<Portion> expand(List<Portion> portions, long limit) {
-    var expanded = new ArrayList<Portion>();
+  private List<MemberRange> expand(List<MemberRange> memberRanges, long limit) {
+    var expanded = new ArrayList<MemberRange>();
     long members = 0;
-    for (Portion portion : portions) {
+    for (MemberRange memberRange : memberRanges) {
       long left = limit - members;
-      members += portion.size();
-      switch (portion) {
-        case Portion.Run run when left > 0 ->
-            expanded.addAll(expand(stage(run.stage()).evidence().unfold(run, left, false), left));
-        case Portion.Inherited set when left > 0 -> {
-          Sighting made = Sighting.of(set.label());
+      members += memberRange.size();
+      switch (memberRange) {
+        case MemberRange.Run run when left > 0 ->
+            expanded.addAll(
+                expand(stage(run.stage()).evidence().listMembers(run, left, false), left));
+        case MemberRange.Inherited set when left > 0 -> {
+          EntityLookup made = EntityLookup.of(set.label());
           for (Stage stage : stages.subList(0, set.before())) {
             made = stage.pass(made);
           }
           expanded.addAll(
-              expand(List.of(new Portion.Run(made.stage(), made.first(), set.size())), left));
+              expand(List.of(new MemberRange.Run(made.stage(), made.first(), set.size())), left));
         }
-        default -> expanded.add(portion);
+        default -> expanded.add(memberRange);
       }
     }
     return expanded;
@@ -201,12 +207,12 @@ public final class Forest implements AutoCloseable {
   }
 
   private Link linkAt(long address) {
-    assertThat(Address.shard(address)).isEqualTo(3);
-    return stored.get((int) Address.position(address));
+    assertThat(LinkAddress.shard(address)).isEqualTo(3);
+    return stored.get((int) LinkAddress.position(address));
   }
 
   private void open() {
-    journals.add(new Journal(file(stages.size())));
+    journals.add(new StageJournal(file(stages.size())));
     stages.add(new Stage(stages.size(), capacity, journals.getLast()));
   }
 }

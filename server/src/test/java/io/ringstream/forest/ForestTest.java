@@ -9,6 +9,9 @@ import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.ringstream.api.Link;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,9 +41,9 @@ class ForestTest {
         links.forEach(link -> graph.putEdge(link.src(), link.dst()));
         forest.add(links);
         if (random.nextInt(4) == 0) {
-          List<Tally> before = forest.tallies();
+          List<StageStats> before = forest.allStats();
           forest.reload();
-          assertThat(forest.tallies()).isEqualTo(before);
+          assertThat(forest.allStats()).isEqualTo(before);
         }
         assertTotals(forest, graph);
         assertGroup(forest, graph, links.getFirst().src(), random.nextInt(1, 20));
@@ -50,15 +53,15 @@ class ForestTest {
   }
 
   @Test
-  void membersStayAsTheyWereSightedWhateverJoinsLater() throws IOException {
+  void membersStayAsTheyWereLookedUpWhateverJoinsLater() throws IOException {
     try (var forest = new Forest(9)) {
-      var sightings = new ArrayList<Sighting>();
+      var entityLookups = new ArrayList<EntityLookup>();
       for (int entity = 0; entity < 40; entity++) {
         forest.add(List.of(link(entity, entity / 2)));
-        sightings.add(forest.sight(name(0)));
+        entityLookups.add(forest.sight(name(0)));
       }
       for (int size = 1; size <= 40; size++) {
-        assertThat(forest.members(sightings.get(size - 1), 7))
+        assertThat(forest.members(entityLookups.get(size - 1), 7))
             .containsExactlyInAnyOrderElementsOf(names(0, size));
       }
     }
@@ -83,9 +86,9 @@ class ForestTest {
   void aRedundantLinkLeavesWithoutTakingRoom() throws IOException {
     try (var forest = new Forest(4)) {
       forest.add(IntStream.range(0, 20).mapToObj(i -> link(i, i + 1)).toList());
-      List<Tally> before = forest.tallies();
+      List<StageStats> before = forest.allStats();
       forest.add(List.of(link(0, 20), link(7, 7), link(3, 15)));
-      assertThat(forest.tallies()).hasSizeGreaterThan(5).isEqualTo(before);
+      assertThat(forest.allStats()).hasSizeGreaterThan(5).isEqualTo(before);
     }
   }
 
@@ -94,8 +97,8 @@ class ForestTest {
     try (var forest = new Forest(10);
         var small = new Stage(0, 3, forest.journal(0))) {
       forest.add(List.of(link(0, 1), link(2, 3)));
-      long bytes = forest.tallies().getFirst().extent().bytes();
-      assertThat(small.replay(forest.journal(0).read(Extent.EMPTY, bytes, 1_000))).isFalse();
+      long bytes = forest.allStats().getFirst().extent().bytes();
+      assertThat(small.replay(forest.journal(0).read(JournalOffset.EMPTY, bytes, 1_000))).isFalse();
     }
   }
 
@@ -111,11 +114,12 @@ class ForestTest {
         graph.nodes().stream()
             .map(entity -> Graphs.reachableNodes(graph, entity))
             .collect(Collectors.toSet());
-    List<Tally> tallies = forest.tallies();
-    assertThat(tallies.stream().mapToLong(Tally::entities).sum()).isEqualTo(graph.nodes().size());
-    assertThat(tallies.stream().mapToLong(Tally::joins).sum())
+    List<StageStats> allStats = forest.allStats();
+    assertThat(allStats.stream().mapToLong(StageStats::entities).sum())
+        .isEqualTo(graph.nodes().size());
+    assertThat(allStats.stream().mapToLong(StageStats::joins).sum())
         .isEqualTo(graph.nodes().size() - groups.size());
-    assertThat(tallies.stream().mapToLong(Tally::largest).max().orElseThrow())
+    assertThat(allStats.stream().mapToLong(StageStats::largest).max().orElseThrow())
         .isEqualTo(groups.stream().mapToLong(Set::size).max().orElseThrow());
   }
 
@@ -123,7 +127,7 @@ class ForestTest {
       Forest forest, MutableGraph<String> graph, String entity, int page) {
     Set<String> group = Graphs.reachableNodes(graph, entity);
     Label smallest =
-        group.stream().map(new Fingerprints(Forest.KEY)::of).min(SMALLEST_FIRST).orElseThrow();
+        group.stream().map(new NameHasher(Forest.KEY)::of).min(SMALLEST_FIRST).orElseThrow();
     assertThat(forest.members(forest.sight(entity), page))
         .containsExactlyInAnyOrderElementsOf(group);
     for (String member : group) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.ringstream.api.Link;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Holds what is read from a stage's files to what the same stage says in memory. */
 class RetiredStagesTest {
-  /** Labels are resolved through more stages than their parcel skips, as when a stage retires. */
+  /**
+   * Labels are resolved through more stages than their ring message skips, as when a stage retires.
+   */
   @Property(tries = 100)
   void aForestThatResolvesLinksInTheDirectoryEqualsOneThatDoesNot(@ForAll long seed)
       throws IOException {
@@ -32,7 +37,7 @@ class RetiredStagesTest {
       int skipped = 0;
       for (int round = 0; round < 25; round++) {
         List<Link> links = Forest.randomLinks(random, entities, random.nextInt(1, 12));
-        int sealed = retiring.tallies().size() - 1;
+        int sealed = retiring.allStats().size() - 1;
         skipped = random.nextInt(skipped, sealed + 1);
         int retired = random.nextInt(skipped, sealed + 1);
 
@@ -41,15 +46,15 @@ class RetiredStagesTest {
       }
 
       for (int entity = 0; entity < entities; entity++) {
-        Sighting expected = plain.sight(Forest.name(entity));
-        Sighting seen = retiring.sight(Forest.name(entity));
+        EntityLookup expected = plain.sight(Forest.name(entity));
+        EntityLookup seen = retiring.sight(Forest.name(entity));
         assertThat(seen.label()).isEqualTo(expected.label());
         assertThat(seen.size()).isEqualTo(expected.size());
       }
-      assertThat(ForestTotals.EMPTY.plus(retiring.tallies()))
+      assertThat(ForestTotals.EMPTY.plus(retiring.allStats()))
           .usingRecursiveComparison()
           .ignoringFields("stages", "blocks")
-          .isEqualTo(ForestTotals.EMPTY.plus(plain.tallies()));
+          .isEqualTo(ForestTotals.EMPTY.plus(plain.allStats()));
     }
   }
 
@@ -57,9 +62,9 @@ class RetiredStagesTest {
   @Test
   void aLargeStageSaysTheSameOnDisk(@TempDir Path folder) throws IOException {
     int entities = 400_000;
-    var partitioning = new Partitioning(3);
+    var partitioning = new DirectoryPartitioner(3);
     try (var forest = new Forest(300_000);
-        var filters = new FilterCache(64 * 1024)) {
+        var filters = new BloomFilterCache(64 * 1024)) {
       Lists.partition(Forest.randomLinks(new SplittableRandom(1), entities, 220_000), 4_000)
           .forEach(forest::add);
       Stage stage = forest.stage(0);
@@ -67,11 +72,11 @@ class RetiredStagesTest {
         while (!export.step()) {}
       }
 
-      var fingerprints = new Fingerprints(Forest.KEY);
+      var fingerprints = new NameHasher(Forest.KEY);
       long[] labels =
           Label.flatten(
               IntStream.range(0, entities).mapToObj(Forest::name).map(fingerprints::of).toList());
-      var found = new Entries(entities);
+      var found = new DirectoryEntries(entities);
       for (int partition = 0; partition < partitioning.partitions(); partition++) {
         var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, 0);
         int[] places =
@@ -86,23 +91,23 @@ class RetiredStagesTest {
 
       var id = ForestFileId.ofStage(1, 0, ForestFileId.Kind.STAGE, 0);
       try (var file = new StageFile(folder.resolve(id.exportName()), id)) {
-        Sets sets = stage.setsAt(stage.mark());
+        SetScanner sets = stage.setsAt(stage.mark());
         for (long minSize : new long[] {1, 20, 500}) {
           assertThat(allRoots(minSize, file::find))
               .isNotEmpty()
               .isEqualTo(allRoots(minSize, search -> sets.find(search).orElseThrow()));
         }
-        Sighting largest =
+        EntityLookup largest =
             IntStream.range(0, 100)
                 .mapToObj(entity -> forest.sight(Forest.name(entity)))
-                .max(Comparator.comparingLong(Sighting::size))
+                .max(Comparator.comparingLong(EntityLookup::size))
                 .orElseThrow();
-        var members = new Portion.Run(0, largest.first(), largest.size());
-        assertThat(file.evidence().unfold(members, 5_000, true))
-            .isEqualTo(stage.evidence().unfold(members, 5_000, true));
-        assertThat(file.evidence().path(largest.block(), Evidence.ROOT, 1_000))
+        var members = new MemberRange.Run(0, largest.first(), largest.size());
+        assertThat(file.evidence().listMembers(members, 5_000, true))
+            .isEqualTo(stage.evidence().listMembers(members, 5_000, true));
+        assertThat(file.evidence().path(largest.block(), StageReader.ROOT, 1_000))
             .isNotEmpty()
-            .isEqualTo(stage.evidence().path(largest.block(), Evidence.ROOT, 1_000));
+            .isEqualTo(stage.evidence().path(largest.block(), StageReader.ROOT, 1_000));
       }
     }
   }
@@ -110,7 +115,7 @@ class RetiredStagesTest {
   private static void resolve(Forest forest, Bundle bundle, LabelCache cache, int retired) {
     var resolver = new BundleResolver(List.of(bundle), cache, retired);
     for (long[] labels = resolver.nextLookup(); labels.length > 0; labels = resolver.nextLookup()) {
-      var found = new Entries(labels.length / 2);
+      var found = new DirectoryEntries(labels.length / 2);
       int[] places = IntStream.range(0, labels.length / 2).toArray();
       for (int stage = 0; stage < retired; stage++) {
         found.merge(forest.stage(stage).lookUp(labels), places, StageRange.newestBefore(retired));
@@ -120,10 +125,10 @@ class RetiredStagesTest {
     resolver.finish();
   }
 
-  private static List<Integer> allRoots(long minSize, Function<Sets.Search, Candidates> find) {
+  private static List<Integer> allRoots(long minSize, Function<SetScanner.Search, SetPage> find) {
     var roots = new ArrayList<Integer>();
-    for (int block = 0; block != Candidates.END; ) {
-      Candidates page = find.apply(new Sets.Search(block, minSize, Long.MAX_VALUE, 1_000));
+    for (int block = 0; block != SetPage.END; ) {
+      SetPage page = find.apply(new SetScanner.Search(block, minSize, Long.MAX_VALUE, 1_000));
       IntStream.of(page.roots()).forEach(roots::add);
       block = page.reached();
     }

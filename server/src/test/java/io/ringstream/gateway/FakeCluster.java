@@ -8,20 +8,20 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Holds;
+import io.ringstream.api.Job;
 import io.ringstream.api.Link;
-import io.ringstream.api.Order;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
-import io.ringstream.control.ControlMessages.Orders;
-import io.ringstream.control.WatchMessages.Watches;
-import io.ringstream.link.Batch;
-import io.ringstream.service.Cluster;
-import io.ringstream.service.Cluster.LinkQueries;
-import io.ringstream.service.Cluster.LinkQueries.Options;
+import io.ringstream.controller.protocol.ControllerMessages.Jobs;
+import io.ringstream.controller.protocol.WatchMessages.Watches;
+import io.ringstream.model.Batch;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ClusterApi.LinkQueries;
+import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,15 +35,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Records what the gateway asks, and gives made-up answers once {@link #gate} lets it. */
-final class FakeCluster
-    implements Cluster,
-        Cluster.Links,
-        Cluster.Questions,
-        Cluster.LinkQueries,
-        Cluster.Orders,
-        Cluster.Backups,
-        Cluster.Nodes,
-        Cluster.Tokens {
+public final class FakeCluster
+    implements ClusterApi,
+        ClusterApi.Links,
+        ClusterApi.Questions,
+        ClusterApi.LinkQueries,
+        ClusterApi.Jobs,
+        ClusterApi.Backups,
+        ClusterApi.Nodes,
+        ClusterApi.Tokens {
   static final long WATERMARK = 42;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00.125Z");
   private static final List<String> MUTES = List.of("resolvers");
@@ -54,24 +54,24 @@ final class FakeCluster
           WATERMARK, false, MUTES, List.of(new Answer.Listed("g", 3, "a")), false, null);
 
   /** The secret of each role's token, which has the role's name. */
-  static final Map<Token.Role, String> SECRETS =
+  public static final Map<Token.Role, String> SECRETS =
       Stream.of(Token.Role.values())
           .collect(Collectors.toMap(role -> role, _ -> Secrets.generate()));
 
-  final List<String> forbidden = new CopyOnWriteArrayList<>();
+  public final List<String> forbidden = new CopyOnWriteArrayList<>();
 
-  /** If set, the node knows no token by itself, and control answers once this completes. */
-  volatile CompletableFuture<Void> confirmation;
+  /** If set, the node knows no token by itself, and the controller answers once this completes. */
+  public volatile CompletableFuture<Void> confirmation;
 
   /** Whether it then still knows them well enough to tell of its health. */
-  volatile boolean remembersTokens;
+  public volatile boolean remembersTokens;
 
-  volatile boolean slow;
-  volatile long lastSaveTimeoutMillis;
+  public volatile boolean slow;
+  public volatile long lastSaveTimeoutMillis;
 
-  final List<Batch> batches = new CopyOnWriteArrayList<>();
-  final List<List<Object>> calls = new CopyOnWriteArrayList<>();
-  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+  public final List<Batch> batches = new CopyOnWriteArrayList<>();
+  public final List<List<Object>> calls = new CopyOnWriteArrayList<>();
+  public volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
   <T> CompletableFuture<T> answer(T answer, Object... call) {
     CompletableFuture<T> future = gate.thenApply(_ -> answer);
@@ -95,7 +95,7 @@ final class FakeCluster
   }
 
   @Override
-  public Orders orders() {
+  public Jobs jobs() {
     return this;
   }
 
@@ -275,13 +275,13 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Order> place(
-      Order.Kind kind, String id, String predicate, String tag, String by) {
+  public CompletableFuture<Job> place(
+      Job.Kind kind, String id, String predicate, String tag, String by) {
     var queued =
-        new Order(
+        new Job(
             kind,
             id,
-            Order.State.QUEUED,
+            Job.State.QUEUED,
             predicate,
             tag,
             null,
@@ -301,9 +301,9 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Order> placeLimitedCut(
+  public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, String by) {
-    return answer(done(Order.Kind.CUT, id), "placeLimitedCut", id, drop, maxDropped, by);
+    return answer(done(Job.Kind.CUT, id), "placeLimitedCut", id, drop, maxDropped, by);
   }
 
   @Override
@@ -327,17 +327,17 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Order> find(Order.Kind kind, String id) {
+  public CompletableFuture<Job> find(Job.Kind kind, String id) {
     return answer(done(kind, id), "find", kind, id);
   }
 
   @Override
-  public CompletableFuture<List<Order>> list(Order.Kind kind) {
+  public CompletableFuture<List<Job>> list(Job.Kind kind) {
     return answer(List.of(done(kind, "first")), "list", kind);
   }
 
   @Override
-  public CompletableFuture<Order> withdraw(Order.Kind kind, String id, String by) {
+  public CompletableFuture<Job> withdraw(Job.Kind kind, String id, String by) {
     return answer(done(kind, id), "withdraw", kind, id, by);
   }
 
@@ -440,11 +440,11 @@ final class FakeCluster
         TIME);
   }
 
-  private static Order done(Order.Kind kind, String id) {
-    return new Order(
+  private static Job done(Job.Kind kind, String id) {
+    return new Job(
         kind,
         id,
-        Order.State.DONE,
+        Job.State.DONE,
         "true",
         null,
         9L,
@@ -516,9 +516,9 @@ final class FakeCluster
 
   @Override
   public CompletableFuture<Backup.Page> page(
-      int shard, long from, long to, long watermark, long planVersion) {
+      int shard, long from, long to, long watermark, long metadataVersion) {
     return answer(
-        new Backup.Page(to, 1, new byte[3]), "page", shard, from, to, watermark, planVersion);
+        new Backup.Page(to, 1, new byte[3]), "page", shard, from, to, watermark, metadataVersion);
   }
 
   @Override
@@ -527,7 +527,7 @@ final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Order> restore(Backup.Mute mute, String by) {
-    return answer(done(Order.Kind.MUTE, mute.id()), "restore", mute, by);
+  public CompletableFuture<Job> restore(Backup.Mute mute, String by) {
+    return answer(done(Job.Kind.MUTE, mute.id()), "restore", mute, by);
   }
 }

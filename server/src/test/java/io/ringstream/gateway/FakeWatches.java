@@ -2,13 +2,13 @@ package io.ringstream.gateway;
 
 import io.ringstream.api.Alert;
 import io.ringstream.api.Watch;
-import io.ringstream.service.Cluster;
+import io.ringstream.service.ClusterApi;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The watches of a {@link FakeCluster}. */
-record FakeWatches(FakeCluster cluster) implements Cluster.Watches {
+record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   static final String SECRET = "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw";
   private static final Watch WATCH =
       new Watch(

@@ -3,11 +3,11 @@ package io.ringstream.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.config.Configs;
-import io.ringstream.control.Vitals;
-import io.ringstream.disk.Durably;
-import io.ringstream.net.ManualLoop;
-import io.ringstream.plan.Plans;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.ManualEventLoop;
 import java.io.File;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -21,13 +21,13 @@ class DataFolderTest {
   @Test
   void aDiskThatCannotBeMeasuredStopsTheNodeAndDoesNotPassForFull(@TempDir Path disk) {
     Path data = disk.resolve("data");
-    var loop = new ManualLoop();
-    var config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
+    var loop = new ManualEventLoop();
+    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var folder = new DataFolder(config, loop);
     loop.runFor(0);
     assertThat(folder.disk().fill()).isLessThan(1);
 
-    Durably.deleteTree(data);
+    DurableFiles.deleteTree(data);
 
     assertThatThrownBy(() -> loop.runFor(1_000)).isInstanceOf(UncheckedIOException.class);
   }
@@ -35,10 +35,10 @@ class DataFolderTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oneFailedReadingDoesNotMakeADiskFuller(int failing, @TempDir Path data) {
-    var config = Configs.of("c", 0, Plans.members(1), data, Duration.ZERO, Duration.ZERO);
+    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
 
     assertThat(DataFolder.measure(new HalfFull(failing), config))
-        .isEqualTo(new Vitals.Disk(0.5, false));
+        .isEqualTo(new NodeReport.Disk(0.5, false));
   }
 
   @SuppressWarnings("serial")

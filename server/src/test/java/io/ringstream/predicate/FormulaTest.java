@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.ringstream.api.Link;
-import io.ringstream.link.Chunks;
+import io.ringstream.model.Chunks;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.predicate.eval.LinkPredicate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,7 +31,8 @@ class FormulaTest {
   private static final String USES_EVERY_LATER_TERM =
       "received < now && received - time < duration('1s') && received.getHours() == 1 && kind == sender";
 
-  private static final List<Class<?>> KINDS = List.of(Formula.class, Text.class, Quantity.class);
+  private static final List<Class<?>> KINDS =
+      List.of(Formula.class, StringExpr.class, IntExpr.class);
 
   @Test
   void storedFormulaStillReadsAsItWasWritten() throws IOException {
@@ -61,20 +64,20 @@ class FormulaTest {
         .noneMatch(line -> line.startsWith("dev.cel.") || line.startsWith("com.google.protobuf."));
   }
 
-  private static Set<Class<?>> kindsIn(Term term) {
+  private static Set<Class<?>> kindsIn(FormulaNode term) {
     var kinds = new HashSet<Class<?>>(Set.of(term.getClass()));
-    Subterms.of(term).forEach(part -> kinds.addAll(kindsIn(part)));
+    FormulaTree.of(term).forEach(part -> kinds.addAll(kindsIn(part)));
     return kinds;
   }
 
-  /** What a node does with an order that another accepted. */
+  /** What a node does with a job that another accepted. */
   static final class Stored {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
     private interface Named {}
 
     static ObjectMapper mapper() {
       var mapper = JsonMapper.builder();
-      for (Class<?> kind : List.of(Formula.class, Text.class, Quantity.class)) {
+      for (Class<?> kind : List.of(Formula.class, StringExpr.class, IntExpr.class)) {
         mapper.addMixIn(kind, Named.class).registerSubtypes(kind.getPermittedSubclasses());
       }
       return mapper.build();

@@ -1,8 +1,11 @@
 package io.ringstream.predicate;
 
 import io.ringstream.api.Link;
-import io.ringstream.link.Chunk;
-import io.ringstream.link.Chunks;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.Chunks;
+import io.ringstream.predicate.compile.Interpreter;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.predicate.eval.LinkPredicate;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;

@@ -9,8 +9,8 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
 
 /** Random expressions and links, drawn from so few letters and times that they often meet. */
-final class Samples {
-  static final Instant NOW = Instant.parse("2026-03-29T01:00:00.000400Z");
+public final class Samples {
+  public static final Instant NOW = Instant.parse("2026-03-29T01:00:00.000400Z");
 
   /** Of one to four bytes. UTF-8 and UTF-16 disagree about the order of the last two. */
   private static final List<String> LETTERS = List.of("a", "b", "é", "\uD7FB", "\uFB01", "😀");
@@ -77,7 +77,7 @@ final class Samples {
 
   private Samples() {}
 
-  static Arbitrary<String> expressions() {
+  public static Arbitrary<String> expressions() {
     return Arbitraries.integers()
         .between(1, 3)
         .flatMap(depth -> fill("[sensor].all(x, [dst].all(y, $b))", depth));
@@ -117,7 +117,7 @@ final class Samples {
   }
 
   /** Within a century of now, where CEL's own arithmetic does not overflow. */
-  static Arbitrary<Long> times() {
+  public static Arbitrary<Long> times() {
     Arbitrary<Long> offsets =
         Arbitraries.oneOf(
             Arbitraries.longs().between(-2, 2),
@@ -126,7 +126,7 @@ final class Samples {
     return Combinators.combine(Arbitraries.of(ANCHORS_MILLIS), offsets).as(Long::sum);
   }
 
-  static Arbitrary<List<Link>> links() {
+  public static Arbitrary<List<Link>> links() {
     Arbitrary<Link> link =
         Combinators.combine(
                 words(1),

@@ -8,8 +8,8 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
-import io.ringstream.service.Cluster;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -62,7 +62,7 @@ final class Analysts {
   Question summary() {
     return question(
         "summary",
-        Cluster.Questions::summary,
+        ClusterApi.Questions::summary,
         (answer, graph) -> {
           long lone = answer.links() - graph.links().size();
           assertThat(lone)
@@ -80,7 +80,7 @@ final class Analysts {
   private Question histogram() {
     return question(
         "histogram",
-        Cluster.Questions::histogram,
+        ClusterApi.Questions::histogram,
         (answer, graph) -> {
           for (Answer.Bucket bucket : answer.buckets().stream().skip(1).toList()) {
             assertThat(bucket.groups())
@@ -233,7 +233,7 @@ final class Analysts {
 
   private <A extends Answer> Question question(
       String words,
-      BiFunction<Cluster.Questions, Freshness, CompletableFuture<A>> call,
+      BiFunction<ClusterApi.Questions, Freshness, CompletableFuture<A>> call,
       BiConsumer<A, Graph> verdict) {
     return (freshness, answered, refused) -> {
       var asked = new Asked(words, freshness, oracle.highestSeen(), oracle.highestCutSeen());

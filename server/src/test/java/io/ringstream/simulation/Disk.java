@@ -2,10 +2,10 @@ package io.ringstream.simulation;
 
 import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
-import io.ringstream.disk.Durably;
-import io.ringstream.shard.index.RunFile;
-import io.ringstream.store.LinkStore;
-import io.ringstream.store.Segment;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.shard.index.IndexRunFile;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.SegmentInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,8 +33,8 @@ final class Disk {
     this.world = world;
     this.home = home;
     this.data = home.resolve("data");
-    Durably.createDirectories(data);
-    Durably.createDirectories(home.resolve("backup"));
+    DurableFiles.createDirectories(data);
+    DurableFiles.createDirectories(home.resolve("backup"));
   }
 
   Path data() {
@@ -44,15 +44,15 @@ final class Disk {
   /** A log lasts as long as its folder, which the node may delete. */
   LogDisk log(int group, Path folder) {
     if (!Files.exists(folder)) {
-      Durably.createDirectories(folder);
+      DurableFiles.createDirectories(folder);
       logs.put(group, new LogDisk());
     }
     return logs.get(group);
   }
 
   void wipe() {
-    Durably.deleteTree(data);
-    Durably.createDirectories(data);
+    DurableFiles.deleteTree(data);
+    DurableFiles.createDirectories(data);
   }
 
   void backUp() {
@@ -95,7 +95,7 @@ final class Disk {
    * others.
    */
   static boolean isClosed(Path file) {
-    return !isForestFile(file) && !file.endsWith("open") && !RunFile.isRun(file);
+    return !isForestFile(file) && !file.endsWith("open") && !IndexRunFile.isRun(file);
   }
 
   /** Flips a bit of one file, or cuts it short. Null if there is no such file. */
@@ -120,7 +120,7 @@ final class Disk {
             .filter(path -> path.getFileName().toString().endsWith("links"))
             .toList()) {
       try (LinkStore store = LinkStore.open(folder, Integer.MAX_VALUE)) {
-        for (Segment segment : store.segments().stream().filter(store::scrub).toList()) {
+        for (SegmentInfo segment : store.segments().stream().filter(store::scrub).toList()) {
           store.read(segment.span(), Integer.MAX_VALUE).stream()
               .filter(stored -> stored.links() > 0)
               .map(stored -> stored.chunk().unpack())
@@ -154,7 +154,7 @@ final class Disk {
   }
 
   private static void copy(Path from, Path to) {
-    Durably.deleteTree(to);
+    DurableFiles.deleteTree(to);
     for (Path path : tree(from)) {
       try {
         Files.copy(path, to.resolve(from.relativize(path)));

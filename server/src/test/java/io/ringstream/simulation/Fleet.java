@@ -5,11 +5,11 @@ import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
-import io.ringstream.config.Member;
-import io.ringstream.consensus.Epoch;
-import io.ringstream.net.Futures;
-import io.ringstream.net.PeerFailure;
-import io.ringstream.service.Cluster;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.ClusterApi;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /** The machines of one run, and how a client reaches them. */
 final class Fleet {
-  private static final long PATIENCE_MICROS = 5 * SECOND;
+  private static final long TIMEOUT_MICROS = 5 * SECOND;
 
   private final World world;
   private final Shape shape;
@@ -37,11 +37,11 @@ final class Fleet {
     this.shape = shape;
     this.network = new Network(world);
     this.webhooks = new WebhookReceiver(world, this::isStormy);
-    List<Member> members =
+    List<NodeAddress> members =
         IntStream.range(0, shape.nodes())
-            .mapToObj(id -> new Member(id, "node-" + id, 1, 2))
+            .mapToObj(id -> new NodeAddress(id, "node-" + id, 1, 2))
             .toList();
-    for (Member member : members) {
+    for (NodeAddress member : members) {
       hosts.add(
           new Host(
               world,
@@ -68,12 +68,12 @@ final class Fleet {
     return hosts;
   }
 
-  LogGroup group(int id, Epoch epoch, List<Integer> founders) {
+  LogGroup group(int id, RaftEpoch epoch, List<Integer> founders) {
     return groups.computeIfAbsent(
         List.of(id, epoch.number()),
         _ -> {
           if (epoch.number() > 0) {
-            world.happened(Census.Event.NEW_EPOCH, epoch.number() + " of shard " + id);
+            world.happened(EventCounts.Event.NEW_EPOCH, epoch.number() + " of shard " + id);
           }
           return new LogGroup(world, network, id, epoch, founders);
         });
@@ -96,7 +96,7 @@ final class Fleet {
 
   /** Puts a request to any node. Whatever is not a reply is refused, as the gateway would. */
   <T> void ask(
-      Function<Cluster, CompletableFuture<T>> request,
+      Function<ClusterApi, CompletableFuture<T>> request,
       Consumer<T> replied,
       Consumer<Refusal> refused) {
     ask(world.oneOf(hosts), request, replied, refused);
@@ -104,16 +104,16 @@ final class Fleet {
 
   <T> void ask(
       Host host,
-      Function<Cluster, CompletableFuture<T>> request,
+      Function<ClusterApi, CompletableFuture<T>> request,
       Consumer<T> replied,
       Consumer<Refusal> refused) {
     var reply = new CompletableFuture<T>();
     if (host.isUp()) {
-      Cluster node = host.node();
+      ClusterApi node = host.node();
       Futures.relay(host.port().loop().submit(() -> request.apply(node)), reply);
     }
     world.after(
-        host.isUp() ? PATIENCE_MICROS : MILLI,
+        host.isUp() ? TIMEOUT_MICROS : MILLI,
         () -> reply.completeExceptionally(Refusal.unavailable("no reply")));
     reply.whenComplete(
         (value, failure) ->
@@ -128,12 +128,13 @@ final class Fleet {
                               + " "
                               + (failure == null ? value : failure));
                   if (value instanceof Status status && isReplacingItsForest(status)) {
-                    world.happened(Census.Event.FOREST_REPLACED, host.id());
+                    world.happened(EventCounts.Event.FOREST_REPLACED, host.id());
                   }
                   switch (failure) {
                     case null -> replied.accept(value);
                     case Refusal refusal -> refused.accept(refusal);
-                    case PeerFailure lost -> refused.accept(Refusal.unavailable(lost.getMessage()));
+                    case RpcException lost ->
+                        refused.accept(Refusal.unavailable(lost.getMessage()));
                     default ->
                         world.violated(
                             "node " + host.id() + " failed on a client's request", failure);

@@ -4,7 +4,7 @@ import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.AuditEntry;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,9 +44,9 @@ final class HoldSetter {
   void liftAll(Consumer<Boolean> verdict) {
     fleet.ask(
         node ->
-            node.orders()
+            node.jobs()
                 .liftHold(IDS.getFirst(), "admin")
-                .thenCompose(_ -> node.orders().liftHold(IDS.getLast(), "admin")),
+                .thenCompose(_ -> node.jobs().liftHold(IDS.getLast(), "admin")),
         left -> verdict.accept(left.holds().isEmpty()),
         _ -> verdict.accept(false));
   }
@@ -100,13 +100,13 @@ final class HoldSetter {
   private void change() {
     String id = world.oneOf(IDS);
     if (world.chance(0.3)) {
-      fleet.ask(node -> node.orders().liftHold(id, "admin"), _ -> {}, _ -> {});
+      fleet.ask(node -> node.jobs().liftHold(id, "admin"), _ -> {}, _ -> {});
       return;
     }
     Criterion keep = Criterion.draw(world);
     criteria.put(keep.cel(), keep);
     fleet.ask(
-        node -> node.orders().setHold(id, keep.cel(), "admin"),
+        node -> node.jobs().setHold(id, keep.cel(), "admin"),
         holds -> {
           acknowledged.add(id + " " + keep.cel());
           reportedCancelled.addAll(holds.cancelled());

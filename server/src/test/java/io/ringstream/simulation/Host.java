@@ -2,20 +2,20 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
-import io.ringstream.config.Configs;
-import io.ringstream.config.Member;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.consensus.Epoch;
-import io.ringstream.consensus.Machine;
-import io.ringstream.consensus.ReplicatedLog;
-import io.ringstream.control.Vitals;
-import io.ringstream.forest.ForestLimits;
-import io.ringstream.metrics.Counters;
-import io.ringstream.net.Loops;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.metadata.SlowNode;
+import io.ringstream.node.LatencyProbes;
 import io.ringstream.node.Node;
-import io.ringstream.node.Probes;
-import io.ringstream.node.Surroundings;
-import io.ringstream.plan.SlowNode;
+import io.ringstream.node.NodeEnvironment;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.raft.ReplicatedStateMachine;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class Host implements ReplicatedLog.Factory {
   private SlowNode.Cause slowness;
   private int slowdowns;
 
-  Host(World world, Fleet fleet, int id, List<Member> members, Disk disk) {
+  Host(World world, Fleet fleet, int id, List<NodeAddress> members, Disk disk) {
     this.world = world;
     this.fleet = fleet;
     this.shape = fleet.shape();
@@ -98,21 +98,21 @@ final class Host implements ReplicatedLog.Factory {
     node =
         new Node(
             config,
-            new Surroundings(
+            new NodeEnvironment(
                 port,
-                Loops.named(name -> life.newLoop(name, this::latenessMicros)),
+                EventLoops.named(name -> life.newLoop(name, this::latenessMicros)),
                 this,
                 world.split(),
                 () -> wrongStart.plusMillis(world.nowMicros() / MILLI),
                 () ->
                     world.nowMicros() < diskFullUntilMicros
-                        ? new Vitals.Disk(0.99, true)
-                        : new Vitals.Disk(0.1, false),
+                        ? new NodeReport.Disk(0.99, true)
+                        : new NodeReport.Disk(0.1, false),
                 fleet.webhooks(),
-                new Probes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
+                new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 // The caches are so small that they forget all the time.
-                new ForestLimits(stageCapacity, 8 * 1024, 1024, 64)));
+                new ForestMemoryLimits(stageCapacity, 8 * 1024, 1024, 64)));
   }
 
   void kill(boolean powerLost) {
@@ -199,9 +199,9 @@ final class Host implements ReplicatedLog.Factory {
       int group,
       Path folder,
       List<Integer> members,
-      Epoch epoch,
+      RaftEpoch epoch,
       long snapshotBytes,
-      Machine<R> machine) {
+      ReplicatedStateMachine<R> machine) {
     var log =
         new LogMember<>(
             world,

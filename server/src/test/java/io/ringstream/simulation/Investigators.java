@@ -12,12 +12,12 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Refusal;
-import io.ringstream.fair.Sender;
-import io.ringstream.service.Cluster.LinkQueries;
-import io.ringstream.service.Cluster.LinkQueries.Options;
-import io.ringstream.shard.index.RunFile;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.service.ClusterApi.LinkQueries;
+import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.simulation.Analysts.Question;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.simulation.EventCounts.Event;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ final class Investigators {
   private record Filter(Criterion where, boolean muted) {
     Options options(int limit, Freshness freshness) {
       var filter = new LinkFilter(where == null ? null : where.cel(), muted);
-      return new Options(filter, limit, freshness, new Sender("analyst", "client"));
+      return new Options(filter, limit, freshness, new ClientKey("analyst", "client"));
     }
 
     Subgraph of(Graph graph) {
@@ -92,7 +92,7 @@ final class Investigators {
         3 * SECOND,
         fleet::isStormy,
         () -> {
-          Path file = world.oneOf(fleet.hosts()).disk().damage(RunFile::isRun);
+          Path file = world.oneOf(fleet.hosts()).disk().damage(IndexRunFile::isRun);
           if (file != null) {
             world.happened(Event.DAMAGED_INDEX, file);
           }

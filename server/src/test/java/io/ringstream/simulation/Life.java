@@ -2,7 +2,7 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
-import io.ringstream.net.Loop;
+import io.ringstream.platform.loop.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
@@ -38,11 +38,11 @@ final class Life {
   }
 
   /** A loop whose tasks keep their order, and wait {@code lateness} for their turn. */
-  Loop newLoop(String loopName, LongSupplier latenessMicros) {
+  EventLoop newLoop(String loopName, LongSupplier latenessMicros) {
     return new Turns(loopName, latenessMicros);
   }
 
-  private final class Turns implements Loop {
+  private final class Turns implements EventLoop {
     private final String loopName;
     private final LongSupplier latenessMicros;
     private final Deque<Runnable> ready = new ArrayDeque<>();

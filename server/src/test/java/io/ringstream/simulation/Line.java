@@ -2,7 +2,7 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
-import io.ringstream.net.PeerFailure;
+import io.ringstream.platform.rpc.RpcException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,9 +11,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One connection. What is sent arrives in order or not at all, unless it makes a detour; a
- * partition holds it up rather than losing it; and a request may still arrive long after its caller
- * has given up on the connection.
+ * One connection. What is sent arrives in order or not at all, unless it makes a relay; a partition
+ * holds it up rather than losing it; and a request may still arrive long after its caller has given
+ * up on the connection.
  */
 final class Line {
   private static final long TICK_MILLIS = 250;
@@ -34,12 +34,12 @@ final class Line {
   private boolean ticking;
   private boolean closed;
 
-  /** {@code detourMicros} is how long a third node holds it, and 0 if it goes straight. */
+  /** {@code relayMicros} is how long a third node holds it, and 0 if it goes straight. */
   record Call(
       Class<?> type,
       byte[] body,
       long deadlineMicros,
-      long detourMicros,
+      long relayMicros,
       CompletableFuture<byte[]> reply) {}
 
   Line(World world, Network network, Port near, int node, Runnable onClosed) {
@@ -94,9 +94,9 @@ final class Line {
         () -> {
           if (far.life().isDead()) {
             reset();
-          } else if (call.detourMicros() > 0) {
+          } else if (call.relayMicros() > 0) {
             world.after(
-                call.detourMicros(),
+                call.relayMicros(),
                 () -> Optional.ofNullable(network.port(node)).ifPresent(port -> serve(port, call)));
           } else {
             serve(far, call);
@@ -120,7 +120,7 @@ final class Line {
     if (failure == null) {
       call.reply().complete(body);
     } else {
-      call.reply().completeExceptionally(PeerFailure.cause(failure));
+      call.reply().completeExceptionally(RpcException.cause(failure));
     }
   }
 
@@ -131,7 +131,7 @@ final class Line {
     silentTicks = answers ? 0 : silentTicks + 1;
     for (Call call : List.copyOf(calls)) {
       if (world.nowMicros() > call.deadlineMicros()) {
-        replied(call, null, PeerFailure.unknown("no reply in time"));
+        replied(call, null, RpcException.unknown("no reply in time"));
       }
     }
     if (silentTicks >= GIVE_UP_AFTER_TICKS) {
@@ -152,10 +152,10 @@ final class Line {
     if (world.chance(0.5)) {
       out.loseTail();
     }
-    PeerFailure failure =
+    RpcException failure =
         far == null
-            ? PeerFailure.declined("node " + node + " is out of reach")
-            : PeerFailure.unknown("the connection was lost");
+            ? RpcException.declined("node " + node + " is out of reach")
+            : RpcException.unknown("the connection was lost");
     List.copyOf(calls).forEach(call -> replied(call, null, failure));
   }
 

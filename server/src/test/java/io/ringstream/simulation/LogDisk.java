@@ -1,6 +1,6 @@
 package io.ringstream.simulation;
 
-import io.ringstream.consensus.EntryId;
+import io.ringstream.platform.raft.LogEntryId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,11 +23,11 @@ final class LogDisk {
     return entries.get(index - 1);
   }
 
-  EntryId idOf(int index) {
-    return index == 0 ? EntryId.NONE : new EntryId(entry(index).term(), index);
+  LogEntryId idOf(int index) {
+    return index == 0 ? LogEntryId.NONE : new LogEntryId(entry(index).term(), index);
   }
 
-  EntryId last() {
+  LogEntryId last() {
     return idOf(held());
   }
 

@@ -3,10 +3,10 @@ package io.ringstream.simulation;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
-import io.ringstream.consensus.EntryId;
-import io.ringstream.consensus.Epoch;
-import io.ringstream.consensus.Quorum;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.VoteCounter;
+import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,11 +19,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * Stands in for Ratis and probation, for one epoch of one group. It sees every member, so it needs
- * no protocol to agree on terms and members; but it gives the members no more than Raft does. They
- * learn things late, a leader may be deposed without knowing it, and nothing commits without a
- * majority. Elections go by the members' own disks and the product's {@link Quorum} and {@link
- * Epoch}.
+ * Stands in for Ratis and rejoin phase, for one epoch of one group. It sees every member, so it
+ * needs no protocol to agree on terms and members; but it gives the members no more than Raft does.
+ * They learn things late, a leader may be deposed without knowing it, and nothing commits without a
+ * majority. Elections go by the members' own disks and the product's {@link VoteCounter} and {@link
+ * RaftEpoch}.
  */
 final class LogGroup {
   private static final long STAGING_MICROS = 5 * SECOND;
@@ -32,7 +32,7 @@ final class LogGroup {
   private final Network network;
   private final int id;
   private final List<Entry> log = new ArrayList<>();
-  private final Epoch epoch;
+  private final RaftEpoch epoch;
   private final List<Integer> founders;
   private final Map<Integer, LogMember<?>> open = new TreeMap<>();
 
@@ -46,13 +46,13 @@ final class LogGroup {
   private long stagedUntilMicros;
 
   /**
-   * Without data it is a mere mark, or an order to erase.
+   * Without data it is a mere mark, or a job to erase.
    *
    * @param members those in force from the entry {@code membersSince} on
    */
   record Entry(long term, byte[] data, boolean erase, List<Integer> members, int membersSince) {}
 
-  LogGroup(World world, Network network, int id, Epoch epoch, List<Integer> founders) {
+  LogGroup(World world, Network network, int id, RaftEpoch epoch, List<Integer> founders) {
     this.world = world;
     this.network = network;
     this.id = id;
@@ -62,7 +62,7 @@ final class LogGroup {
   }
 
   void join(LogMember<?> member) {
-    // A node whose plan is older than its log can talk to nobody.
+    // A node whose metadata is older than its log can talk to nobody.
     if (member.disk().epoch == epoch.number()) {
       open.put(member.node(), member);
       acknowledged.remove(member.node());
@@ -86,7 +86,7 @@ final class LogGroup {
     return last.membersSince() > disk.knownCommitted ? Set.of() : new TreeSet<>(last.members());
   }
 
-  /** Whether a member on probation has heard from enough of the others to know the term. */
+  /** Whether a member rejoining has heard from enough of the others to know the term. */
   boolean tellsTermTo(LogMember<?> member, Set<Integer> heard) {
     open.keySet().stream()
         .filter(node -> node != member.node() && canTalk(member, node))
@@ -164,8 +164,8 @@ final class LogGroup {
   }
 
   void stand(LogMember<?> candidate) {
-    EntryId last = candidate.disk().last();
-    var votes = new HashMap<Integer, Quorum.Memory>();
+    LogEntryId last = candidate.disk().last();
+    var votes = new HashMap<Integer, VoteCounter.Memory>();
     for (LogMember<?> voter : open.values()) {
       if (canTalk(candidate, voter.node())
           && !voter.hasLeader()
@@ -177,7 +177,7 @@ final class LogGroup {
     if (open.get(candidate.node()) == candidate
         && epoch.admits(last)
         && electorates.stream().anyMatch(members -> members.contains(candidate.node()))
-        && electorates.stream().allMatch(members -> Quorum.elects(members, votes))) {
+        && electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))) {
       elect(candidate);
     }
   }
@@ -186,7 +186,7 @@ final class LogGroup {
   boolean handOver(int node) {
     boolean able =
         canTalk(leader, node)
-            && !open.get(node).isOnProbation()
+            && !open.get(node).isRejoining()
             && open.get(node).disk().sharedWith(log) == log.size();
     if (able) {
       elect(open.get(node));
@@ -286,7 +286,7 @@ final class LogGroup {
       return;
     }
     if (follower.needsMark()) {
-      follower.endProbationAt(append(null, false));
+      follower.endRejoinAt(append(null, false));
     }
     acknowledge(follower, end);
     if (leader != null && (end < log.size() || committedThen < committed)) {

@@ -4,18 +4,18 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.consensus.Candidacy;
-import io.ringstream.consensus.EntryId;
-import io.ringstream.consensus.Epoch;
-import io.ringstream.consensus.Machine;
-import io.ringstream.consensus.Quorum;
-import io.ringstream.consensus.ReplicatedLog;
-import io.ringstream.consensus.SnapshotCheck;
-import io.ringstream.disk.Durably;
-import io.ringstream.net.Loop;
-import io.ringstream.net.PeerFailure;
-import io.ringstream.net.Request;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.raft.ElectionCandidate;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.platform.raft.SnapshotEpochGuard;
+import io.ringstream.platform.raft.VoteCounter;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.simulation.EventCounts.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,18 +40,18 @@ final class LogMember<R> implements ReplicatedLog<R> {
   private final Life life;
   private final Path folder;
   private final LogDisk disk;
-  private final Epoch epoch;
-  private final SnapshotCheck snapshotCheck;
+  private final RaftEpoch epoch;
+  private final SnapshotEpochGuard snapshotCheck;
   private final Set<Integer> heard = new HashSet<>();
-  private final Machine<R> machine;
-  private final Loop loop;
+  private final ReplicatedStateMachine<R> machine;
+  private final EventLoop loop;
   private final Map<Integer, CompletableFuture<R>> appended = new TreeMap<>();
   private final List<CompletableFuture<R>> doomed = new ArrayList<>();
   private int applied;
   private int lastData;
-  private int leader = PeerFailure.NOBODY;
+  private int leader = RpcException.NOBODY;
   private int leadsFrom = NEVER;
-  private int probationEndsAt = NEVER;
+  private int rejoinEndsAt = NEVER;
   private long patientUntilMicros;
   private long nextHandOverMillis = Long.MIN_VALUE;
   private long leadsIn;
@@ -65,8 +65,8 @@ final class LogMember<R> implements ReplicatedLog<R> {
       Host host,
       Path folder,
       LogDisk disk,
-      Epoch epoch,
-      Machine<R> machine) {
+      RaftEpoch epoch,
+      ReplicatedStateMachine<R> machine) {
     this.world = world;
     this.group = group;
     this.host = host;
@@ -74,7 +74,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     this.folder = folder;
     this.disk = disk;
     this.epoch = epoch;
-    this.snapshotCheck = new SnapshotCheck(epoch);
+    this.snapshotCheck = new SnapshotEpochGuard(epoch);
     this.knowsTerm = epoch.vouched();
     this.machine = machine;
     this.loop = life.newLoop("log", host::latenessMicros);
@@ -99,7 +99,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
       world.violated("an entry of " + entry.length + " bytes", null);
     }
     if (!isLeader()) {
-      return failedFuture(PeerFailure.notLeader(leader));
+      return failedFuture(RpcException.notLeader(leader));
     }
     var result = new CompletableFuture<R>();
     if (group.isLedBy(this)) {
@@ -117,34 +117,36 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public CompletableFuture<Request.Done> confirmLeadership() {
+  public CompletableFuture<RpcRequest.Done> confirmLeadership() {
     if (!isLeader()) {
-      return failedFuture(PeerFailure.notLeader(leader));
+      return failedFuture(RpcException.notLeader(leader));
     }
-    var confirmed = new CompletableFuture<Request.Done>();
+    var confirmed = new CompletableFuture<RpcRequest.Done>();
     boolean leads = group.confirms(this);
     world.after(
         leads ? group.roundTripMicros() : world.between(MILLI, 2 * SECOND),
         () -> {
           if (leads) {
-            confirmed.complete(Request.Done.DONE);
+            confirmed.complete(RpcRequest.Done.DONE);
           } else {
-            confirmed.completeExceptionally(PeerFailure.unknown("too few members agree"));
+            confirmed.completeExceptionally(RpcException.unknown("too few members agree"));
           }
         });
     return confirmed;
   }
 
   @Override
-  public Optional<EntryId> lastCommitted() {
+  public Optional<LogEntryId> lastCommitted() {
     return Optional.of(disk.idOf(applied)).filter(entry -> isLeader() && entry.term() == leadsIn);
   }
 
   @Override
-  public Optional<Candidacy> candidacy() {
+  public Optional<ElectionCandidate> candidacy() {
     return hasLeader()
         ? Optional.empty()
-        : Optional.of(new Candidacy(epoch.number(), disk.last(), memory() == Quorum.Memory.SOUND));
+        : Optional.of(
+            new ElectionCandidate(
+                epoch.number(), disk.last(), memory() == VoteCounter.Memory.SOUND));
   }
 
   @Override
@@ -159,7 +161,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
 
   @Override
   public boolean isCaughtUp() {
-    return !isOnProbation() && leader != PeerFailure.NOBODY;
+    return !isRejoining() && leader != RpcException.NOBODY;
   }
 
   @Override
@@ -168,7 +170,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public void steer(List<Integer> wanted, boolean firstIsReady) {
+  public void reconfigure(List<Integer> wanted, boolean firstIsReady) {
     if (!isLeader() || !group.isLedBy(this) || members().isEmpty()) {
       return;
     }
@@ -194,8 +196,8 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public CompletableFuture<Request.Done> erase() {
-    var erased = new CompletableFuture<Request.Done>();
+  public CompletableFuture<RpcRequest.Done> erase() {
+    var erased = new CompletableFuture<RpcRequest.Done>();
     int through = lastData;
     loop.after(
         isLeader() ? ERASE_MILLIS / 2 : 2 * ERASE_MILLIS, () -> askUntilErased(through, erased));
@@ -229,15 +231,15 @@ final class LogMember<R> implements ReplicatedLog<R> {
     return !closed && life.isAwake();
   }
 
-  boolean isOnProbation() {
-    return applied < probationEndsAt;
+  boolean isRejoining() {
+    return applied < rejoinEndsAt;
   }
 
-  Quorum.Memory memory() {
-    if (!isOnProbation() || epoch.vouched()) {
-      return Quorum.Memory.SOUND;
+  VoteCounter.Memory memory() {
+    if (!isRejoining() || epoch.vouched()) {
+      return VoteCounter.Memory.SOUND;
     }
-    return disk.held() > 0 ? Quorum.Memory.UNPROVEN : Quorum.Memory.EMPTY;
+    return disk.held() > 0 ? VoteCounter.Memory.UNPROVEN : VoteCounter.Memory.EMPTY;
   }
 
   boolean knowsTerm() {
@@ -261,27 +263,27 @@ final class LogMember<R> implements ReplicatedLog<R> {
     } catch (IOException diverged) {
       world.happened(Event.COPY_DISCARDED, "at node " + node());
       close();
-      Durably.deleteTree(folder);
+      DurableFiles.deleteTree(folder);
       return false;
     }
   }
 
   /** Whether it would turn a candidate down. */
   boolean hasLeader() {
-    return leader != PeerFailure.NOBODY;
+    return leader != RpcException.NOBODY;
   }
 
   boolean needsMark() {
-    return probationEndsAt == NEVER;
+    return rejoinEndsAt == NEVER;
   }
 
-  void endProbationAt(int index) {
-    probationEndsAt = index;
+  void endRejoinAt(int index) {
+    rejoinEndsAt = index;
   }
 
   /** Those entries were never committed, and others will take their places. */
   void forgetAfter(int index) {
-    probationEndsAt = probationEndsAt > index ? NEVER : probationEndsAt;
+    rejoinEndsAt = rejoinEndsAt > index ? NEVER : rejoinEndsAt;
     for (int entry : List.copyOf(appended.keySet())) {
       if (entry > index) {
         doomed.add(appended.remove(entry));
@@ -294,7 +296,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     knowsTerm = true;
     leader = node();
     leadsFrom = firstEntry;
-    probationEndsAt = Math.min(probationEndsAt, firstEntry);
+    rejoinEndsAt = Math.min(rejoinEndsAt, firstEntry);
     bePatient();
   }
 
@@ -309,13 +311,13 @@ final class LogMember<R> implements ReplicatedLog<R> {
 
   void stepDown() {
     group.resign(this);
-    leader = PeerFailure.NOBODY;
+    leader = RpcException.NOBODY;
     leadsFrom = NEVER;
     doomed.addAll(appended.values());
     appended.clear();
     for (CompletableFuture<R> result : doomed) {
       loop.execute(
-          () -> result.completeExceptionally(PeerFailure.unknown("the entry was not confirmed")));
+          () -> result.completeExceptionally(RpcException.unknown("the entry was not confirmed")));
     }
     doomed.clear();
   }
@@ -389,11 +391,11 @@ final class LogMember<R> implements ReplicatedLog<R> {
         world.nowMicros() + world.between(500 * MILLI, leader == node() ? 12 * SECOND : SECOND);
   }
 
-  private void askUntilErased(int through, CompletableFuture<Request.Done> erased) {
+  private void askUntilErased(int through, CompletableFuture<RpcRequest.Done> erased) {
     if (closed) {
-      erased.completeExceptionally(PeerFailure.declined("the log is closed"));
+      erased.completeExceptionally(RpcException.declined("the log is closed"));
     } else if (disk.trimmed >= through) {
-      erased.complete(Request.Done.DONE);
+      erased.complete(RpcRequest.Done.DONE);
     } else {
       group.askToErase(this);
       loop.after(ERASE_MILLIS, () -> askUntilErased(through, erased));

@@ -9,11 +9,11 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
-import io.ringstream.fair.Sender;
-import io.ringstream.link.Batch;
-import io.ringstream.link.ChunkBuilder;
-import io.ringstream.link.PackedChunk;
-import io.ringstream.service.Cluster;
+import io.ringstream.model.Batch;
+import io.ringstream.model.ChunkBuilder;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.service.ClusterApi;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
@@ -60,17 +60,17 @@ class MixedMemoryTest {
       links.add(new Link("hub", "spoke-" + spoke, Sensors.EPOCH, "", List.of()));
     }
     var origin = new Batch.Origin("producer-" + from, 0, 0);
-    var batch = new Batch(origin, new Sender("", ""), List.of(PackedChunk.of(links.take())));
+    var batch = new Batch(origin, new ClientKey("", ""), List.of(PackedChunk.of(links.take())));
     ask(node -> node.links().save(batch));
     world.runFor(5 * SECOND);
   }
 
   private long generation() {
-    Status status = ask(Cluster::status);
+    Status status = ask(ClusterApi::status);
     return status.generations().getFirst().id();
   }
 
-  private <T> T ask(Function<Cluster, CompletableFuture<T>> request) {
+  private <T> T ask(Function<ClusterApi, CompletableFuture<T>> request) {
     var reply = new AtomicReference<T>();
     fleet.ask(fleet.hosts().getFirst(), request, reply::set, _ -> {});
     assertThat(world.runUntil(() -> reply.get() != null, 10 * SECOND)).isTrue();

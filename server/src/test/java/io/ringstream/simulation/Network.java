@@ -2,13 +2,13 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
-import io.ringstream.control.ControlMessages.Poll;
+import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
-import io.ringstream.net.Request;
-import io.ringstream.plan.LayoutId;
-import io.ringstream.ring.RingMessages.Walk;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.ring.protocol.RingMessages.FindPath;
+import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,9 +24,9 @@ final class Network {
   private final Map<Integer, Port> ports = new TreeMap<>();
   private final Set<Integer> unpowered = new HashSet<>();
   private final List<Barrier> barriers = new ArrayList<>();
-  private final Set<LayoutId> layoutsSeen = new HashSet<>();
+  private final Set<RingEpochId> ringEpochsSeen = new HashSet<>();
   private final Set<List<?>> retirementsSeen = new HashSet<>();
-  private final Map<Integer, Long> detourMicros = new HashMap<>();
+  private final Map<Integer, Long> relayMicros = new HashMap<>();
   private final Map<Integer, Long> slownessMicros = new HashMap<>();
   private List<Integer> headAndLeader = List.of();
 
@@ -74,19 +74,19 @@ final class Network {
   }
 
   /** For so long, some of a node's requests are held up by about that much, and overtaken. */
-  void detour(int from, long meanMicros, long micros) {
-    detourMicros.put(from, meanMicros);
-    world.after(micros, () -> detourMicros.remove(from));
+  void relay(int from, long meanMicros, long micros) {
+    relayMicros.put(from, meanMicros);
+    world.after(micros, () -> relayMicros.remove(from));
   }
 
-  long detourMicros(int from) {
-    Long mean = detourMicros.get(from);
+  long relayMicros(int from) {
+    Long mean = relayMicros.get(from);
     return mean != null && world.chance(0.3) ? world.around(mean) : 0;
   }
 
   void heal() {
     barriers.clear();
-    detourMicros.clear();
+    relayMicros.clear();
   }
 
   void plugIn(Port port) {
@@ -109,26 +109,27 @@ final class Network {
     return ports.get(node);
   }
 
-  /** The nodes that last spoke as the serving head, and were spoken to as control's leader. */
+  /** The nodes that last spoke as the serving head, and were spoken to as the active controller. */
   List<Integer> headAndLeader() {
     return headAndLeader;
   }
 
   /** Counts what the nodes' own requests reveal. */
-  void overhear(int from, int to, Request<?> request) {
+  void overhear(int from, int to, RpcRequest<?> request) {
     String name = request.getClass().getSimpleName();
     world.note(
         name.hashCode() + 31L * from + to, () -> from + " asks " + to + " " + Words.of(request));
-    if (request instanceof Poll poll && layoutsSeen.add(poll.layout())) {
+    if (request instanceof PollWatermark poll && ringEpochsSeen.add(poll.ringEpoch())) {
       world.happened(
-          poll.layout().layout() > 1 ? Event.NEW_LAYOUT : Event.GENERATION_STARTED, poll.layout());
+          poll.ringEpoch().ringEpoch() > 1 ? Event.NEW_RING_EPOCH : Event.GENERATION_STARTED,
+          poll.ringEpoch());
     }
-    if (request instanceof Poll poll && poll.fresh()) {
+    if (request instanceof PollWatermark poll && poll.fresh()) {
       headAndLeader = List.of(from, to);
     }
-    if (request instanceof Poll poll && poll.progress() != null) {
+    if (request instanceof PollWatermark poll && poll.progress() != null) {
       int retired = poll.progress().firstStage();
-      if (retired > 0 && retirementsSeen.add(List.of(poll.layout().generation(), retired))) {
+      if (retired > 0 && retirementsSeen.add(List.of(poll.ringEpoch().generation(), retired))) {
         world.happened(Event.STAGE_RETIRED, retired);
       }
     }
@@ -138,15 +139,15 @@ final class Network {
     if (request instanceof LookUp lookUp && lookUp.range().to() > 4) {
       world.happened(Event.DEEP_LOOKUP, from);
     }
-    if (request instanceof Walk walk && walk.stage().retired()) {
+    if (request instanceof FindPath walk && walk.stage().retired()) {
       world.happened(Event.PATH_ON_DISK, from);
     }
     switch (name) {
-      case "Extend" -> world.happened(Event.SEAL, from);
-      case "Lost" -> world.happened(Event.STAGE_LOST, from);
+      case "AddStage" -> world.happened(Event.SEAL, from);
+      case "ReportJournalLost" -> world.happened(Event.STAGE_LOST, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
-      case "Recover" -> world.happened(Event.JOURNAL_RECOVERED, from);
-      case "Borrow" -> world.happened(Event.SEGMENT_BORROWED, from);
+      case "RecoverJournal" -> world.happened(Event.JOURNAL_RECOVERED, from);
+      case "FetchRange" -> world.happened(Event.SEGMENT_BORROWED, from);
       default -> {}
     }
   }

@@ -5,9 +5,9 @@ import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
-import io.ringstream.api.Order;
-import io.ringstream.plan.OrderCounts;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.api.Job;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.simulation.EventCounts.Event;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,14 +20,14 @@ import java.util.function.Predicate;
 
 /** The clients that order cuts, mutes and taggings, watch them, and change their minds. */
 final class Operators {
-  private static final List<Order.Kind> KINDS =
-      List.of(Order.Kind.CUT, Order.Kind.TAGGING, Order.Kind.MUTE);
+  private static final List<Job.Kind> KINDS =
+      List.of(Job.Kind.CUT, Job.Kind.TAGGING, Job.Kind.MUTE);
 
   private final World world;
   private final Fleet fleet;
   private final Oracle oracle;
   private final Map<String, Criterion> criteria = new HashMap<>();
-  private final TreeMap<Long, Order> byScope = new TreeMap<>();
+  private final TreeMap<Long, Job> byScope = new TreeMap<>();
   private final Set<String> withdrawn = new HashSet<>();
   private final Map<String, Long> limits = new HashMap<>();
   private int unconfirmed;
@@ -42,28 +42,27 @@ final class Operators {
     world.repeat(
         world.oneOf(List.of(2, 5, 5, 30)) * SECOND,
         fleet::isStormy,
-        () ->
-            place(world.chance(0.4) ? Order.Kind.CUT : world.oneOf(KINDS), Criterion.draw(world)));
+        () -> place(world.chance(0.4) ? Job.Kind.CUT : world.oneOf(KINDS), Criterion.draw(world)));
     world.repeat(300 * MILLI, fleet::isStormy, this::watchOne);
     world.repeat(4 * SECOND, fleet::isStormy, this::withdrawOne);
   }
 
-  void place(Order.Kind kind, Criterion criterion) {
+  void place(Job.Kind kind, Criterion criterion) {
     String id = "order-" + criteria.size();
     criteria.put(id, criterion);
-    if (kind == Order.Kind.CUT && criterion != Criterion.EVERYTHING && world.chance(0.3)) {
+    if (kind == Job.Kind.CUT && criterion != Criterion.EVERYTHING && world.chance(0.3)) {
       limits.put(id, (long) world.between(0, world.oneOf(List.of(3, 100, 1_000))));
     }
     unconfirmed++;
     place(
         kind,
         id,
-        kind == Order.Kind.TAGGING ? world.oneOf(Sensors.TAGS) : null,
+        kind == Job.Kind.TAGGING ? world.oneOf(Sensors.TAGS) : null,
         oracle.highestSeen());
   }
 
-  /** Reads every order, and says whether all have come that far. */
-  void review(Predicate<Order> farEnough, Consumer<Boolean> verdict) {
+  /** Reads every job, and says whether all have come that far. */
+  void review(Predicate<Job> farEnough, Consumer<Boolean> verdict) {
     boolean allConfirmed = unconfirmed == 0;
     read(
         KINDS,
@@ -72,81 +71,78 @@ final class Operators {
                 complete && allConfirmed && byScope.values().stream().allMatch(farEnough)));
   }
 
-  /** Call it once all orders have ended, and the fate of every batch is known. */
+  /** Call it once all jobs have ended, and the fate of every batch is known. */
   void judge(Set<String> cancelledByHolds) {
     long previous = 0;
-    for (Order order : byScope.values()) {
-      if (order.state() == Order.State.DONE) {
-        assertThat(order.watermark())
-            .as("the watermark of %s", order)
+    for (Job job : byScope.values()) {
+      if (job.state() == Job.State.DONE) {
+        assertThat(job.watermark())
+            .as("the watermark of %s", job)
             .isGreaterThan(previous)
-            .isGreaterThanOrEqualTo(order.scope());
-        previous = order.watermark();
+            .isGreaterThanOrEqualTo(job.scope());
+        previous = job.watermark();
       }
-      if (order.state() == Order.State.DONE && order.kind() != Order.Kind.UNMUTE) {
-        judgeCounts(order);
+      if (job.state() == Job.State.DONE && job.kind() != Job.Kind.UNMUTE) {
+        judgeCounts(job);
       }
-      if (cancelledByHolds.contains(order.id())) {
-        assertThat(order.state())
-            .as("%s, which a hold overtook", order)
-            .isEqualTo(Order.State.CANCELLED);
-      } else if (order.state() == Order.State.CANCELLED) {
-        assertThat(withdrawn).contains(order.id());
+      if (cancelledByHolds.contains(job.id())) {
+        assertThat(job.state()).as("%s, which a hold overtook", job).isEqualTo(Job.State.CANCELLED);
+      } else if (job.state() == Job.State.CANCELLED) {
+        assertThat(withdrawn).contains(job.id());
       }
-      if (order.state() == Order.State.FAILED && order.reason().contains("max_dropped")) {
-        world.happened(Event.CUT_OVER_ITS_LIMIT, order);
-        assertThat(oracle.countsOf(order, criteria.get(order.id())).dropped())
-            .as("what %s would drop", order)
-            .isGreaterThan(limits.get(order.id()));
+      if (job.state() == Job.State.FAILED && job.reason().contains("max_dropped")) {
+        world.happened(Event.CUT_OVER_ITS_LIMIT, job);
+        assertThat(oracle.countsOf(job, criteria.get(job.id())).dropped())
+            .as("what %s would drop", job)
+            .isGreaterThan(limits.get(job.id()));
       } else {
-        assertThat(order.state()).as("the state of %s", order).isNotEqualTo(Order.State.FAILED);
+        assertThat(job.state()).as("the state of %s", job).isNotEqualTo(Job.State.FAILED);
       }
     }
   }
 
-  private void judgeCounts(Order order) {
-    Criterion criterion = criteria.get(order.id());
-    OrderCounts truth = oracle.countsOf(order, criterion);
-    if (order.kind() != Order.Kind.CUT) {
-      assertThat(order.matched()).as("matched by %s", order).isEqualTo(truth.matched());
+  private void judgeCounts(Job job) {
+    Criterion criterion = criteria.get(job.id());
+    JobCounts truth = oracle.countsOf(job, criterion);
+    if (job.kind() != Job.Kind.CUT) {
+      assertThat(job.matched()).as("matched by %s", job).isEqualTo(truth.matched());
       return;
     }
     long doubt = criterion == Criterion.EVERYTHING ? oracle.anonymousInDoubt() : 0;
-    assertThat(order.dropped() - truth.dropped()).as("surplus in %s", order).isBetween(0L, doubt);
-    assertThat(order.dropped())
-        .isLessThanOrEqualTo(limits.getOrDefault(order.id(), Long.MAX_VALUE));
-    assertThat(order.held()).as("held from %s", order).isEqualTo(truth.held());
+    assertThat(job.dropped() - truth.dropped()).as("surplus in %s", job).isBetween(0L, doubt);
+    assertThat(job.dropped()).isLessThanOrEqualTo(limits.getOrDefault(job.id(), Long.MAX_VALUE));
+    assertThat(job.held()).as("held from %s", job).isEqualTo(truth.held());
     if (truth.held() > 0) {
-      world.happened(Event.LINKS_HELD, order);
+      world.happened(Event.LINKS_HELD, job);
     }
   }
 
-  private void read(List<Order.Kind> kinds, Consumer<Boolean> complete) {
+  private void read(List<Job.Kind> kinds, Consumer<Boolean> complete) {
     if (kinds.isEmpty()) {
       complete.accept(true);
       return;
     }
     var known = new TreeMap<>(byScope);
     fleet.ask(
-        node -> node.orders().list(kinds.getFirst()),
-        orders -> {
-          orders.forEach(order -> hear(order, known.get(order.scope())));
+        node -> node.jobs().list(kinds.getFirst()),
+        jobs -> {
+          jobs.forEach(job -> hear(job, known.get(job.scope())));
           read(kinds.subList(1, kinds.size()), complete);
         },
         _ -> complete.accept(false));
   }
 
-  private void place(Order.Kind kind, String id, String tag, long seenBefore) {
+  private void place(Job.Kind kind, String id, String tag, long seenBefore) {
     fleet.ask(
         node ->
             limits.containsKey(id)
-                ? node.orders()
+                ? node.jobs()
                     .placeLimitedCut(id, criteria.get(id).cel(), limits.get(id), "operator")
-                : node.orders().place(kind, id, criteria.get(id).cel(), tag, "operator"),
-        order -> {
+                : node.jobs().place(kind, id, criteria.get(id).cel(), tag, "operator"),
+        job -> {
           unconfirmed--;
-          assertThat(order.scope()).as("the scope of %s", order).isGreaterThan(seenBefore);
-          hear(order, null);
+          assertThat(job.scope()).as("the scope of %s", job).isGreaterThan(seenBefore);
+          hear(job, null);
         },
         refusal -> {
           assertThat(refusal.code().isTemporary())
@@ -157,95 +153,95 @@ final class Operators {
   }
 
   private void watchOne() {
-    List<Order> open =
-        byScope.values().stream().filter(order -> !isSettled(order) || world.chance(0.02)).toList();
+    List<Job> open =
+        byScope.values().stream().filter(job -> !isSettled(job) || world.chance(0.02)).toList();
     if (!open.isEmpty()) {
-      Order known = world.oneOf(open);
+      Job known = world.oneOf(open);
       fleet.ask(
-          node -> node.orders().find(kindOf(known), known.id()),
-          order -> hear(order, order.scope() == known.scope() ? known : null),
+          node -> node.jobs().find(kindOf(known), known.id()),
+          job -> hear(job, job.scope() == known.scope() ? known : null),
           refusal ->
               assertThat(refusal.code()).as("asking after %s", known).isNotEqualTo(Code.NOT_FOUND));
     }
   }
 
   private void withdrawOne() {
-    List<Order> open =
+    List<Job> open =
         byScope.values().stream()
-            .filter(order -> !isSettled(order) || order.kind() == Order.Kind.MUTE)
+            .filter(job -> !isSettled(job) || job.kind() == Job.Kind.MUTE)
             .toList();
     if (!open.isEmpty()) {
-      Order known = world.oneOf(open);
+      Job known = world.oneOf(open);
       withdrawn.add(known.id());
       fleet.ask(
-          node -> node.orders().withdraw(kindOf(known), known.id(), "operator"),
-          order -> hear(order, null),
+          node -> node.jobs().withdraw(kindOf(known), known.id(), "operator"),
+          job -> hear(job, null),
           refusal ->
               assertThat(refusal.code()).as("withdrawing %s", known).isNotEqualTo(Code.NOT_FOUND));
     }
   }
 
   /** {@code knownBefore} is what had been heard of the order before the request was sent. */
-  private void hear(Order order, Order knownBefore) {
-    oracle.saw(order.scope());
+  private void hear(Job job, Job knownBefore) {
+    oracle.saw(job.scope());
     if (knownBefore != null && hasEnded(knownBefore)) {
-      assertThat(hasEnded(order)).as("%s stays ended", knownBefore).isTrue();
+      assertThat(hasEnded(job)).as("%s stays ended", knownBefore).isTrue();
     }
-    Order known = byScope.get(order.scope());
+    Job known = byScope.get(job.scope());
     if (known == null || !hasEnded(known)) {
-      byScope.put(order.scope(), order);
-      noteEnd(order);
-    } else if (hasEnded(order)) {
-      assertThat(outcome(order)).isEqualTo(outcome(known));
-      byScope.put(order.scope(), known.purged() ? known : order);
+      byScope.put(job.scope(), job);
+      noteEnd(job);
+    } else if (hasEnded(job)) {
+      assertThat(outcome(job)).isEqualTo(outcome(known));
+      byScope.put(job.scope(), known.purged() ? known : job);
     }
   }
 
-  private void noteEnd(Order order) {
-    switch (order.state()) {
+  private void noteEnd(Job job) {
+    switch (job.state()) {
       case DONE -> {
-        oracle.tookEffect(order, criteria.get(order.id()));
+        oracle.tookEffect(job, criteria.get(job.id()));
         world.happened(
-            switch (order.kind()) {
+            switch (job.kind()) {
               case CUT -> Event.CUT_DONE;
               case TAGGING -> Event.TAGGING_DONE;
               case MUTE -> Event.MUTE_DONE;
               case UNMUTE -> Event.MUTE_LIFTED;
             },
-            order);
+            job);
       }
       case CANCELLED -> {
         // Whether a hold cancelled a cut is known only at the end, from the audit log.
-        if (order.kind() != Order.Kind.CUT) {
-          assertThat(withdrawn).contains(order.id());
+        if (job.kind() != Job.Kind.CUT) {
+          assertThat(withdrawn).contains(job.id());
         }
-        world.happened(Event.ORDER_CANCELLED, order);
+        world.happened(Event.JOB_CANCELLED, job);
       }
-      case FAILED -> world.happened(Event.ORDER_FAILED, order);
+      case FAILED -> world.happened(Event.JOB_FAILED, job);
       case QUEUED, RUNNING -> {}
     }
   }
 
-  private static List<Object> outcome(Order order) {
+  private static List<Object> outcome(Job job) {
     return Arrays.asList(
-        order.kind(),
-        order.id(),
-        order.state(),
-        order.watermark(),
-        order.dropped(),
-        order.held(),
-        order.matched());
+        job.kind(),
+        job.id(),
+        job.state(),
+        job.watermark(),
+        job.dropped(),
+        job.held(),
+        job.matched());
   }
 
-  private static Order.Kind kindOf(Order order) {
-    return order.kind() == Order.Kind.UNMUTE ? Order.Kind.MUTE : order.kind();
+  private static Job.Kind kindOf(Job job) {
+    return job.kind() == Job.Kind.UNMUTE ? Job.Kind.MUTE : job.kind();
   }
 
-  static boolean hasEnded(Order order) {
-    return order.state() != Order.State.QUEUED && order.state() != Order.State.RUNNING;
+  static boolean hasEnded(Job job) {
+    return job.state() != Job.State.QUEUED && job.state() != Job.State.RUNNING;
   }
 
-  static boolean isSettled(Order order) {
-    return hasEnded(order) && (order.dropped() == null || order.purged());
+  static boolean isSettled(Job job) {
+    return hasEnded(job) && (job.dropped() == null || job.purged());
   }
 }

@@ -1,8 +1,8 @@
 package io.ringstream.simulation;
 
+import io.ringstream.api.Job;
 import io.ringstream.api.Link;
-import io.ringstream.api.Order;
-import io.ringstream.plan.OrderCounts;
+import io.ringstream.metadata.JobCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ final class Oracle {
 
   private record Saved(long watermark, List<Link> links) {}
 
-  private record Effect(Order order, Criterion criterion) {}
+  private record Effect(Job job, Criterion criterion) {}
 
   /** No fresh answer to a question sent now may be below this, and no new batch may join it. */
   long highestSeen() {
@@ -57,11 +57,11 @@ final class Oracle {
     batches.add(new Saved(watermark, links));
   }
 
-  void tookEffect(Order order, Criterion criterion) {
-    saw(order.watermark());
-    effectsByScope.put(order.scope(), new Effect(order, criterion));
-    if (order.kind() == Order.Kind.CUT) {
-      highestCutSeen = Math.max(highestCutSeen, order.watermark());
+  void tookEffect(Job job, Criterion criterion) {
+    saw(job.watermark());
+    effectsByScope.put(job.scope(), new Effect(job, criterion));
+    if (job.kind() == Job.Kind.CUT) {
+      highestCutSeen = Math.max(highestCutSeen, job.watermark());
     }
   }
 
@@ -95,23 +95,23 @@ final class Oracle {
     graphs.clear();
   }
 
-  /** What an order finds in its scope, among the links that earlier orders have left. */
-  OrderCounts countsOf(Order order, Criterion criterion) {
-    List<Effect> earlier = List.copyOf(effectsByScope.headMap(order.scope(), false).values());
+  /** What a job finds in its scope, among the links that earlier jobs have left. */
+  JobCounts countsOf(Job job, Criterion criterion) {
+    List<Effect> earlier = List.copyOf(effectsByScope.headMap(job.scope(), false).values());
     List<Link> matched =
-        survivors(order.scope(), earlier).stream().filter(criterion.matches()).toList();
-    return new OrderCounts(
-        matched.size(), matched.stream().filter(link -> isHeld(order, link)).count(), 0);
+        survivors(job.scope(), earlier).stream().filter(criterion.matches()).toList();
+    return new JobCounts(
+        matched.size(), matched.stream().filter(link -> isHeld(job, link)).count(), 0);
   }
 
-  private boolean isHeld(Order order, Link link) {
-    return order.kind() == Order.Kind.CUT
-        && holdsByCut.get(order.id()).stream().anyMatch(hold -> hold.matches().test(link));
+  private boolean isHeld(Job job, Link link) {
+    return job.kind() == Job.Kind.CUT
+        && holdsByCut.get(job.id()).stream().anyMatch(hold -> hold.matches().test(link));
   }
 
-  /** Where each order took effect. */
-  List<Long> orderWatermarks() {
-    return effectsByScope.values().stream().map(effect -> effect.order().watermark()).toList();
+  /** Where each job took effect. */
+  List<Long> jobWatermarks() {
+    return effectsByScope.values().stream().map(effect -> effect.job().watermark()).toList();
   }
 
   Graph at(long watermark) {
@@ -121,13 +121,13 @@ final class Oracle {
   private Graph workOut(long watermark) {
     List<Effect> effects =
         effectsByScope.values().stream()
-            .filter(effect -> effect.order().watermark() <= watermark)
+            .filter(effect -> effect.job().watermark() <= watermark)
             .toList();
     var mutes = new LinkedHashMap<String, Criterion>();
     for (Effect effect : effects) {
-      switch (effect.order().kind()) {
-        case MUTE -> mutes.put(effect.order().id(), effect.criterion());
-        case UNMUTE -> mutes.remove(effect.order().id());
+      switch (effect.job().kind()) {
+        case MUTE -> mutes.put(effect.job().id(), effect.criterion());
+        case UNMUTE -> mutes.remove(effect.job().id());
         case CUT, TAGGING -> {}
       }
     }
@@ -142,7 +142,7 @@ final class Oracle {
     for (Saved batch : batches) {
       var links = new ArrayList<>(batch.watermark() <= watermark ? batch.links() : List.of());
       for (Effect effect : effects) {
-        if (batch.watermark() <= effect.order().scope()) {
+        if (batch.watermark() <= effect.job().scope()) {
           apply(effect, links);
         }
       }
@@ -153,10 +153,10 @@ final class Oracle {
 
   private void apply(Effect effect, List<Link> links) {
     Predicate<Link> matches = effect.criterion().matches();
-    switch (effect.order().kind()) {
-      case CUT -> links.removeIf(matches.and(link -> !isHeld(effect.order(), link)));
+    switch (effect.job().kind()) {
+      case CUT -> links.removeIf(matches.and(link -> !isHeld(effect.job(), link)));
       case TAGGING ->
-          links.replaceAll(link -> matches.test(link) ? tagged(link, effect.order().tag()) : link);
+          links.replaceAll(link -> matches.test(link) ? tagged(link, effect.job().tag()) : link);
       case MUTE, UNMUTE -> {}
     }
   }

@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.reflect.TypeToken;
 import io.ringstream.api.Refusal;
-import io.ringstream.config.Member;
-import io.ringstream.net.Futures;
-import io.ringstream.net.Loop;
-import io.ringstream.net.PeerFailure;
-import io.ringstream.net.Peers;
-import io.ringstream.net.Request;
-import io.ringstream.net.Wire;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,14 +22,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** One process's view of the network. It behaves as {@code TcpPeers} does. */
-final class Port implements Peers {
+/** One process's view of the network. It behaves as {@code TcpRpc} does. */
+final class Port implements Rpc {
   private static final ClassValue<Class<?>> REPLY_TYPES =
       new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> request) {
           return TypeToken.of(request)
-              .resolveType(Request.class.getTypeParameters()[0])
+              .resolveType(RpcRequest.class.getTypeParameters()[0])
               .getRawType();
         }
       };
@@ -38,7 +38,7 @@ final class Port implements Peers {
   private final Network network;
   private final int self;
   private final Life life;
-  private final Loop loop;
+  private final EventLoop loop;
   private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
   private final Map<Lane, Line> lines = new LinkedHashMap<>();
   private final Set<Integer> known = new HashSet<>();
@@ -59,26 +59,26 @@ final class Port implements Peers {
   }
 
   @Override
-  public void meet(Collection<Member> members) {
+  public void meet(Collection<NodeAddress> members) {
     members.forEach(member -> known.add(member.id()));
   }
 
   @Override
-  public <R, Q extends Request<R>> void serve(
+  public <R, Q extends RpcRequest<R>> void serve(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
     handlers.put(type, request -> handler.apply(type.cast(request)));
   }
 
   @Override
   @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
-  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+  public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
     network.overhear(self, node, request);
     if (node == self) {
       var reply = new CompletableFuture<R>();
       Futures.relay((CompletableFuture<R>) handle(request), reply);
       loop.after(
           timeoutMillis,
-          () -> reply.completeExceptionally(PeerFailure.unknown("no reply in time")));
+          () -> reply.completeExceptionally(RpcException.unknown("no reply in time")));
       return reply;
     }
     var reply = new CompletableFuture<byte[]>();
@@ -87,7 +87,7 @@ final class Port implements Peers {
             request.getClass(),
             encode(request),
             world.nowMicros() + timeoutMillis * MILLI,
-            request.mayDetour() ? network.detourMicros(self) : 0,
+            request.mayRelay() ? network.relayMicros(self) : 0,
             reply);
     loop.execute(() -> send(new Lane(node, request.bulk()), call));
     return reply.thenApply(bytes -> (R) decode(bytes, REPLY_TYPES.get(request.getClass())));
@@ -97,7 +97,7 @@ final class Port implements Peers {
     return life;
   }
 
-  Loop loop() {
+  EventLoop loop() {
     return loop;
   }
 
@@ -118,7 +118,7 @@ final class Port implements Peers {
   private void send(Lane lane, Line.Call call) {
     if (!known.contains(lane.node())) {
       call.reply()
-          .completeExceptionally(PeerFailure.declined("node " + lane.node() + " is unknown"));
+          .completeExceptionally(RpcException.declined("node " + lane.node() + " is unknown"));
       return;
     }
     lines
@@ -132,15 +132,15 @@ final class Port implements Peers {
     return handlers
         .getOrDefault(
             request.getClass(),
-            _ -> failedFuture(PeerFailure.declined("the node does not serve " + name)))
+            _ -> failedFuture(RpcException.declined("the node does not serve " + name)))
         .apply(request)
         .whenComplete(
             (reply, failure) -> {
-              Throwable cause = failure == null ? null : PeerFailure.cause(failure);
+              Throwable cause = failure == null ? null : RpcException.cause(failure);
               world.note(
                   self,
                   () -> self + " answers " + name + " " + Words.of(cause == null ? reply : cause));
-              if (cause != null && !(cause instanceof Refusal || cause instanceof PeerFailure)) {
+              if (cause != null && !(cause instanceof Refusal || cause instanceof RpcException)) {
                 world.violated("node " + self + " failed on " + Words.of(request), cause);
               }
             });
@@ -148,7 +148,7 @@ final class Port implements Peers {
 
   private byte[] encode(Object message) {
     try {
-      return Wire.encode(message);
+      return CborCodec.encode(message);
     } catch (IllegalArgumentException failure) {
       world.violated(message + " cannot be sent", failure);
       throw failure;
@@ -157,7 +157,7 @@ final class Port implements Peers {
 
   private Object decode(byte[] bytes, Class<?> type) {
     try {
-      return Wire.decode(bytes, type);
+      return CborCodec.decode(bytes, type);
     } catch (IllegalArgumentException failure) {
       world.violated(type + " cannot be received", failure);
       throw failure;

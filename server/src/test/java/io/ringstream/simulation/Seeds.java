@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 final class Seeds {
   private static final int ENOUGH_FOR_EVERY_EVENT = 500;
 
-  private final Census census = new Census();
+  private final EventCounts histogram = new EventCounts();
   private final TreeMap<Long, AssertionError> failures = new TreeMap<>();
 
   /** The seeds from {@code first} to {@code last}, both included. */
@@ -35,7 +35,8 @@ final class Seeds {
     if (args.length == 1) {
       Simulation.Outcome outcome = Simulation.run(Long.parseLong(args[0]), System.out::println);
       System.out.printf(
-          "%s%nAll promises were kept. The trace is %016x.%n", outcome.census(), outcome.trace());
+          "%s%nAll promises were kept. The trace is %016x.%n",
+          outcome.histogram(), outcome.trace());
       return;
     }
     long first = Long.parseLong(args[0]);
@@ -44,18 +45,18 @@ final class Seeds {
 
     System.out.printf(
         "%s%n%d of the seeds %s to %s failed.%n",
-        seeds.census(), seeds.failures().size(), first, last);
+        seeds.histogram(), seeds.failures().size(), first, last);
     boolean toothless =
-        last - first >= ENOUGH_FOR_EVERY_EVENT && !seeds.census().neverSeen().isEmpty();
+        last - first >= ENOUGH_FOR_EVERY_EVENT && !seeds.histogram().neverSeen().isEmpty();
     if (toothless) {
       System.out.println(
-          "These never happened, so they went untested: " + seeds.census().neverSeen());
+          "These never happened, so they went untested: " + seeds.histogram().neverSeen());
     }
     System.exit(seeds.failures().isEmpty() && !toothless ? 0 : 1);
   }
 
-  Census census() {
-    return census;
+  EventCounts histogram() {
+    return histogram;
   }
 
   Collection<AssertionError> failures() {
@@ -64,9 +65,9 @@ final class Seeds {
 
   private void run(long seed) {
     try {
-      Census seen = Simulation.run(seed, null).census();
+      EventCounts seen = Simulation.run(seed, null).histogram();
       synchronized (this) {
-        census.add(seen);
+        histogram.add(seen);
       }
     } catch (AssertionError failure) {
       synchronized (this) {

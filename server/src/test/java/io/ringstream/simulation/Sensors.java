@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.fail;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
-import io.ringstream.fair.Sender;
-import io.ringstream.link.Batch;
-import io.ringstream.link.ChunkBuilder;
-import io.ringstream.link.PackedChunk;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.model.Batch;
+import io.ringstream.model.ChunkBuilder;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.simulation.EventCounts.Event;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -117,8 +117,8 @@ final class Sensors {
     return new Link(name, name, EPOCH.plus(Duration.ofDays(1)), "", List.of(), "", "", EPOCH);
   }
 
-  private static Sender sender(String client) {
-    return new Sender("sensors", client);
+  private static ClientKey sender(String client) {
+    return new ClientKey("sensors", client);
   }
 
   private void send(Sending sending) {
@@ -213,7 +213,7 @@ final class Sensors {
   /** With tags that do not compress, a few hundred links need several messages and log entries. */
   private List<Link> heavyLinks() {
     heavyBatchesLeft--;
-    world.happened(Event.BATCH_IN_PIECES, "");
+    world.happened(Event.BATCH_IN_FRAGMENTS, "");
     SplittableRandom noise = world.split();
     Supplier<String> tag =
         () -> {

@@ -8,13 +8,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Job;
 import io.ringstream.api.Link;
-import io.ringstream.api.Order;
 import io.ringstream.api.Status;
-import io.ringstream.plan.Plan;
-import io.ringstream.service.Cluster;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.index.IndexFiles;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.simulation.EventCounts.Event;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
@@ -26,9 +26,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One seed's run: a storm of faults and work, a calm in which all must mend, and the verdict. */
+/** One seed's run: a storm of faults and work, a calm in which all must repair, and the verdict. */
 final class Simulation {
-  private static final long MEND_WITHIN_MICROS = 90 * SECOND;
+  private static final long REPAIR_WITHIN_MICROS = 90 * SECOND;
 
   private final World world;
   private final Fleet fleet;
@@ -42,7 +42,7 @@ final class Simulation {
   private Object lastWord;
 
   /** {@code trace} digests every message and reply, with its time. */
-  record Outcome(long trace, Census census) {}
+  record Outcome(long trace, EventCounts histogram) {}
 
   private Simulation(World world, Path root) {
     this.world = world;
@@ -66,7 +66,7 @@ final class Simulation {
               .formatted(seed, world.nowMicros() / (double) SECOND, seed, failure.getMessage()),
           failure);
     }
-    return new Outcome(world.trace(), world.census());
+    return new Outcome(world.trace(), world.histogram());
   }
 
   private void run() {
@@ -94,7 +94,7 @@ final class Simulation {
                 roll -> tell(met, roll, true),
                 refusal -> tell(met, refusal, false)));
     settle();
-    if (fleet.shape().nodes() >= Plan.COPIES && world.chance(0.5)) {
+    if (fleet.shape().nodes() >= ClusterMetadata.COPIES && world.chance(0.5)) {
       goOnWithout(world.oneOf(fleet.hosts()));
     }
     demandEveryKindOfAnswer(Freshness.FRESH);
@@ -135,7 +135,7 @@ final class Simulation {
 
   /** Nothing but a purge may wait for one lost node, whatever the storm has left behind. */
   private void goOnWithout(Host lost) {
-    operators.place(Order.Kind.CUT, Criterion.draw(world));
+    operators.place(Job.Kind.CUT, Criterion.draw(world));
     IntStream.range(0, 5).forEach(_ -> sensors.sendNext());
     world.runFor(world.around(200 * MILLI));
     world.happened(Event.LOST_FOR_GOOD, "node " + lost.id());
@@ -184,11 +184,11 @@ final class Simulation {
     learnHolds();
     for (Host host : fleet.hosts()) {
       demand(
-          "node " + host.id() + " says that the cluster is whole",
+          "node " + host.id() + " says that the cluster is healthy",
           met ->
               fleet.ask(
                   host,
-                  Cluster::status,
+                  ClusterApi::status,
                   status -> tell(met, status, status.whole()),
                   refusal -> tell(met, refusal, false)));
     }
@@ -196,7 +196,7 @@ final class Simulation {
 
   private void reviewGenerations(Consumer<Boolean> met) {
     fleet.ask(
-        Cluster::status,
+        ClusterApi::status,
         status -> {
           List<Long> current = status.generations().stream().map(Status.Generation::id).toList();
           tell(
@@ -242,18 +242,18 @@ final class Simulation {
   private void demand(String what, Consumer<Consumer<Boolean>> attempt) {
     var met = new AtomicBoolean();
     lastWord = "nothing";
-    insist(attempt, met);
-    if (!world.runUntil(met::get, MEND_WITHIN_MICROS)) {
+    retry(attempt, met);
+    if (!world.runUntil(met::get, REPAIR_WITHIN_MICROS)) {
       throw new AssertionError("No progress towards: " + what + "\nLast heard: " + lastWord);
     }
   }
 
-  private void insist(Consumer<Consumer<Boolean>> attempt, AtomicBoolean met) {
+  private void retry(Consumer<Consumer<Boolean>> attempt, AtomicBoolean met) {
     attempt.accept(
         success -> {
           met.set(success);
           if (!success) {
-            world.after(500 * MILLI, () -> insist(attempt, met));
+            world.after(500 * MILLI, () -> retry(attempt, met));
           }
         });
   }

@@ -2,7 +2,7 @@ package io.ringstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.simulation.EventCounts.Event;
 import org.junit.jupiter.api.Test;
 
 /** A few seeds for every build. {@code .ci/run} goes through thousands. */
@@ -11,10 +11,10 @@ class SimulationTest {
   void everyPromiseIsKeptWhileStagesSealAndRetireAndNodesFail() {
     var seeds = new Seeds(1, 24);
     assertThat(seeds.failures()).isEmpty();
-    assertThat(seeds.census().neverSeen())
+    assertThat(seeds.histogram().neverSeen())
         .doesNotContain(
             Event.SEAL,
-            Event.NEW_LAYOUT,
+            Event.NEW_RING_EPOCH,
             Event.STAGE_RETIRED,
             Event.REPLICA_REPAIRED,
             Event.PATH_ON_DISK,

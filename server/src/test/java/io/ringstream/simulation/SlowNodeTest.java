@@ -9,12 +9,12 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
-import io.ringstream.fair.Sender;
-import io.ringstream.link.Batch;
-import io.ringstream.link.ChunkBuilder;
-import io.ringstream.link.PackedChunk;
-import io.ringstream.plan.SlowNode.Cause;
-import io.ringstream.service.Cluster;
+import io.ringstream.metadata.SlowNode.Cause;
+import io.ringstream.model.Batch;
+import io.ringstream.model.ChunkBuilder;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.service.ClusterApi;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
@@ -108,7 +108,7 @@ class SlowNodeTest {
     for (int i = 0; i < 10 * seconds; i++) {
       builder.add(new Link("hub", Sensors.entity(i % 100), Sensors.EPOCH, "", List.of()));
       var origin = new Batch.Origin("producer-" + sequence++, 0, 0);
-      var batch = new Batch(origin, new Sender("", ""), List.of(PackedChunk.of(builder.take())));
+      var batch = new Batch(origin, new ClientKey("", ""), List.of(PackedChunk.of(builder.take())));
       long sentMicros = world.nowMicros();
       sendAndAsk(hosts, batch, () -> waits.add(world.nowMicros() - sentMicros));
       world.runFor(100 * MILLI);
@@ -128,7 +128,7 @@ class SlowNodeTest {
 
   private Status status(Host host) {
     var status = new AtomicReference<Status>();
-    fleet.ask(host, Cluster::status, status::set, _ -> {});
+    fleet.ask(host, ClusterApi::status, status::set, _ -> {});
     assertThat(world.runUntil(() -> status.get() != null, 5 * SECOND)).isTrue();
     return status.get();
   }

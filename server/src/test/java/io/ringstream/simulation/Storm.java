@@ -3,9 +3,9 @@ package io.ringstream.simulation;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
-import io.ringstream.plan.SlowNode;
-import io.ringstream.service.Cluster;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.metadata.SlowNode;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.simulation.EventCounts.Event;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Storm {
   private static final List<Event> DELICATE =
       List.of(
           Event.SEAL,
-          Event.NEW_LAYOUT,
+          Event.NEW_RING_EPOCH,
           Event.EXPORT_FETCHED,
           Event.STAGE_RETIRED,
           Event.REPLICA_REPAIRED,
@@ -42,7 +42,7 @@ final class Storm {
   private final Event delicate;
   private int aimedLeft = 8;
   private boolean mayLoseDisk;
-  private long mendedAfterMicros;
+  private long repairedAfterMicros;
 
   /** Each run has only some kinds of fault, so that the others do not always get in their way. */
   Storm(World world, Fleet fleet, Sensors sensors) {
@@ -68,7 +68,7 @@ final class Storm {
             this::partition,
             _ -> isolateHeadWithLeader(),
             this::loseConnection,
-            this::detour,
+            this::relay,
             this::slowDown,
             this::stopLog,
             this::drain);
@@ -147,7 +147,7 @@ final class Storm {
 
   /**
    * The worst case for a new epoch. A shard's first leader commits with one follower alone, heard
-   * by control or not. Then that follower forgets it, and the leader stays away for a while.
+   * by the controller or not. Then that follower forgets it, and the leader stays away for a while.
    */
   private void rollBackDuringAbsence(Host leader) {
     int nodes = fleet.hosts().size();
@@ -173,7 +173,8 @@ final class Storm {
         () -> {
           List<Network.Barrier> barriers = cutOff(leader, others, awayMicros);
           if (world.chance(0.5)) {
-            // Its last report then reaches control between the fence and the new leader's first.
+            // Its last report then reaches the controller between the fence and the new leader's
+            // first.
             untilNewEpoch.addAll(barriers);
           }
           bringDown(forgetful, false, world.around(300 * MILLI));
@@ -255,11 +256,11 @@ final class Storm {
     }
   }
 
-  private void detour(Host host) {
-    strike(Event.DETOUR, host);
+  private void relay(Host host) {
+    strike(Event.RELAY, host);
     fleet
         .network()
-        .detour(host.id(), world.oneOf(List.of(20 * MILLI, 500 * MILLI, 4 * SECOND)), aWhile());
+        .relay(host.id(), world.oneOf(List.of(20 * MILLI, 500 * MILLI, 4 * SECOND)), aWhile());
   }
 
   private void slowDown(Host host) {
@@ -310,17 +311,17 @@ final class Storm {
     }
     strike(how, host);
     mayLoseDisk = false;
-    // Control believes a node's last heartbeat for two seconds.
-    mendedAfterMicros = world.nowMicros() + 3 * SECOND + hiddenMicros;
+    // The controller believes a node's last heartbeat for two seconds.
+    repairedAfterMicros = world.nowMicros() + 3 * SECOND + hiddenMicros;
     return true;
   }
 
   private void awaitRepair() {
     long askedMicros = world.nowMicros();
-    if (!mayLoseDisk && askedMicros >= mendedAfterMicros) {
+    if (!mayLoseDisk && askedMicros >= repairedAfterMicros) {
       fleet.ask(
-          Cluster::status,
-          status -> mayLoseDisk |= status.whole() && askedMicros >= mendedAfterMicros,
+          ClusterApi::status,
+          status -> mayLoseDisk |= status.whole() && askedMicros >= repairedAfterMicros,
           _ -> {});
     }
   }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Alert;
 import io.ringstream.api.Watch;
-import io.ringstream.service.Cluster;
-import io.ringstream.simulation.Census.Event;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.simulation.EventCounts.Event;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,7 @@ final class Watchers {
       Alert earlier = previous.put(List.of(alert.watch(), alert.a()), alert);
       if (earlier != null) {
         world.happened(Event.ALERT_RAISED_AGAIN, alert);
-        assertThat(oracle.orderWatermarks())
+        assertThat(oracle.jobWatermarks())
             .as("an order that ended %s before %s", earlier, alert)
             .anyMatch(
                 at ->
@@ -112,7 +112,7 @@ final class Watchers {
         .toList();
   }
 
-  private <T> void persist(Function<Cluster, CompletableFuture<T>> request, Runnable confirmed) {
+  private <T> void persist(Function<ClusterApi, CompletableFuture<T>> request, Runnable confirmed) {
     unconfirmed++;
     fleet.ask(
         request,

@@ -15,12 +15,12 @@ final class World {
   private final SplittableRandom random;
   private final Consumer<String> narrator;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
-  private final Census census = new Census();
+  private final EventCounts histogram = new EventCounts();
   private long nowMicros;
   private long scheduled;
   private long trace;
   private AssertionError violation;
-  private Consumer<Census.Event> watcher = _ -> {};
+  private Consumer<EventCounts.Event> watcher = _ -> {};
 
   private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
     @Override
@@ -94,13 +94,13 @@ final class World {
     }
   }
 
-  void happened(Census.Event event, Object where) {
-    census.count(event);
+  void happened(EventCounts.Event event, Object where) {
+    histogram.count(event);
     watcher.accept(event);
     note(event.ordinal(), () -> event + " " + where);
   }
 
-  void watch(Consumer<Census.Event> listener) {
+  void watch(Consumer<EventCounts.Event> listener) {
     watcher = listener;
   }
 
@@ -108,8 +108,8 @@ final class World {
     return trace;
   }
 
-  Census census() {
-    return census;
+  EventCounts histogram() {
+    return histogram;
   }
 
   SplittableRandom split() {

@@ -3,7 +3,7 @@ package io.ringstream.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Alert;
-import io.ringstream.net.Wire;
+import io.ringstream.platform.codec.CborCodec;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,7 +16,7 @@ class AlertLogTest {
   @Test
   void theNewestMillionAreKeptAndReadBackAcrossBlocks() {
     AlertLog log = logOf(1_003_500, AlertLogTest::usual);
-    AlertLog reopened = Wire.decode(Wire.encode(log), AlertLog.class);
+    AlertLog reopened = CborCodec.decode(CborCodec.encode(log), AlertLog.class);
 
     assertThat(reopened.newest()).isEqualTo(1_003_500);
     assertThat(reopened.oldest()).isEqualTo(3_001);
@@ -32,7 +32,7 @@ class AlertLogTest {
     AlertLog log = logOf(140_000, AlertLogTest::huge);
 
     assertThat(log.isShortened()).isTrue();
-    assertThat((long) Wire.encode(log).length).isLessThan(AlertLog.MAX_BYTES + (1 << 20));
+    assertThat((long) CborCodec.encode(log).length).isLessThan(AlertLog.MAX_BYTES + (1 << 20));
     assertThat(log.after(139_999, 5)).containsExactly(huge(140_000));
   }
 

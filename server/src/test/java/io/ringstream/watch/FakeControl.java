@@ -2,11 +2,11 @@ package io.ringstream.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.forest.Fingerprints;
-import io.ringstream.forest.Label;
-import io.ringstream.forest.Sighting;
-import io.ringstream.net.ManualLoop;
-import io.ringstream.net.Wire;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.ManualEventLoop;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   static final long LOOKUP_MILLIS = 10;
   private static final Label KEY = new Label(1, 2);
 
-  final ManualLoop loop = new ManualLoop();
+  final ManualEventLoop loop = new ManualEventLoop();
   final WatchEvaluator evaluator = new WatchEvaluator(this, this, loop, () -> Instant.EPOCH);
   WatchState state = WatchState.EMPTY;
   long watermark;
@@ -29,10 +29,10 @@ final class FakeControl implements WatchLog, GroupLookup {
   private long generation = 1;
 
   void put(String id, List<String> a, List<String> b) {
-    var lists = new WatchLists(NameList.of(a), b == null ? null : NameList.of(b));
+    var lists = new WatchLists(PackedNameList.of(a), b == null ? null : PackedNameList.of(b));
     commit(
         List.of(
-            new WatchChange.Upload(0, Wire.encode(lists)),
+            new WatchChange.Upload(0, CborCodec.encode(lists)),
             new WatchChange.Put(id, null, "ann", 0)));
   }
 
@@ -85,13 +85,13 @@ final class FakeControl implements WatchLog, GroupLookup {
   }
 
   private Groups answer(List<Label> entities) {
-    List<Sighting> found =
+    List<EntityLookup> found =
         entities.stream()
             .map(
                 it ->
                     groups.containsKey(it)
-                        ? new Sighting(groups.get(it), 1, 0, 0, 0)
-                        : Sighting.of(it))
+                        ? new EntityLookup(groups.get(it), 1, 0, 0, 0)
+                        : EntityLookup.of(it))
             .toList();
     var answer = new Groups(generation, watermark, found);
     afterEachBatch.run();
@@ -99,6 +99,6 @@ final class FakeControl implements WatchLog, GroupLookup {
   }
 
   private static Label label(String name) {
-    return new Fingerprints(KEY).of(name);
+    return new NameHasher(KEY).of(name);
   }
 }

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class WatchEvaluatorTest {
   private final FakeControl control = new FakeControl();
-  private final SwitchBarrier barrier =
-      new SwitchBarrier(control.evaluator, control.loop::nowMillis);
+  private final GenerationSwitchBarrier barrier =
+      new GenerationSwitchBarrier(control.evaluator, control.loop::nowMillis);
 
   @Test
   void aLabelThatChangesBetweenTwoBatchesDoesNotPassForAnEndedConnection() {
@@ -104,13 +104,14 @@ class WatchEvaluatorTest {
     control.put("w", List.of("a"), null);
     assertThat(barrier.maySwitch(control.state, 0, 0)).isFalse();
 
-    control.loop.runFor(SwitchBarrier.MAX_WAIT_MILLIS - 1);
+    control.loop.runFor(GenerationSwitchBarrier.MAX_WAIT_MILLIS - 1);
     assertThat(barrier.maySwitch(control.state, 0, 0)).isFalse();
     assertThat(barrier.holdsWatermark()).isFalse();
     control.loop.runFor(1);
 
     assertThat(barrier.maySwitch(control.state, 0, 0)).isTrue();
-    assertThat(control.evaluator.stalledMillis()).isEqualTo(SwitchBarrier.MAX_WAIT_MILLIS);
+    assertThat(control.evaluator.stalledMillis())
+        .isEqualTo(GenerationSwitchBarrier.MAX_WAIT_MILLIS);
   }
 
   private static List<String> names(int count) {

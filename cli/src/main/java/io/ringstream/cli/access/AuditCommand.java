@@ -3,7 +3,7 @@ package io.ringstream.cli.access;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 /** {@code ringstream audit}. */
 @Command(
     name = "audit",
-    description = "Show who changed what: orders, holds, policies, tokens and nodes.")
+    description = "Show who changed what: jobs, holds, policies, tokens and nodes.")
 public final class AuditCommand implements Callable<Integer> {
   @Mixin private Remote remote;
 
@@ -61,7 +61,7 @@ public final class AuditCommand implements Callable<Integer> {
                     entry ->
                         List.of(
                             Long.toString(entry.number()),
-                            Spelling.time(entry.at()),
+                            Formatting.time(entry.at()),
                             entry.by(),
                             entry.action(),
                             entry.subject(),

@@ -1,8 +1,8 @@
 package io.ringstream.cli.access;
 
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
-import io.ringstream.config.Setting;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -97,12 +97,12 @@ public final class Authority {
       throw new IOException("Cannot make a certificate in " + folder, unusable);
     }
     return settings
-        .with(Setting.TLS_CERTIFICATE, NODE_CERTIFICATE)
-        .with(Setting.TLS_KEY, NODE_KEY)
-        .with(Setting.TLS_CA, CERTIFICATE);
+        .with(ConfigKey.TLS_CERTIFICATE, NODE_CERTIFICATE)
+        .with(ConfigKey.TLS_KEY, NODE_KEY)
+        .with(ConfigKey.TLS_CA, CERTIFICATE);
   }
 
-  private X509v3CertificateBuilder forNode(Member node, PublicKey nodeKey)
+  private X509v3CertificateBuilder forNode(NodeAddress node, PublicKey nodeKey)
       throws IOException, GeneralSecurityException {
     String host = node.host().replaceAll("[\\[\\]]", "");
     var name =

@@ -4,9 +4,9 @@ import io.ringstream.api.Secrets;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
-import io.ringstream.config.Setting;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,11 +101,11 @@ public final class InitCommand implements Callable<Integer> {
 
   private void found(Terminal terminal) throws IOException {
     String secret = Secrets.generate();
-    List<Member> members = members(List.of());
+    List<NodeAddress> members = members(List.of());
     ConfigFile common =
         ConfigFile.blank(dir.resolve(SETTINGS))
-            .with(Setting.CLUSTER, "ringstream-" + UUID.randomUUID())
-            .with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
+            .with(ConfigKey.CLUSTER, "ringstream-" + UUID.randomUUID())
+            .with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
     issue(members.stream().map(member -> settingsOf(member, common, members)).toList(), terminal);
     OwnerOnly.write(dir.resolve(ADMIN_TOKEN), secret + "\n");
     terminal.print("On each, run: ringstream node --config FOLDER/" + SETTINGS);
@@ -124,10 +124,10 @@ public final class InitCommand implements Callable<Integer> {
   }
 
   private void enlarge(SortedMap<Integer, ConfigFile> known, Terminal terminal) throws IOException {
-    List<Member> members =
+    List<NodeAddress> members =
         members(known.values().stream().map(file -> file.config().self()).toList());
-    List<Member> added = members.subList(known.size(), members.size());
-    ConfigFile model = known.lastEntry().getValue().with(Setting.TRUST_DISK, "");
+    List<NodeAddress> added = members.subList(known.size(), members.size());
+    ConfigFile model = known.lastEntry().getValue().with(ConfigKey.TRUST_DISK, "");
     issue(added.stream().map(member -> settingsOf(member, model, members)).toList(), terminal);
     added.forEach(
         member -> terminal.print("Start it, and then run: ringstream nodes add " + member.id()));
@@ -149,7 +149,7 @@ public final class InitCommand implements Callable<Integer> {
 
   /** Nothing is written until all the settings have been found sound. */
   private void issue(List<ConfigFile> files, Terminal terminal) throws IOException {
-    List<Member> nodes = files.stream().map(file -> file.config().self()).toList();
+    List<NodeAddress> nodes = files.stream().map(file -> file.config().self()).toList();
     Authority authority = Authority.in(OwnerOnly.folder(dir));
     for (int index = 0; index < files.size(); index++) {
       Path folder = OwnerOnly.folder(folder(nodes.get(index).id()));
@@ -160,16 +160,16 @@ public final class InitCommand implements Callable<Integer> {
     }
   }
 
-  private ConfigFile settingsOf(Member member, ConfigFile model, List<Member> members) {
+  private ConfigFile settingsOf(NodeAddress member, ConfigFile model, List<NodeAddress> members) {
     ConfigFile file = model.at(folder(member.id()).resolve(SETTINGS));
     for (var setting : settings.entrySet()) {
-      file = file.with(Setting.named(setting.getKey()), setting.getValue());
+      file = file.with(ConfigKey.named(setting.getKey()), setting.getValue());
     }
-    return file.with(Setting.ID, Integer.toString(member.id())).withMembers(members);
+    return file.with(ConfigKey.ID, Integer.toString(member.id())).withMembers(members);
   }
 
   /** The earlier members, and then one for each host. An id is never used twice. */
-  private List<Member> members(List<Member> earlier) {
+  private List<NodeAddress> members(List<NodeAddress> earlier) {
     var members = new ArrayList<>(earlier);
     for (String host : hosts) {
       Matcher parts = HOST.matcher(host);
@@ -186,7 +186,7 @@ public final class InitCommand implements Callable<Integer> {
             "Two nodes on " + parts.group(1) + " would share a port: each needs two.");
       }
       members.add(
-          new Member(
+          new NodeAddress(
               members.isEmpty() ? 0 : members.getLast().id() + 1, parts.group(1), port, port + 1));
     }
     return members;

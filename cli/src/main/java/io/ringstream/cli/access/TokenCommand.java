@@ -4,7 +4,7 @@ import io.ringstream.api.Token;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -142,7 +142,7 @@ public final class TokenCommand implements Callable<Integer> {
       parts.add(limits.tags().isEmpty() ? "no tags" : "tags " + String.join(", ", limits.tags()));
     }
     if (limits.linksPerSecond() != null) {
-      parts.add(Spelling.count(limits.linksPerSecond(), "link") + " a second");
+      parts.add(Formatting.count(limits.linksPerSecond(), "link") + " a second");
     }
     return parts.toString();
   }
@@ -155,8 +155,8 @@ public final class TokenCommand implements Callable<Integer> {
                     token ->
                         List.of(
                             token.name(),
-                            Spelling.word(token.role()),
-                            Spelling.time(token.createdAt()),
+                            Formatting.word(token.role()),
+                            Formatting.time(token.createdAt()),
                             token.createdBy(),
                             describe(token.limits()),
                             token.previousSha256() == null ? "" : "its old secret still works")))

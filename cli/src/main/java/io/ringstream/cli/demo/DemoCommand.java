@@ -9,7 +9,7 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
-import io.ringstream.config.Setting;
+import io.ringstream.platform.config.ConfigKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,7 +59,8 @@ public final class DemoCommand implements Callable<Integer> {
         var _ = DemoFolder.claim(dir)) {
       terminal.print("Starting " + NODES + " nodes, each a process of its own...");
       var plan =
-          new LocalCluster.Plan(NODES, basePort, null, Map.of(Setting.FOREST_MEMORY, "32m"), false);
+          new LocalCluster.Plan(
+              NODES, basePort, null, Map.of(ConfigKey.FOREST_MEMORY, "32m"), false);
       Manifest manifest = LocalCluster.in(dir).start(plan);
       String console = Location.of(manifest).console();
       terminal.print("The cluster is at " + manifest.urls().getFirst());

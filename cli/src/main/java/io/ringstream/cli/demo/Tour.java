@@ -9,7 +9,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Producer;
 import io.ringstream.client.Ringstream;
@@ -135,10 +135,10 @@ final class Tour {
   private void printRow(Answer.Summary summary) {
     terminal.print(
         ROW.formatted(
-            Spelling.number(summary.links()),
-            Spelling.number(summary.entities()),
-            Spelling.number(summary.groups()),
-            Spelling.number(summary.largest())));
+            Formatting.number(summary.links()),
+            Formatting.number(summary.entities()),
+            Formatting.number(summary.groups()),
+            Formatting.number(summary.largest())));
   }
 
   private void tell(String sentence) throws InterruptedException {

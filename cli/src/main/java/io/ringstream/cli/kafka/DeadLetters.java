@@ -2,7 +2,7 @@ package io.ringstream.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ringstream.cli.kafka.Sorter.DeadLetter;
+import io.ringstream.cli.kafka.MessageValidator.DeadLetter;
 import io.ringstream.cli.terminal.Failure;
 import java.util.ArrayList;
 import java.util.List;

@@ -26,17 +26,18 @@ final class GroupMember implements ConsumerRebalanceListener {
   private static final Duration SETTLING_LIMIT = Duration.ofSeconds(10);
 
   private final Consumer<byte[], byte[]> consumer;
-  private final Sorter sorter;
-  private final Courier courier;
+  private final MessageValidator validator;
+  private final BatchSender batchSender;
   private final SecureRandom random = new SecureRandom();
   private final Set<TopicPartition> unopened = new HashSet<>();
-  private final Map<TopicPartition, Lane> lanes = new HashMap<>();
+  private final Map<TopicPartition, PartitionWorker> workers = new HashMap<>();
   private volatile boolean stopped;
 
-  GroupMember(Consumer<byte[], byte[]> consumer, Sorter sorter, Courier courier) {
+  GroupMember(
+      Consumer<byte[], byte[]> consumer, MessageValidator validator, BatchSender batchSender) {
     this.consumer = consumer;
-    this.sorter = sorter;
-    this.courier = courier;
+    this.validator = validator;
+    this.batchSender = batchSender;
   }
 
   void consume(List<String> topics) {
@@ -65,15 +66,15 @@ final class GroupMember implements ConsumerRebalanceListener {
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
     for (TopicPartition partition : partitions) {
       unopened.remove(partition);
-      Optional.ofNullable(lanes.remove(partition)).ifPresent(Lane::abandon);
+      Optional.ofNullable(workers.remove(partition)).ifPresent(PartitionWorker::abandon);
     }
   }
 
   private void turn() {
     try {
       fetch();
-      openLanes();
-      lanes.forEach(this::advance);
+      openWorkers();
+      workers.forEach(this::advance);
       commit();
     } catch (RetriableException | RebalanceInProgressException | CommitFailedException _) {
       // The next turn asks the same again, unless its poll takes the partitions away.
@@ -81,21 +82,21 @@ final class GroupMember implements ConsumerRebalanceListener {
   }
 
   private void fetch() {
-    lanes.forEach(
-        (partition, lane) -> {
-          if (lane.wantsMessages()) {
+    workers.forEach(
+        (partition, worker) -> {
+          if (worker.wantsMessages()) {
             consumer.resume(Set.of(partition));
           } else {
             consumer.pause(Set.of(partition));
           }
         });
     var records = consumer.poll(isSettled() ? IDLE_POLL : BUSY_POLL);
-    lanes.forEach(
-        (partition, lane) ->
-            records.records(partition).forEach(record -> lane.add(new Message(record))));
+    workers.forEach(
+        (partition, worker) ->
+            records.records(partition).forEach(record -> worker.add(new Message(record))));
   }
 
-  private void openLanes() {
+  private void openWorkers() {
     if (unopened.isEmpty()) {
       return;
     }
@@ -104,28 +105,30 @@ final class GroupMember implements ConsumerRebalanceListener {
       Optional<OffsetAndMetadata> committed = Optional.ofNullable(offsets.get(partition));
       committed.ifPresent(offset -> consumer.seek(partition, offset));
       String producer = "kafka-" + HexFormat.of().toHexDigits(random.nextLong());
-      lanes.put(partition, new Lane(producer, sorter, committed.flatMap(Intent::in)));
+      workers.put(
+          partition, new PartitionWorker(producer, validator, committed.flatMap(BatchIntent::in)));
     }
     unopened.clear();
   }
 
-  private void advance(TopicPartition partition, Lane lane) {
-    lane.checkDelivery();
+  private void advance(TopicPartition partition, PartitionWorker worker) {
+    worker.checkDelivery();
     if (!stopped) {
-      lane.propose(() -> consumer.position(partition, BROKER_LIMIT));
+      worker.propose(() -> consumer.position(partition, BROKER_LIMIT));
     }
   }
 
   private void commit() {
     var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
-    lanes.forEach((partition, lane) -> lane.toCommit().ifPresent(to -> offsets.put(partition, to)));
+    workers.forEach(
+        (partition, worker) -> worker.toCommit().ifPresent(to -> offsets.put(partition, to)));
     if (!offsets.isEmpty()) {
       consumer.commitSync(offsets, BROKER_LIMIT);
-      lanes.values().forEach(lane -> lane.committed(courier::deliver));
+      workers.values().forEach(worker -> worker.committed(batchSender::deliver));
     }
   }
 
   private boolean isSettled() {
-    return lanes.values().stream().allMatch(Lane::isSettled);
+    return workers.values().stream().allMatch(PartitionWorker::isSettled);
   }
 }

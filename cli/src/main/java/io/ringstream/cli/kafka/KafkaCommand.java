@@ -8,8 +8,8 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
-import io.ringstream.format.Format;
-import io.ringstream.format.Reading;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.ParseOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
       "  ringstream kafka --bootstrap kafka-1:9092 --topic zeek --format zeek%n"
     })
 public final class KafkaCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration FIRST_CONTACT_LIMIT = Duration.ofSeconds(30);
 
   @Option(
@@ -47,7 +47,7 @@ public final class KafkaCommand implements Callable<Integer> {
       names = "--format",
       paramLabel = "FORMAT",
       description = "links, zeek, suricata, ocsf, ecs, csv or edges. Default: links.")
-  private Format format = Format.LINKS;
+  private BodyFormat format = BodyFormat.LINKS;
 
   @Option(
       names = "--dead-letters",
@@ -66,7 +66,7 @@ public final class KafkaCommand implements Callable<Integer> {
     }
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
     var totals = new Totals(remote.terminal());
-    try (Ringstream cluster = remote.locate(PATIENCE).onRetry(totals::heldUp).connect()) {
+    try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::heldUp).connect()) {
       consume(cluster, totals);
       return Exit.OK;
     } catch (TimeoutException silence) {
@@ -80,13 +80,14 @@ public final class KafkaCommand implements Callable<Integer> {
   private void consume(Ringstream cluster, Totals totals) throws IOException {
     BodyOptions options =
         labels.options(format, true).withDefaultSensor("kafka:" + String.join(",", topics));
-    var sorter = new Sorter(reading(options));
+    var validator = new MessageValidator(reading(options));
     try (var producer = kafka.producer();
         var consumer = kafka.consumer()) {
       topics.forEach(topic -> requireExists(topic, consumer));
       var deadLetters = new DeadLetters(producer, deadLetterTopic);
       var member =
-          new GroupMember(consumer, sorter, new Courier(cluster, options, deadLetters, totals));
+          new GroupMember(
+              consumer, validator, new BatchSender(cluster, options, deadLetters, totals));
       try (var _ = CtrlC.calls(member::stop)) {
         member.consume(topics);
         consumer.unsubscribe(); // Before the JVM may end, or the group would wait for this member.
@@ -95,14 +96,14 @@ public final class KafkaCommand implements Callable<Integer> {
     }
   }
 
-  private Reading reading(BodyOptions options) {
-    return new Reading(
+  private ParseOptions reading(BodyOptions options) {
+    return new ParseOptions(
         format, false, "", options.sensor(), options.tags(), Set.copyOf(options.extras()), 0);
   }
 
   private static void requireExists(String topic, Consumer<?, ?> consumer) {
     if (consumer.partitionsFor(topic, FIRST_CONTACT_LIMIT).isEmpty()) {
-      throw new Failure("Kafka has no topic " + topic + ": create it, or mend --topic.");
+      throw new Failure("Kafka has no topic " + topic + ": create it, or correct --topic.");
     }
   }
 }

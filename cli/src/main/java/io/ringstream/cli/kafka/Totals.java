@@ -2,7 +2,7 @@ package io.ringstream.cli.kafka;
 
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import java.time.Duration;
 import java.util.HashSet;
@@ -27,9 +27,9 @@ final class Totals {
     String sentence() {
       return "Read %s: %s saved, %s."
           .formatted(
-              Spelling.count(messages, "message"),
-              Spelling.count(links, "link"),
-              Spelling.count(deadLetters, "dead letter"));
+              Formatting.count(messages, "message"),
+              Formatting.count(links, "link"),
+              Formatting.count(deadLetters, "dead letter"));
     }
   }
 

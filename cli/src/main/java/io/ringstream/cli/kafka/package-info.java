@@ -3,8 +3,9 @@
  *
  * <p>A cluster knows a retry by its producer and sequence, so whoever takes over a partition must
  * cut the batch that was under way exactly as it was cut before. Each batch is therefore written
- * down in Kafka before it is sent, as an {@link io.ringstream.cli.kafka.Intent} in the metadata of
- * the committed offset. Kafka refuses that commit to a member that has lost the partition.
+ * down in Kafka before it is sent, as an {@link io.ringstream.cli.kafka.BatchIntent} in the
+ * metadata of the committed offset. Kafka refuses that commit to a member that has lost the
+ * partition.
  *
  * <pre>
  * commit(offset 40, "sequence 7 is 40 to 95") → send → acknowledged → dead letters → commit(offset 95, …)

@@ -8,11 +8,11 @@ import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.cli.access.Authority;
 import io.ringstream.client.Ringstream;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.config.Setting;
-import io.ringstream.config.StartFailure;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -44,7 +44,11 @@ public final class LocalCluster {
    * @param pin the core for node 0
    */
   public record Plan(
-      int nodes, int basePort, @Nullable Integer pin, Map<Setting, String> settings, boolean tls) {}
+      int nodes,
+      int basePort,
+      @Nullable Integer pin,
+      Map<ConfigKey, String> settings,
+      boolean tls) {}
 
   private LocalCluster(Path dir) throws IOException {
     this.dir = dir.toRealPath();
@@ -65,7 +69,7 @@ public final class LocalCluster {
     var launched = new LinkedHashMap<LocalNode, Process>();
     try {
       Manifest manifest = launchIdle(plan, launched);
-      awaitWhole(manifest, launched);
+      awaitHealthy(manifest, launched);
       return manifest;
     } catch (IOException | InterruptedException | RuntimeException failure) {
       launched.values().forEach(Process::destroyForcibly);
@@ -81,7 +85,8 @@ public final class LocalCluster {
       Manifest manifest = Manifest.read(dir);
       int last = manifest.nodes().size() - 1;
       if (id < 0 || id > last) {
-        throw new StartFailure("There is no node %d: name one from 0 to %d.".formatted(id, last));
+        throw new StartupException(
+            "There is no node %d: name one from 0 to %d.".formatted(id, last));
       }
       end(List.of(manifest.nodes().get(id)));
       LocalNode node = node(id);
@@ -109,7 +114,7 @@ public final class LocalCluster {
     try (Ringstream client =
         manifest
             .client(manifest.urls())
-            .patience(START_LIMIT)
+            .timeout(START_LIMIT)
             .onRetry(_ -> node.requireAlive(process))
             .connect()) {
       client.nodes().add(node.id());
@@ -157,7 +162,7 @@ public final class LocalCluster {
     var nodes = new ArrayList<Manifest.Node>();
     for (ConfigFile file : before == null ? founders(plan) : settingsOf(before)) {
       if (before == null || before.token() == null) {
-        file = file.with(Setting.ADMIN_TOKEN_SHA256, Secrets.sha256(token));
+        file = file.with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(token));
       }
       for (var setting : plan.settings().entrySet()) {
         file = file.with(setting.getKey(), setting.getValue());
@@ -196,13 +201,13 @@ public final class LocalCluster {
                 .mapToInt(member -> Math.max(member.httpPort(), member.peerPort()))
                 .max()
                 .orElseThrow();
-    members.add(new Member(id, LOOPBACK, port, port + 1));
+    members.add(new NodeAddress(id, LOOPBACK, port, port + 1));
     node(id).makeFolder();
     ConfigFile added =
         files
             .getLast()
             .at(node(id).configFile())
-            .with(Setting.ID, Integer.toString(id))
+            .with(ConfigKey.ID, Integer.toString(id))
             .withMembers(members);
     (before.ca() == null ? added : certify(added)).write();
     node(id).requireFreePorts(Deadline.after(PORT_GRACE));
@@ -228,17 +233,17 @@ public final class LocalCluster {
   private List<ConfigFile> founders(Plan plan) {
     String name = "local-" + UUID.randomUUID();
     int base = plan.basePort();
-    List<Member> members =
+    List<NodeAddress> members =
         IntStream.range(0, plan.nodes())
-            .mapToObj(id -> new Member(id, LOOPBACK, base + id, base + plan.nodes() + id))
+            .mapToObj(id -> new NodeAddress(id, LOOPBACK, base + id, base + plan.nodes() + id))
             .toList();
     return members.stream()
         .map(
             member ->
                 ConfigFile.blank(node(member.id()).configFile())
-                    .with(Setting.CLUSTER, name)
-                    .with(Setting.ID, Integer.toString(member.id()))
-                    .with(Setting.MEMORY, "1g")
+                    .with(ConfigKey.CLUSTER, name)
+                    .with(ConfigKey.ID, Integer.toString(member.id()))
+                    .with(ConfigKey.MEMORY, "1g")
                     .withMembers(members))
         .toList();
   }
@@ -249,11 +254,11 @@ public final class LocalCluster {
         .toList();
   }
 
-  private void awaitWhole(Manifest manifest, Map<LocalNode, Process> launched)
+  private void awaitHealthy(Manifest manifest, Map<LocalNode, Process> launched)
       throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(START_LIMIT);
     for (Manifest.Node node : manifest.nodes()) {
-      var once = manifest.client(List.of(node.url())).patience(Duration.ZERO);
+      var once = manifest.client(List.of(node.url())).timeout(Duration.ZERO);
       try (Ringstream client = once.connect()) {
         BooleanSupplier whole =
             () -> {
@@ -261,8 +266,8 @@ public final class LocalCluster {
               return isWhole(client);
             };
         if (!deadline.await(whole)) {
-          throw new StartFailure(
-              "Node %d was not whole after %d minutes: see %s."
+          throw new StartupException(
+              "Node %d was not healthy after %d minutes: see %s."
                   .formatted(node.id(), START_LIMIT.toMinutes(), node(node.id()).log()));
         }
       }
@@ -290,7 +295,7 @@ public final class LocalCluster {
     }
     if (!Deadline.after(EXIT_LIMIT)
         .await(() -> processes.stream().allMatch(LocalCluster::isOver))) {
-      throw new StartFailure("A node outlived being killed: see whether its disk hangs.");
+      throw new StartupException("A node outlived being killed: see whether its disk hangs.");
     }
     return processes.size();
   }

@@ -1,7 +1,7 @@
 package io.ringstream.cli.local;
 
-import io.ringstream.config.Setting;
-import io.ringstream.config.StartFailure;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -31,7 +31,7 @@ public final class LocalCommand {
   @Command(
       name = "start",
       description = {
-        "Start a cluster, wait until it is whole, and leave it running.",
+        "Start a cluster, wait until it is healthy, and leave it running.",
         "A used DIR keeps its data, nodes and ports, and the settings that are not given again."
             + " Nodes that still run are left alone."
       })
@@ -78,27 +78,27 @@ public final class LocalCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       if (nodes < 1 || nodes > MAX_NODES) {
-        throw new StartFailure("A local cluster has 1 to 64 nodes: change --nodes.");
+        throw new StartupException("A local cluster has 1 to 64 nodes: change --nodes.");
       }
       var plan = new LocalCluster.Plan(nodes, basePort, pin, settings(), tls);
       for (Manifest.Node node : LocalCluster.in(folder.dir).start(plan).nodes()) {
         System.out.printf("node %d  %s  pid %d%n", node.id(), node.url(), node.pid());
       }
-      System.out.println("The cluster is whole. Try: ringstream status --dir " + folder.dir);
+      System.out.println("The cluster is healthy. Try: ringstream status --dir " + folder.dir);
       return 0;
     }
 
-    private Map<Setting, String> settings() {
-      var settings = new EnumMap<Setting, String>(Setting.class);
+    private Map<ConfigKey, String> settings() {
+      var settings = new EnumMap<ConfigKey, String>(ConfigKey.class);
       if (memory != null) {
         // The forest's share is of the memory, so a new total also ends an old limit on the share.
-        settings.put(Setting.MEMORY, memory);
-        settings.put(Setting.FOREST_MEMORY, "");
+        settings.put(ConfigKey.MEMORY, memory);
+        settings.put(ConfigKey.FOREST_MEMORY, "");
       }
       if (forestMemory != null) {
-        settings.put(Setting.FOREST_MEMORY, forestMemory);
+        settings.put(ConfigKey.FOREST_MEMORY, forestMemory);
       }
-      others.forEach((key, value) -> settings.put(Setting.named(key), value));
+      others.forEach((key, value) -> settings.put(ConfigKey.named(key), value));
       return settings;
     }
   }

@@ -1,9 +1,9 @@
 package io.ringstream.cli.local;
 
 import io.ringstream.cli.access.OwnerOnly;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.config.StartFailure;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -59,7 +59,7 @@ record LocalNode(Path dir, int id) {
     NodeConfig config = ConfigFile.read(configFile());
     for (int port : List.of(config.self().httpPort(), config.self().peerPort())) {
       if (!deadline.await(() -> isFree(config.listen(), port))) {
-        throw new StartFailure(
+        throw new StartupException(
             "Port %d is taken: stop what uses it, or start a new cluster with another --base-port."
                 .formatted(port));
       }
@@ -93,7 +93,7 @@ record LocalNode(Path dir, int id) {
       return;
     }
     int status = launched.exitValue();
-    throw new StartFailure(
+    throw new StartupException(
         status == START_FAILURE_STATUS
             ? lastLogLine()
             : "Node %d ended with status %d (%s): see %s."

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Json;
 import io.ringstream.cli.access.OwnerOnly;
 import io.ringstream.client.Ringstream;
-import io.ringstream.config.StartFailure;
+import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,7 +38,7 @@ public record Manifest(
 
   static void requireIn(Path dir) {
     if (!isIn(dir)) {
-      throw new StartFailure(
+      throw new StartupException(
           "There is no cluster in " + dir + ": name the --dir that \"local start\" was given.");
     }
   }

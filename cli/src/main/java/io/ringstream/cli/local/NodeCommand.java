@@ -1,6 +1,6 @@
 package io.ringstream.cli.local;
 
-import io.ringstream.config.StartFailure;
+import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,8 @@ public final class NodeCommand implements Callable<Integer> {
     List<String> command = NodeJvm.command(config.toAbsolutePath());
     String words = System.getProperty("ringstream.exec");
     if (words == null) {
-      throw new StartFailure("Start a node through the script: bin/ringstream node --config FILE.");
+      throw new StartupException(
+          "Start a node through the script: bin/ringstream node --config FILE.");
     }
     Files.writeString(Path.of(words), String.join("\0", command) + "\0");
     return 0;

@@ -1,6 +1,6 @@
 package io.ringstream.cli.local;
 
-import io.ringstream.config.ConfigFile;
+import io.ringstream.platform.config.ConfigFile;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -41,11 +41,7 @@ public record Location(List<URI> urls, @Nullable String token, @Nullable Path au
       return page;
     }
     try (Ringstream client =
-        Ringstream.at(List.of(node))
-            .token(token)
-            .authority(authority)
-            .patience(TIMEOUT)
-            .connect()) {
+        Ringstream.at(List.of(node)).token(token).authority(authority).timeout(TIMEOUT).connect()) {
       return page + "#ticket=" + client.tokens().ticket();
     }
   }

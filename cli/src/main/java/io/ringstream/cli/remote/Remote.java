@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 /** The options of every command that talks to a cluster. */
 public final class Remote {
-  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(10);
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -51,11 +51,11 @@ public final class Remote {
   private @Nullable Path authority;
 
   @Option(
-      names = "--patience",
+      names = "--timeout",
       paramLabel = "TIME",
       scope = INHERIT,
       description = "How long to go on trying a request. Default: 10s, and 2m for a batch.")
-  private @Nullable Duration patience;
+  private @Nullable Duration timeout;
 
   @Option(names = "--json", scope = INHERIT, description = "Print JSON, for scripts.")
   private boolean json;
@@ -66,15 +66,15 @@ public final class Remote {
   }
 
   public Ringstream connect() throws IOException {
-    return locate(USUAL_PATIENCE).connect();
+    return locate(USUAL_TIMEOUT).connect();
   }
 
-  public Ringstream.Builder locate(Duration usualPatience) throws IOException {
+  public Ringstream.Builder locate(Duration usualTimeout) throws IOException {
     Location location = location();
     return Ringstream.at(location.urls())
         .token(location.token())
         .authority(location.authority())
-        .patience(Objects.requireNonNullElse(patience, usualPatience));
+        .timeout(Objects.requireNonNullElse(timeout, usualTimeout));
   }
 
   public Terminal terminal() {

@@ -2,7 +2,7 @@ package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ringstream.format.Format;
+import io.ringstream.ingest.format.BodyFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +12,11 @@ final class Header {
   private static final List<String> ZEEK_KEYS =
       List.of("#separator", "#set_separator", "#empty_field", "#unset_field", "#path", "#fields");
 
-  private final Format format;
+  private final BodyFormat format;
   private final Map<String, String> lines = new LinkedHashMap<>();
   private boolean isFirstRow = true;
 
-  Header(Format format) {
+  Header(BodyFormat format) {
     this.format = format;
   }
 
@@ -28,15 +28,15 @@ final class Header {
       case ZEEK -> bytes[from] == '#';
       case CSV ->
           wasFirstRow
-              ? Format.isCsvHeader(text(bytes, from, to))
-              : !lines.isEmpty() && Format.isLaterCsvHeader(text(bytes, from, to));
+              ? BodyFormat.isCsvHeader(text(bytes, from, to))
+              : !lines.isEmpty() && BodyFormat.isLaterCsvHeader(text(bytes, from, to));
       default -> false;
     };
   }
 
   void add(byte[] bytes, int from, int to) {
     String line = text(bytes, from, to);
-    if (format == Format.CSV) {
+    if (format == BodyFormat.CSV) {
       lines.put("columns", line);
       return;
     }

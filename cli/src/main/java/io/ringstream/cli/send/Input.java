@@ -2,7 +2,7 @@ package io.ringstream.cli.send;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.format.StrictGzip;
+import io.ringstream.ingest.format.StrictGzipStream;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -50,7 +50,7 @@ record Input(Path path, boolean named) {
     int magic = (in.read() << 8) | in.read();
     in.reset();
     return switch (magic) {
-      case GZIP_MAGIC -> new StrictGzip(in);
+      case GZIP_MAGIC -> new StrictGzipStream(in);
       case ZSTD_MAGIC -> new ZstdInputStream(in);
       default -> in;
     };

@@ -1,8 +1,8 @@
 package io.ringstream.cli.send;
 
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.BodyOptions;
-import io.ringstream.format.Format;
+import io.ringstream.ingest.format.BodyFormat;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class Labels {
               + " account-to-server. May be repeated.")
   private List<String> extras = new ArrayList<>();
 
-  public BodyOptions options(Format format, boolean skipErrors) {
-    return new BodyOptions(Spelling.word(format), sensor, tags, extras, skipErrors);
+  public BodyOptions options(BodyFormat format, boolean skipErrors) {
+    return new BodyOptions(Formatting.word(format), sensor, tags, extras, skipErrors);
   }
 }

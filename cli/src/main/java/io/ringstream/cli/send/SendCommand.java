@@ -6,11 +6,11 @@ import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.CtrlC;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
-import io.ringstream.format.Format;
+import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class SendCommand implements Callable<Integer> {
   /** Long enough to sit out the loss of a node, which nobody should have to send again for. */
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Parameters(
       paramLabel = "FILE",
@@ -48,7 +48,7 @@ public final class SendCommand implements Callable<Integer> {
       paramLabel = "FORMAT",
       description =
           "links, zeek, suricata, ocsf, ecs, csv or edges. Default: what each file looks like.")
-  private @Nullable Format format;
+  private @Nullable BodyFormat format;
 
   @Mixin private Labels labels;
 
@@ -71,7 +71,7 @@ public final class SendCommand implements Callable<Integer> {
       throw new Failure("--follow takes one file: name exactly one.");
     }
     var totals = new SendTotals();
-    try (Ringstream cluster = remote.locate(PATIENCE).onRetry(totals::retrying).connect()) {
+    try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::retrying).connect()) {
       requireReachable();
       var uploader =
           new Uploader(cluster.producer("send"), totals, remote.terminal(), format, this::options);
@@ -89,14 +89,14 @@ public final class SendCommand implements Callable<Integer> {
 
   private void regret(SendTotals totals, Uploader uploader) {
     if (!uploader.lastSent().isEmpty()) {
-      String saved = Spelling.count(totals.report().links(), "link");
+      String saved = Formatting.count(totals.report().links(), "link");
       remote
           .terminal()
           .note("Stopped at %s, with at least %s saved.".formatted(uploader.lastSent(), saved));
     }
   }
 
-  /** A wrong address should be heard of now, and not after a batch's long patience. */
+  /** A wrong address should be heard of now, and not after a batch's long timeout. */
   private void requireReachable() throws IOException {
     try (Ringstream cluster = remote.connect()) {
       cluster.status();
@@ -124,7 +124,7 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private BodyOptions options(Format recognised) {
+  private BodyOptions options(BodyFormat recognised) {
     return labels.options(recognised, skipErrors);
   }
 
@@ -143,7 +143,7 @@ public final class SendCommand implements Callable<Integer> {
         String.format(
             Locale.ROOT,
             "Saved %s in %.1f s%s.",
-            Spelling.count(report.links(), "link"),
+            Formatting.count(report.links(), "link"),
             report.seconds(),
             report.links() == 0 ? "" : ", up to watermark " + report.watermark()));
     report
@@ -152,7 +152,7 @@ public final class SendCommand implements Callable<Integer> {
             (reason, count) ->
                 terminal.print(
                     "Skipped "
-                        + Spelling.count(count, "record")
+                        + Formatting.count(count, "record")
                         + ": "
                         + reason.replace('_', ' ')
                         + "."));

@@ -4,7 +4,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +94,8 @@ final class SendTotals {
   synchronized String progress() {
     return "%s saved, %s/s%s"
         .formatted(
-            Spelling.count(links, "link"),
-            Spelling.number(Math.round(links / seconds())),
+            Formatting.count(links, "link"),
+            Formatting.number(Math.round(links / seconds())),
             holdUp == null ? "" : "; " + holdUp);
   }
 

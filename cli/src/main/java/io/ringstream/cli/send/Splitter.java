@@ -3,7 +3,7 @@ package io.ringstream.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.format.Format;
+import io.ringstream.ingest.format.BodyFormat;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class Splitter {
   private boolean inRecord;
 
   /** {@code head} is how the input begins, which tells Zeek's JSON from its TSV. */
-  Splitter(Format format, byte[] head, int excerptBytes, Consumer<Excerpt> sink) {
+  Splitter(BodyFormat format, byte[] head, int excerptBytes, Consumer<Excerpt> sink) {
     this.excerptBytes = excerptBytes;
     this.sink = sink;
     this.header = new Header(format);
@@ -116,7 +116,7 @@ final class Splitter {
     return next == ' ' || next == '\n' || next == '\r' || next == '\t';
   }
 
-  private static boolean isJson(Format format, byte[] head) {
+  private static boolean isJson(BodyFormat format, byte[] head) {
     return switch (format) {
       case LINKS, SURICATA, OCSF, ECS -> true;
       case CSV, EDGES -> false;

@@ -10,7 +10,7 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Producer;
-import io.ringstream.format.Format;
+import io.ringstream.ingest.format.BodyFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,13 +27,13 @@ final class Uploader implements AutoCloseable {
   private static final int EXCERPT_BYTES = 512 << 10;
   private static final int READ_BYTES = 64 << 10;
   private static final long TICK_MILLIS = 200;
-  private static final Set<Format> PLAIN_TEXT = Set.of(Format.CSV, Format.EDGES);
+  private static final Set<BodyFormat> PLAIN_TEXT = Set.of(BodyFormat.CSV, BodyFormat.EDGES);
 
   private final Producer producer;
   private final SendTotals totals;
   private final Terminal terminal;
-  private final @Nullable Format givenFormat;
-  private final Function<Format, BodyOptions> options;
+  private final @Nullable BodyFormat givenFormat;
+  private final Function<BodyFormat, BodyOptions> options;
 
   /** One thread for the progress line, as the other may be held up by backpressure. */
   private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(2);
@@ -49,8 +49,8 @@ final class Uploader implements AutoCloseable {
       Producer producer,
       SendTotals totals,
       Terminal terminal,
-      @Nullable Format givenFormat,
-      Function<Format, BodyOptions> options) {
+      @Nullable BodyFormat givenFormat,
+      Function<BodyFormat, BodyOptions> options) {
     this.producer = producer;
     this.totals = totals;
     this.terminal = terminal;
@@ -63,7 +63,7 @@ final class Uploader implements AutoCloseable {
     try (InputStream raw = opener.open();
         InputStream in = Input.decompressed(raw)) {
       byte[] head = readHead(in);
-      Optional<Format> format = formatOf(input, head);
+      Optional<BodyFormat> format = formatOf(input, head);
       if (format.isPresent()) {
         split(input, in, head, format.get());
       }
@@ -94,7 +94,8 @@ final class Uploader implements AutoCloseable {
     terminal.endProgress();
   }
 
-  private void split(Input input, InputStream in, byte[] head, Format format) throws IOException {
+  private void split(Input input, InputStream in, byte[] head, BodyFormat format)
+      throws IOException {
     BodyOptions reading = options.apply(format).withDefaultSensor(input.sensor());
     var splitter =
         new Splitter(format, head, EXCERPT_BYTES, excerpt -> post(input, excerpt, reading));
@@ -152,11 +153,12 @@ final class Uploader implements AutoCloseable {
     String text = new String(head, UTF_8);
     String whole = text.endsWith("}") ? text : text.substring(0, text.lastIndexOf('\n') + 1);
     return !whole.isBlank()
-        && (givenFormat != null || Format.recognise(whole.getBytes(UTF_8)).isPresent());
+        && (givenFormat != null || BodyFormat.recognise(whole.getBytes(UTF_8)).isPresent());
   }
 
-  private Optional<Format> formatOf(Input input, byte[] head) {
-    Optional<Format> format = Optional.ofNullable(givenFormat).or(() -> Format.recognise(head));
+  private Optional<BodyFormat> formatOf(Input input, byte[] head) {
+    Optional<BodyFormat> format =
+        Optional.ofNullable(givenFormat).or(() -> BodyFormat.recognise(head));
     if (isBlank(head) && head.length < READ_BYTES) {
       return Optional.empty();
     }

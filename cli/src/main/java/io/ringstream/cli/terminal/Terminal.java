@@ -48,13 +48,13 @@ public final class Terminal {
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       for (int column = 0; column < widths.length; column++) {
-        widths[column] = Math.max(widths[column], Spelling.disarm(row.get(column)).length());
+        widths[column] = Math.max(widths[column], Formatting.disarm(row.get(column)).length());
       }
     }
     for (List<String> row : rows) {
       var line = new StringBuilder();
       for (int column = 0; column < widths.length; column++) {
-        String cell = Spelling.disarm(row.get(column));
+        String cell = Formatting.disarm(row.get(column));
         line.append(cell).repeat(' ', widths[column] - cell.length() + 2);
       }
       print(line.toString().stripTrailing());
@@ -68,7 +68,7 @@ public final class Terminal {
   /** A line that the next one replaces. Logs and pipes are spared it. */
   public synchronized void progress(String line) {
     if (CAN_REDRAW) {
-      String safe = Spelling.disarm(line);
+      String safe = Formatting.disarm(line);
       err.print("\r" + safe.substring(0, Math.min(safe.length(), PROGRESS_COLUMNS)) + "\033[K");
       err.flush();
       progressShown = true;
@@ -84,7 +84,7 @@ public final class Terminal {
   }
 
   public boolean confirm(String question) throws IOException {
-    err.print(Spelling.disarm(question) + " [y/N] ");
+    err.print(Formatting.disarm(question) + " [y/N] ");
     err.flush();
     String answer =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
@@ -97,7 +97,7 @@ public final class Terminal {
 
   private void write(PrintWriter writer, String line) {
     endProgress();
-    writer.println(Spelling.disarm(line));
+    writer.println(Formatting.disarm(line));
     writer.flush();
   }
 }

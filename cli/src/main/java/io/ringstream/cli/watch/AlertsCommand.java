@@ -3,7 +3,7 @@ package io.ringstream.cli.watch;
 import io.ringstream.api.Alert;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
 import io.ringstream.client.Watches;
 import java.io.IOException;
@@ -61,7 +61,7 @@ public final class AlertsCommand implements Callable<Integer> {
     return "%d  %s  %s: %s %s"
         .formatted(
             alert.number(),
-            Spelling.time(alert.at()),
+            Formatting.time(alert.at()),
             alert.watch(),
             alert.a(),
             alert.b() == null ? "was seen" : "is connected to " + alert.b());

@@ -4,7 +4,7 @@ import io.ringstream.api.Watch;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.cli.terminal.Spelling;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
@@ -55,7 +55,7 @@ public final class WatchCommand implements Callable<Integer> {
         remote
             .terminal()
             .note(
-                Spelling.count(bare, "name")
+                Formatting.count(bare, "name")
                     + " lack a prefix such as host: or domain:, which names from logs always have.");
       }
     }
@@ -118,10 +118,10 @@ public final class WatchCommand implements Callable<Integer> {
         "%s watches %s%s."
             .formatted(
                 watch.id(),
-                Spelling.count(watch.names(), "name"),
+                Formatting.count(watch.names(), "name"),
                 watch.targets() == null
                     ? ""
-                    : " for a connection to " + Spelling.count(watch.targets(), "target")));
+                    : " for a connection to " + Formatting.count(watch.targets(), "target")));
     if (saved.secret() != null) {
       terminal.print("Its webhook's posts are signed with " + saved.secret());
     }
@@ -135,10 +135,10 @@ public final class WatchCommand implements Callable<Integer> {
                     watch ->
                         List.of(
                             watch.id(),
-                            Spelling.number(watch.names()),
-                            watch.targets() == null ? "-" : Spelling.number(watch.targets()),
-                            Spelling.number(watch.alerting()),
-                            Spelling.time(watch.setAt()),
+                            Formatting.number(watch.names()),
+                            watch.targets() == null ? "-" : Formatting.number(watch.targets()),
+                            Formatting.number(watch.alerting()),
+                            Formatting.time(watch.setAt()),
                             watch.setBy(),
                             delivery(watch.webhook()))))
         .toList();

@@ -8,9 +8,9 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.ringstream.api.Refusal;
 import io.ringstream.client.Ringstream;
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
-import io.ringstream.config.Setting;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -93,9 +93,9 @@ class ClientTrustTest {
     Path folder = Files.createTempDirectory(dir, "node");
     ConfigFile settings =
         ConfigFile.blank(folder.resolve("node.conf"))
-            .with(Setting.CLUSTER, "desk")
-            .with(Setting.ID, "0")
-            .withMembers(List.of(new Member(0, HOST, 1, 2)));
+            .with(ConfigKey.CLUSTER, "desk")
+            .with(ConfigKey.ID, "0")
+            .withMembers(List.of(new NodeAddress(0, HOST, 1, 2)));
     KeyPair keys = Authority.newKeys();
     authority(signer).certify(settings, folder, keys);
     char[] password = {'x'};

@@ -5,15 +5,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.config.ConfigFile;
-import io.ringstream.config.Member;
-import io.ringstream.config.NodeConfig;
-import io.ringstream.config.Security;
-import io.ringstream.config.Setting;
-import io.ringstream.config.StartFailure;
-import io.ringstream.net.Request;
-import io.ringstream.net.TcpPeers;
-import io.ringstream.net.Tls;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.SecurityConfig;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.rpc.TcpRpc;
+import io.ringstream.platform.rpc.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,15 +31,15 @@ class PeerTrustTest {
   private static final String HOST = "127.0.0.1";
   private static final String P_521 = "secp521r1";
 
-  private final List<TcpPeers> started = new ArrayList<>();
-  private final List<Member> members = new ArrayList<>();
+  private final List<TcpRpc> started = new ArrayList<>();
+  private final List<NodeAddress> members = new ArrayList<>();
   @TempDir Path dir;
 
-  record Probe(int times) implements Request<Probe> {}
+  record Probe(int times) implements RpcRequest<Probe> {}
 
   @AfterEach
   void stop() {
-    started.forEach(TcpPeers::close);
+    started.forEach(TcpRpc::close);
   }
 
   @Test
@@ -74,7 +74,7 @@ class PeerTrustTest {
   void aCertificateMayShareItsFileWithItsKey() throws Exception {
     start("ours", HOST);
     ConfigFile settings = certify(HOST, "ours", Authority.newKeys());
-    Security.Pem pem = requireNonNull(settings.config().security().tls());
+    SecurityConfig.Pem pem = requireNonNull(settings.config().security().tls());
     Files.writeString(
         pem.certificate(), Files.readString(pem.key()) + Files.readString(pem.certificate()));
 
@@ -102,24 +102,24 @@ class PeerTrustTest {
     assertThat(reachesTheFirst(start("ours", HOST))).isFalse();
   }
 
-  private static boolean reachesTheFirst(TcpPeers caller) throws Exception {
+  private static boolean reachesTheFirst(TcpRpc caller) throws Exception {
     return caller.call(0, new Probe(1), 600_000).handle((_, why) -> why == null).get(1, MINUTES);
   }
 
   /** Starts the next node, which knows of all before it. */
-  private TcpPeers start(String signer, String certifiedHost) throws IOException {
+  private TcpRpc start(String signer, String certifiedHost) throws IOException {
     return start(certify(certifiedHost, signer, Authority.newKeys()));
   }
 
-  private TcpPeers start(ConfigFile settings) {
+  private TcpRpc start(ConfigFile settings) {
     int id = members.size();
     for (int tries = 1; started.size() == id; tries++) {
       members.add(
-          new Member(id, HOST, 1 + id, ThreadLocalRandom.current().nextInt(20_000, 32_000)));
+          new NodeAddress(id, HOST, 1 + id, ThreadLocalRandom.current().nextInt(20_000, 32_000)));
       NodeConfig config = settings.withMembers(members).config();
       try {
-        started.add(new TcpPeers(config, Tls.of(config)));
-      } catch (StartFailure taken) {
+        started.add(new TcpRpc(config, TlsContexts.of(config)));
+      } catch (StartupException taken) {
         assertThat(tries).as(taken.getMessage()).isLessThan(20);
         members.removeLast();
       }
@@ -129,12 +129,12 @@ class PeerTrustTest {
   }
 
   private ConfigFile certify(String host, String signer, KeyPair keys) throws IOException {
-    var node = new Member(members.size(), host, 1, 2);
+    var node = new NodeAddress(members.size(), host, 1, 2);
     Path folder = Files.createDirectory(dir.resolve("node-" + node.id()));
     ConfigFile settings =
         ConfigFile.blank(folder.resolve("node.conf"))
-            .with(Setting.CLUSTER, "desk")
-            .with(Setting.ID, Integer.toString(node.id()))
+            .with(ConfigKey.CLUSTER, "desk")
+            .with(ConfigKey.ID, Integer.toString(node.id()))
             .withMembers(List.of(node));
     Path ours = Files.createDirectories(dir.resolve("ours"));
     Authority.in(ours);

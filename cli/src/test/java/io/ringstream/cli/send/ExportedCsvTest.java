@@ -9,10 +9,10 @@ import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.client.ExportFormat;
 import io.ringstream.client.Ringstream;
-import io.ringstream.format.BodyReader;
-import io.ringstream.format.Format;
-import io.ringstream.format.Reading;
-import io.ringstream.link.PackedChunk;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.ParseOptions;
+import io.ringstream.model.PackedChunk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -66,8 +66,8 @@ class ExportedCsvTest {
   }
 
   private static List<Link> load(String csv) {
-    var reading = new Reading(Format.CSV, false, "probe", null, List.of(), Set.of(), 1);
-    return new BodyReader()
+    var reading = new ParseOptions(BodyFormat.CSV, false, "probe", null, List.of(), Set.of(), 1);
+    return new BodyParser()
             .read(new ByteArrayInputStream(csv.getBytes(UTF_8)), null, reading, _ -> {})
             .chunks()
             .stream()

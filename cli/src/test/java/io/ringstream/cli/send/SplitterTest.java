@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.ringstream.api.Json;
-import io.ringstream.format.Format;
+import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ class SplitterTest {
     List<Object> records =
         names.stream().<Object>map(name -> Map.of("a", List.of(Map.of("b", name)))).toList();
     var arrived = new ArrayList<>();
-    for (Excerpt excerpt : split(Format.LINKS, spell(records, layout), excerptBytes)) {
+    for (Excerpt excerpt : split(BodyFormat.LINKS, spell(records, layout), excerptBytes)) {
       var objects = Json.MAPPER.readerFor(Object.class).readValues(excerpt.body()).readAll();
       assertThat(objects).hasSize(excerpt.records());
       arrived.addAll(objects);
@@ -49,7 +49,7 @@ class SplitterTest {
 
   @Example
   void lineThatIsCutShortDoesNotSwallowTheRest() {
-    assertThat(split(Format.SURICATA, "{\"a\":{\"b\":\"x\n{\"c\":1}\n{\"d\":2}\n", 1))
+    assertThat(split(BodyFormat.SURICATA, "{\"a\":{\"b\":\"x\n{\"c\":1}\n{\"d\":2}\n", 1))
         .extracting(SplitterTest::text)
         .containsExactly("{\"a\":{\"b\":\"x\n{\"c\":1}", "{\"d\":2}");
   }
@@ -57,7 +57,7 @@ class SplitterTest {
   @Example
   void everyPieceOfZeeksTableHasTheHeaderInForceAndKnowsItsLine() {
     String log = "#separator ,\n#path,a\n#fields,x\n1\n\n2\n#close,now\n#separator ,\n#fields,y\n3";
-    assertThat(split(Format.ZEEK, log, 1))
+    assertThat(split(BodyFormat.ZEEK, log, 1))
         .extracting(SplitterTest::text, excerpt -> excerpt.lineInInput(excerpt.headerLines() + 1))
         .containsExactly(
             tuple("#separator ,\n#path,a\n#fields,x\n1\n", 4L),
@@ -67,17 +67,17 @@ class SplitterTest {
 
   @Example
   void firstRowOfCsvIsRepeatedOnlyIfItIsAHeader() {
-    assertThat(split(Format.CSV, "dst,src\r\na,b\r\nc,d\r\n", 1))
+    assertThat(split(BodyFormat.CSV, "dst,src\r\na,b\r\nc,d\r\n", 1))
         .extracting(SplitterTest::text)
         .containsExactly("dst,src\na,b\r\n", "dst,src\nc,d\r\n");
-    assertThat(split(Format.CSV, "a,b\nc,d\n", 1))
+    assertThat(split(BodyFormat.CSV, "a,b\nc,d\n", 1))
         .extracting(SplitterTest::text)
         .containsExactly("a,b\n", "c,d\n");
   }
 
   @Example
   void csvFilesThatWereJoinedEachKeepTheirOwnHeader() {
-    assertThat(split(Format.CSV, "dst,src\na,b\nsource,target,time\nc,d,1\ne,f,2\n", 1))
+    assertThat(split(BodyFormat.CSV, "dst,src\na,b\nsource,target,time\nc,d,1\ne,f,2\n", 1))
         .extracting(SplitterTest::text)
         .containsExactly(
             "dst,src\na,b\n", "source,target,time\nc,d,1\n", "source,target,time\ne,f,2\n");
@@ -86,7 +86,7 @@ class SplitterTest {
   @Example
   void halfWrittenLineWaitsForItsEnd() {
     var excerpts = new ArrayList<Excerpt>();
-    var splitter = new Splitter(Format.EDGES, new byte[0], 1000, excerpts::add);
+    var splitter = new Splitter(BodyFormat.EDGES, new byte[0], 1000, excerpts::add);
     splitter.feed("a b\nc d".getBytes(UTF_8), 7);
     splitter.flush();
     splitter.feed("e\n".getBytes(UTF_8), 2);
@@ -110,7 +110,7 @@ class SplitterTest {
     };
   }
 
-  private static List<Excerpt> split(Format format, String input, int excerptBytes) {
+  private static List<Excerpt> split(BodyFormat format, String input, int excerptBytes) {
     byte[] bytes = input.getBytes(UTF_8);
     var excerpts = new ArrayList<Excerpt>();
     var splitter = new Splitter(format, bytes, excerptBytes, excerpts::add);

@@ -8,7 +8,7 @@ import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.faults.Network;
 import io.ringstream.harness.flood.Flood;
 import io.ringstream.harness.recorder.Share;
-import io.ringstream.harness.team.Chief;
+import io.ringstream.harness.team.Coordinator;
 import io.ringstream.harness.workload.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,7 +79,7 @@ public final class Bench implements Callable<Integer> {
       Figures.print(searchAll());
     } else if (team.share.index() > 0) {
       Offer offer = Offer.of(load, traffic, load.rate, team.share);
-      Trial.assist(offer, team.asDeputy(offer.terms()), cluster.runningCluster());
+      Trial.assist(offer, team.asWorker(offer.terms()), cluster.runningCluster());
     } else {
       trial(traffic, load.rate);
     }
@@ -150,8 +150,8 @@ public final class Bench implements Callable<Integer> {
   }
 
   private Result trialAtUrls(Offer offer) {
-    var venue = new Venue(cluster.runningCluster(), null, null);
-    return new Trial(offer, team.asChief(offer.terms()), venue).run();
+    var trialCluster = new TrialCluster(cluster.runningCluster(), null, null);
+    return new Trial(offer, team.asCoordinator(offer.terms()), trialCluster).run();
   }
 
   private Result trialOnNewCluster(Offer offer) {
@@ -169,8 +169,8 @@ public final class Bench implements Callable<Integer> {
     LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir, ports);
     boolean keep = true;
     try (local) {
-      var venue = new Venue(local.client(), local, bottleneck);
-      Result result = new Trial(offer, Chief.alone(), venue).run();
+      var trialCluster = new TrialCluster(local.client(), local, bottleneck);
+      Result result = new Trial(offer, Coordinator.alone(), trialCluster).run();
       keep = cluster.keep || !result.violations().isEmpty();
       return result;
     } finally {

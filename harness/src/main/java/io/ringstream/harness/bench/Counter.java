@@ -15,7 +15,7 @@ import java.util.stream.Gatherers;
 
 /** One counter of {@code /metrics} at one moment, in all its series on all nodes that answered. */
 record Counter(Map<Series, Long> counts) {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** {@code labels} are as Prometheus writes them. */
   record Series(int node, String labels) {}
@@ -52,7 +52,7 @@ record Counter(Map<Series, Long> counts) {
 
   private static Reply scrape(Endpoint node) {
     try (Connection connection = node.connect()) {
-      return connection.exchange(Request.get("/metrics"), PATIENCE);
+      return connection.exchange(Request.get("/metrics"), TIMEOUT);
     }
   }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.history.Question;
@@ -40,7 +40,7 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
       var figures = new LinkedHashMap<String, Object>(Map.of("cut", kinds.get(i)));
       if (measure(cut, figures) && (toTheEnd || i + 1 < kinds.size())) {
         long startNanos = System.nanoTime();
-        Await.until("the purge", LONGEST_PURGE, () -> cluster.cut(cut.id()), Order::purged);
+        Await.until("the purge", LONGEST_PURGE, () -> cluster.cut(cut.id()), Job::purged);
         figures.put("purge_seconds", Figures.ratio(System.nanoTime() - startNanos, 1_000_000_000));
       }
       System.out.println(figures);
@@ -54,14 +54,14 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
     Flows.Mark before = Flows.Mark.read(cluster);
     long cpuNanosBefore = cpuNanos();
     long startNanos = System.nanoTime();
-    recorder.order(cut);
-    Order order = recorder.awaitEnd(cut);
+    recorder.job(cut);
+    Job job = recorder.awaitEnd(cut);
     long millis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     long cpuNanos = cpuNanos() - cpuNanosBefore;
-    long stored = requireNonNullElse(order.dropped(), 0L) + requireNonNullElse(order.kept(), 0L);
+    long stored = requireNonNullElse(job.dropped(), 0L) + requireNonNullElse(job.kept(), 0L);
     figures.put("seconds", Figures.ratio(millis, 1_000));
     figures.put("stored_links", stored);
-    figures.put("dropped_links", requireNonNullElse(order.dropped(), 0L));
+    figures.put("dropped_links", requireNonNullElse(job.dropped(), 0L));
     figures.put("stored_links_per_s_per_node", stored * 1_000 / millis / cluster.nodes().size());
     if (local != null) {
       figures.put("core_seconds", Figures.ratio(cpuNanos, 1_000_000_000));
@@ -69,7 +69,7 @@ record Cuts(Recorder recorder, Client cluster, @Nullable LocalCluster local) {
     Flows.Mark after = Flows.Mark.read(cluster);
     Flows.between(before, after).addFigures(stored * 1_000 / millis, figures);
     addRingLoad(after.entered().since(before.entered()), stored, figures);
-    return order.state() == Order.State.DONE;
+    return job.state() == Job.State.DONE;
   }
 
   /** Under load, what entered includes the new links that went to the old generation meanwhile. */

@@ -16,14 +16,14 @@ record Flows(List<Flow> all) {
 
   /** Requests of one kind, or the replies to them. */
   record Flow(int from, int to, String kind, long bytesPerSecond) {
-    /** No link waits for these: a keeper that falls behind only makes the checkpoint older. */
+    /** No link waits for these: a follower that falls behind only makes the checkpoint older. */
     boolean copiesAJournal() {
-      return kind.startsWith("Follow") || kind.startsWith("Recover");
+      return kind.startsWith("fetch_journal") || kind.startsWith("recover_journal");
     }
 
-    /** Feeding the head, and passing parcels on. */
+    /** Feeding the head, and passing ring messages on. */
     boolean isTheRings() {
-      return !kind.startsWith("Raft") && !kind.startsWith("Save") && !copiesAJournal();
+      return !kind.startsWith("raft") && !kind.startsWith("save") && !copiesAJournal();
     }
   }
 

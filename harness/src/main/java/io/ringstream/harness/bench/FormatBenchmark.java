@@ -2,9 +2,9 @@ package io.ringstream.harness.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ringstream.format.BodyReader;
-import io.ringstream.format.Format;
-import io.ringstream.format.Reading;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.ParseOptions;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,23 +27,23 @@ public final class FormatBenchmark {
   /**
    * A record as wide as sensors write it, with single quotes for double and capitals to fill in.
    */
-  private record Sample(String name, Format format, String header, String record) {}
+  private record Sample(String name, BodyFormat format, String header, String record) {}
 
   private static final List<Sample> SAMPLES =
       List.of(
           new Sample(
               "links",
-              Format.LINKS,
+              BodyFormat.LINKS,
               "",
               "{'src':'host:CLIENT','dst':'host:SERVER','time':MILLIS,'sensor':'s-17'}"),
           new Sample(
               "links, RFC 3339 and tags",
-              Format.LINKS,
+              BodyFormat.LINKS,
               "",
               "{'src':'host:CLIENT','dst':'host:SERVER','time':'DATE','tags':['incident-7']}"),
           new Sample(
               "zeek JSON",
-              Format.ZEEK,
+              BodyFormat.ZEEK,
               "",
               """
               {'ts':SECONDS,'uid':'CMILLISxYz1','id.orig_h':'CLIENT','id.orig_p':50412,\
@@ -53,7 +53,7 @@ public final class FormatBenchmark {
               'orig_pkts':17,'orig_ip_bytes':2766,'resp_pkts':21,'resp_ip_bytes':21411}"""),
           new Sample(
               "zeek TSV",
-              Format.ZEEK,
+              BodyFormat.ZEEK,
               """
               #path\tconn
               #fields ts uid id.orig_h id.orig_p id.resp_h id.resp_p proto service duration \
@@ -62,10 +62,10 @@ public final class FormatBenchmark {
               """
                   .replace(' ', '\t'),
               zeekRow()),
-          new Sample("zeek TSV, no header", Format.ZEEK, "", zeekRow()),
+          new Sample("zeek TSV, no header", BodyFormat.ZEEK, "", zeekRow()),
           new Sample(
               "suricata",
-              Format.SURICATA,
+              BodyFormat.SURICATA,
               "",
               """
               {'timestamp':'DATE','flow_id':MILLIS,'in_iface':'eth0','event_type':'flow',\
@@ -75,7 +75,7 @@ public final class FormatBenchmark {
               'state':'closed','reason':'timeout','alerted':false},'host':'s-17'}"""),
           new Sample(
               "ocsf",
-              Format.OCSF,
+              BodyFormat.OCSF,
               "",
               """
               {'activity_id':6,'category_uid':4,'class_uid':4001,'type_uid':400106,'severity_id':1,\
@@ -85,7 +85,7 @@ public final class FormatBenchmark {
               'traffic':{'bytes_in':21411,'bytes_out':2766,'packets':38}}"""),
           new Sample(
               "ecs",
-              Format.ECS,
+              BodyFormat.ECS,
               "",
               """
               {'@timestamp':'DATE','ecs':{'version':'8.11.0'},'agent':{'name':'s-17'},\
@@ -93,10 +93,10 @@ public final class FormatBenchmark {
               'source':{'ip':'CLIENT','port':50412,'bytes':2766,'packets':17},\
               'destination':{'ip':'SERVER','port':443,'bytes':21411,'packets':21},\
               'network':{'transport':'tcp','protocol':'tls','direction':'outbound'}}"""),
-          new Sample("csv", Format.CSV, "src,dst,time\n", "host:CLIENT,host:SERVER,MILLIS"),
-          new Sample("edges", Format.EDGES, "", "CLIENT SERVER SECONDS"));
+          new Sample("csv", BodyFormat.CSV, "src,dst,time\n", "host:CLIENT,host:SERVER,MILLIS"),
+          new Sample("edges", BodyFormat.EDGES, "", "CLIENT SERVER SECONDS"));
 
-  private final BodyReader reader = new BodyReader();
+  private final BodyParser reader = new BodyParser();
 
   private FormatBenchmark() {}
 
@@ -107,7 +107,7 @@ public final class FormatBenchmark {
 
   private void measure(Sample sample) {
     byte[] body = body(sample);
-    var reading = new Reading(sample.format(), false, "", null, List.of(), Set.of(), 0);
+    var reading = new ParseOptions(sample.format(), false, "", null, List.of(), Set.of(), 0);
     linksPerSecond(body, reading, WARM_UP);
     long[] rates = new long[ROUNDS];
     Arrays.setAll(rates, _ -> linksPerSecond(body, reading, ROUND));
@@ -121,7 +121,7 @@ public final class FormatBenchmark {
         rates[ROUNDS - 1]);
   }
 
-  private long linksPerSecond(byte[] body, Reading reading, Duration atLeast) {
+  private long linksPerSecond(byte[] body, ParseOptions reading, Duration atLeast) {
     long startNanos = System.nanoTime();
     long links = 0;
     while (System.nanoTime() - startNanos < atLeast.toNanos()) {

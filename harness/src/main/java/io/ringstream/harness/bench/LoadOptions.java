@@ -1,7 +1,7 @@
 package io.ringstream.harness.bench;
 
 import io.ringstream.harness.history.Question;
-import io.ringstream.harness.recorder.Habits;
+import io.ringstream.harness.recorder.ClientBehavior;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Share;
 import io.ringstream.harness.workload.Traffic;
@@ -91,13 +91,13 @@ final class LoadOptions {
       description =
           "Gives a tagging, a mute, a cut and a lifting in turn, with this pause between them. A"
               + " last cut then reads every stored link again. For runs with faults.")
-  @Nullable Integer orderPauseSeconds;
+  @Nullable Integer jobPauseSeconds;
 
   @Option(
-      names = "--patience",
+      names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long a request is tried again. Default: ${DEFAULT-VALUE}.")
-  long patienceSeconds = Recorder.PATIENCE.toSeconds();
+  long timeoutSeconds = Recorder.TIMEOUT.toSeconds();
 
   @Option(
       names = "--insist",
@@ -119,9 +119,9 @@ final class LoadOptions {
   @Option(names = "--restart-after", description = "Seconds. By default the node stays away.")
   @Nullable Integer restartAfterSeconds;
 
-  Habits habits(Share share) {
-    boolean wary = !insist && orderPauseSeconds == null;
-    return new Habits(kinds, Duration.ofSeconds(patienceSeconds), wary, zstd, share);
+  ClientBehavior habits(Share share) {
+    boolean wary = !insist && jobPauseSeconds == null;
+    return new ClientBehavior(kinds, Duration.ofSeconds(timeoutSeconds), wary, zstd, share);
   }
 
   int connections(Traffic traffic) {

@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 /** A node that was lost at that moment, and the cluster as it was just before. */
 record Loss(int node, long nanos, Status before) {
 
-  Map<String, Object> figures(Experience run, Workload workload) {
-    Experience after = run.after(nanos);
+  Map<String, Object> figures(ClientStats run, Workload workload) {
+    ClientStats after = run.after(nanos);
     var figures = new LinkedHashMap<String, Object>();
     figures.put("node", node);
     figures.put("roles", roles());

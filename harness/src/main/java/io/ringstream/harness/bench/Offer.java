@@ -36,7 +36,7 @@ record Offer(LoadOptions load, Traffic traffic, long rate, Share share, Workload
     recorder.awaitSent(1);
   }
 
-  /** Returns at once. Only the chief asks after its batches. */
+  /** Returns at once. Only the coordinator asks after its batches. */
   void startTheRest(Recorder recorder) {
     if (rate > 0) {
       Pace pace = Pace.of(rate).onConnections(connections()).sheddingAfter(MAX_DELAY);

@@ -30,7 +30,7 @@ final class Result {
       Offer offer,
       History history,
       long startNanos,
-      Pulse pulse,
+      StatusSampler pulse,
       Flows flows,
       Optional<Loss> loss) {}
 
@@ -41,8 +41,8 @@ final class Result {
   private final Map<String, Object> findings;
   private final long warmNanos;
   private final long endNanos;
-  private final Experience whole;
-  private final Experience measured;
+  private final ClientStats whole;
+  private final ClientStats measured;
   private final Verdict verdict;
   private final List<String> mishaps = new ArrayList<>();
 
@@ -60,7 +60,7 @@ final class Result {
     this.warmNanos = run.startNanos() + SECONDS.toNanos(load.warmUpSeconds);
     long lastNanos =
         run.history().exchanges().mapToLong(Exchange::receivedNanos).max().orElseThrow();
-    this.whole = Experience.of(run.history(), run.startNanos(), lastNanos + 1);
+    this.whole = ClientStats.of(run.history(), run.startNanos(), lastNanos + 1);
     this.endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
     this.measured = whole.during(warmNanos, endNanos);
     this.verdict = Oracle.judge(offer.workload(), run.history());
@@ -69,7 +69,7 @@ final class Result {
             it -> it.exchanges().getLast().reply().json().path("state").asText().equals("failed"))
         .map(History.Ordering::instruction)
         .distinct()
-        .forEach(order -> mishaps.add(order + " failed."));
+        .forEach(job -> mishaps.add(job + " failed."));
     if (local != null) {
       local.crashed().forEach(node -> mishaps.add("Node " + node + " crashed."));
       if (meter(Moment.AFTER_AUDIT).peakResidentBytes() > local.spec().memoryBytes()) {
@@ -109,9 +109,9 @@ final class Result {
     figures.put("links_shed", linksShed());
     addWaits(figures);
     figures.putAll(measured.setbacks());
-    List<Long> orderMillis = Experience.orderMillis(run.history());
-    orderMillis.stream().max(Long::compare).ifPresent(millis -> figures.put("cut_ms", millis));
-    figures.put("orders_done", orderMillis.size());
+    List<Long> jobMillis = ClientStats.jobMillis(run.history());
+    jobMillis.stream().max(Long::compare).ifPresent(millis -> figures.put("cut_ms", millis));
+    figures.put("orders_done", jobMillis.size());
     figures.put("lag_links_max", run.pulse().greatestLagLinks(warmNanos, endNanos));
     figures.putAll(findings);
     run.loss().ifPresent(loss -> figures.put("after_loss", loss.figures(whole, offer.workload())));
@@ -137,7 +137,7 @@ final class Result {
   }
 
   private String row(int index) {
-    Experience second = whole.second(index);
+    ClientStats second = whole.second(index);
     var cells = new ArrayList<>(List.of((long) index, links(second)));
     cells.addAll(List.of(second.sendToAnswerMillis(0.5), second.sendToAnswerMillis(1)));
     cells.add(second.questionMillis(1));
@@ -155,7 +155,7 @@ final class Result {
     figures.put("send_to_answer_p50_ms", measured.sendToAnswerMillis(0.5));
     figures.put("send_to_answer_p99_ms", measured.sendToAnswerMillis(0.99));
     figures.put("send_to_answer_max_ms", measured.sendToAnswerMillis(1));
-    Experience cold = whole.during(run.startNanos(), warmNanos);
+    ClientStats cold = whole.during(run.startNanos(), warmNanos);
     figures.put("cold_send_to_answer_max_ms", cold.sendToAnswerMillis(1));
     figures.put("ack_p99_ms", measured.sendToAckMillis(0.99));
     figures.put("longest_batch_wait_ms", whole.after(warmNanos).longestBatchWaitMillis());
@@ -213,7 +213,7 @@ final class Result {
     return (workload.batches() - warmBatches - sent) * workload.linksPerBatch();
   }
 
-  private long links(Experience experience) {
+  private long links(ClientStats experience) {
     return experience.batchesAcknowledged() * offer.workload().linksPerBatch();
   }
 

@@ -1,8 +1,8 @@
 package io.ringstream.harness.bench;
 
 import io.ringstream.harness.recorder.Share;
-import io.ringstream.harness.team.Chief;
-import io.ringstream.harness.team.Deputy;
+import io.ringstream.harness.team.Coordinator;
+import io.ringstream.harness.team.Worker;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import picocli.CommandLine.Option;
@@ -21,15 +21,17 @@ final class TeamOptions {
       names = "--chief",
       paramLabel = "HOST:PORT",
       description = "Where share 0 listens for the others. Default: ${DEFAULT-VALUE}.")
-  String chief = "127.0.0.1:7399";
+  String coordinator = "127.0.0.1:7399";
 
-  Chief asChief(String terms) {
-    int deputies = share.count() - 1;
-    return deputies == 0 ? Chief.alone() : Chief.of(deputies, address(), withCount(terms));
+  Coordinator asCoordinator(String terms) {
+    int workers = share.count() - 1;
+    return workers == 0
+        ? Coordinator.alone()
+        : Coordinator.of(workers, address(), withCount(terms));
   }
 
-  Deputy asDeputy(String terms) {
-    return new Deputy(address(), share.index(), withCount(terms));
+  Worker asWorker(String terms) {
+    return new Worker(address(), share.index(), withCount(terms));
   }
 
   private String withCount(String terms) {
@@ -37,7 +39,7 @@ final class TeamOptions {
   }
 
   private InetSocketAddress address() {
-    URI uri = URI.create("tcp://" + chief);
+    URI uri = URI.create("tcp://" + coordinator);
     return new InetSocketAddress(uri.getHost(), uri.getPort());
   }
 }

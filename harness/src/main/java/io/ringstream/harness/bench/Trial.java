@@ -15,9 +15,9 @@ import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.recorder.Absence;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
-import io.ringstream.harness.team.Chief;
-import io.ringstream.harness.team.Deputy;
+import io.ringstream.harness.team.Coordinator;
 import io.ringstream.harness.team.Report;
+import io.ringstream.harness.team.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +43,7 @@ final class Trial {
 
   private final LoadOptions load;
   private final Offer offer;
-  private final Chief chief;
+  private final Coordinator coordinator;
   private final Client client;
   private final @Nullable LocalCluster local;
   private final @Nullable Bottleneck bottleneck;
@@ -54,24 +54,24 @@ final class Trial {
       CompletableFuture.completedFuture(List.of());
   private Optional<Loss> kill = Optional.empty();
 
-  Trial(Offer offer, Chief chief, Venue venue) {
+  Trial(Offer offer, Coordinator coordinator, TrialCluster trialCluster) {
     this.offer = offer;
     this.load = offer.load();
-    this.chief = chief;
-    this.client = venue.client();
-    this.local = venue.local();
-    this.bottleneck = venue.bottleneck();
+    this.coordinator = coordinator;
+    this.client = trialCluster.client();
+    this.local = trialCluster.local();
+    this.bottleneck = trialCluster.bottleneck();
   }
 
-  /** A deputy's part in the trial that its chief runs. */
-  static void assist(Offer offer, Deputy deputy, Client client) {
+  /** A worker's part in the trial that its coordinator runs. */
+  static void assist(Offer offer, Worker worker, Client client) {
     try (Recorder recorder = offer.recorder(client)) {
-      deputy.meet();
+      worker.meet();
       offer.sendHistory(recorder);
-      deputy.meet();
-      deputy.meet();
+      worker.meet();
+      worker.meet();
       offer.startTheRest(recorder);
-      deputy.handIn(new Report(recorder.stop().sendings(), recorder.connectionsLost()));
+      worker.handIn(new Report(recorder.stop().sendings(), recorder.connectionsLost()));
     }
   }
 
@@ -81,10 +81,10 @@ final class Trial {
     }
     var routine = new Routine();
     try (Recorder recorder = offer.recorder(client);
-        var pulse = new Pulse(recorder);
+        var pulse = new StatusSampler(recorder);
         var quiet = new QuietProducer(client)) {
-      if (load.orderPauseSeconds != null) {
-        recorder.hireOperator(routine, Duration.ofSeconds(load.orderPauseSeconds));
+      if (load.jobPauseSeconds != null) {
+        recorder.hireOperator(routine, Duration.ofSeconds(load.jobPauseSeconds));
       }
       loadHistory(recorder);
       if (load.watchedNames > 0) {
@@ -111,10 +111,10 @@ final class Trial {
   }
 
   private void loadHistory(Recorder recorder) {
-    chief.meet();
+    coordinator.meet();
     long startNanos = System.nanoTime();
     offer.sendHistory(recorder);
-    chief.meet();
+    coordinator.meet();
     if (load.historyLinks > 0) {
       long savedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       System.out.printf("Loaded %,d links in %d s.%n", load.historyLinks, savedMillis / 1_000);
@@ -128,11 +128,11 @@ final class Trial {
   }
 
   private History finish(Recorder recorder, Routine routine) {
-    List<Report> reports = chief.reports();
-    if (load.orderPauseSeconds != null) {
+    List<Report> reports = coordinator.reports();
+    if (load.jobPauseSeconds != null) {
       recorder.dismissOperator();
       recorder.awaitSent(1);
-      recorder.order(routine.nextCut());
+      recorder.job(routine.nextCut());
     }
     History own = recorder.finish();
     read(Moment.AFTER_AUDIT);
@@ -146,7 +146,7 @@ final class Trial {
 
   /** Goes through the warm-up and the measured time, and returns when the former began. */
   private long offerTheRest(Recorder recorder) {
-    chief.meet();
+    coordinator.meet();
     long startNanos = System.nanoTime();
     offer.startTheRest(recorder);
     for (Event event : events(recorder)) {
@@ -205,7 +205,7 @@ final class Trial {
   }
 
   /** Where someone else does the killing, the clients can tell only who fell silent, and when. */
-  private Optional<Loss> longestOf(List<Absence> absences, long startNanos, Pulse pulse) {
+  private Optional<Loss> longestOf(List<Absence> absences, long startNanos, StatusSampler pulse) {
     return absences.stream()
         .filter(absence -> absence.fromNanos() - startNanos > SECONDS.toNanos(load.warmUpSeconds))
         .max(Comparator.comparingLong(Absence::nanos))

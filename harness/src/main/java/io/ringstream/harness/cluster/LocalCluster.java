@@ -63,7 +63,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       launchAll();
       this.client = new Client(listing().nodes().stream().map(this::reach).toList());
-      client.awaitWhole();
+      client.awaitHealthy();
     } catch (RuntimeException e) {
       close();
       throw new IllegalStateException("The cluster in " + dir + " did not start", e);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
 import io.ringstream.api.Answer;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.flood.FloodJudge.Claim;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
@@ -187,7 +187,7 @@ public final class Flood implements Callable<Integer> {
     private void cut(int atSeconds) {
       Await.sleep(Duration.ofSeconds(atSeconds));
       long orderedNanos = System.nanoTime();
-      send(Request.put("/v1/cuts/" + CUT, Map.of("drop", Sites.DROP_ODD_BATCHES))).as(Order.class);
+      send(Request.put("/v1/cuts/" + CUT, Map.of("drop", Sites.DROP_ODD_BATCHES))).as(Job.class);
       while (doneCut().isEmpty() && started < watermarks.length) {
         Await.sleep(Duration.ofSeconds(1));
       }
@@ -198,11 +198,11 @@ public final class Flood implements Callable<Integer> {
           send(Request.get("/v1/summary")).body());
     }
 
-    private Optional<Order> doneCut() {
+    private Optional<Job> doneCut() {
       return Optional.of(send(Request.get("/v1/cuts/" + CUT)))
           .filter(Reply::isSuccess)
-          .map(reply -> reply.as(Order.class))
-          .filter(cut -> cut.state() == Order.State.DONE);
+          .map(reply -> reply.as(Job.class))
+          .filter(cut -> cut.state() == Job.State.DONE);
     }
 
     private void reportEachMinute() {

@@ -1,6 +1,6 @@
 package io.ringstream.harness.flood;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -35,11 +35,11 @@ final class FloodJudge {
       implements Claim {}
 
   /** {@code cut} is the cut of the odd batches, if it is done. */
-  FloodJudge(Sites sites, long[] watermarks, Optional<Order> cut) {
+  FloodJudge(Sites sites, long[] watermarks, Optional<Job> cut) {
     this.sites = sites;
     this.watermarks = watermarks;
-    this.cutScope = cut.map(Order::scope).orElse(-1L);
-    this.cutWatermark = cut.map(Order::watermark).orElse(NEVER);
+    this.cutScope = cut.map(Job::scope).orElse(-1L);
+    this.cutWatermark = cut.map(Job::watermark).orElse(NEVER);
     this.keptBySite = watermarksBySite(batch -> !isCut(batch));
     this.droppedBySite = watermarksBySite(this::isCut);
   }

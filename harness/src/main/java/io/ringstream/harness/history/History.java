@@ -32,7 +32,7 @@ public record History(
   /** One question. For members, each success after the first is the next page. */
   public record Asking(Question question, List<Exchange> exchanges) {}
 
-  /** One request about an order, and its tries. */
+  /** One request about a job, and its tries. */
   public record Ordering(Instruction instruction, Verb verb, List<Exchange> exchanges) {}
 
   /** The setting of a hold, or its lifting if {@code keep} is null. */

@@ -1,6 +1,6 @@
 package io.ringstream.harness.history;
 
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Tag;
@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An order as its client gives it. */
+/** A job as its client gives it. */
 public record Instruction(
     Kind kind, String id, Rule rule, @Nullable Tag tag, @Nullable Long maxDropped) {
 

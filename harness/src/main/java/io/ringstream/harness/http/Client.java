@@ -1,7 +1,7 @@
 package io.ringstream.harness.http;
 
 import io.ringstream.api.Answer;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 public final class Client {
   public static final Request STATUS = Request.get("/v1/status");
 
-  private static final Set<Order.State> UNDER_WAY = Set.of(Order.State.QUEUED, Order.State.RUNNING);
+  private static final Set<Job.State> UNDER_WAY = Set.of(Job.State.QUEUED, Job.State.RUNNING);
 
   private final List<Endpoint> nodes;
   private final AtomicInteger turn = new AtomicInteger();
@@ -64,30 +64,30 @@ public final class Client {
     return send(STATUS).as(Status.class);
   }
 
-  /** Waits until every node says that the cluster is whole. */
-  public void awaitWhole() {
+  /** Waits until every node says that the cluster is healthy. */
+  public void awaitHealthy() {
     for (Endpoint node : nodes) {
       Await.until(
-          node.url() + " to be whole",
+          node.url() + " to be healthy",
           () -> node.send(STATUS),
           reply -> reply.json().path("whole").asBoolean());
     }
   }
 
   /** Orders a cut, and returns as soon as the order is accepted. */
-  public Order orderCut(String id, String drop) {
-    return send(Request.put("/v1/cuts/" + id, Map.of("drop", drop))).as(Order.class);
+  public Job jobCut(String id, String drop) {
+    return send(Request.put("/v1/cuts/" + id, Map.of("drop", drop))).as(Job.class);
   }
 
-  public Order cut(String id) {
-    return send(Request.get("/v1/cuts/" + id)).as(Order.class);
+  public Job cut(String id) {
+    return send(Request.get("/v1/cuts/" + id)).as(Job.class);
   }
 
-  public List<Order> cuts() {
+  public List<Job> cuts() {
     return send(Request.get("/v1/cuts")).as(Cuts.class).cuts();
   }
 
-  public Order awaitCut(String id, Predicate<Order> wanted) {
+  public Job awaitCut(String id, Predicate<Job> wanted) {
     return Await.until("cut " + id, () -> cut(id), wanted);
   }
 
@@ -99,13 +99,13 @@ public final class Client {
         .filter(status -> status.controlLeader() != null);
   }
 
-  /** Whether an order is done, cancelled or failed. */
-  public static boolean hasEnded(Order order) {
-    return !UNDER_WAY.contains(order.state());
+  /** Whether a job is done, cancelled or failed. */
+  public static boolean hasEnded(Job job) {
+    return !UNDER_WAY.contains(job.state());
   }
 
   /** The body of an acknowledgement. */
   public record Receipt(long watermark, long links) {}
 
-  private record Cuts(List<Order> cuts) {}
+  private record Cuts(List<Job> cuts) {}
 }

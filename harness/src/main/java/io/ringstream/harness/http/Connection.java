@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Connection implements AutoCloseable {
   /** Twice the time in which a node must answer or refuse. */
-  public static final Duration PATIENCE = Duration.ofSeconds(10);
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private static final ScheduledThreadPoolExecutor ALARMS = alarms();
 
@@ -55,13 +55,13 @@ public final class Connection implements AutoCloseable {
 
   /** Sends once, and never throws: a failure is a {@link Reply#SILENCE} and ends the connection. */
   public Reply exchange(Request request) {
-    return exchange(request, PATIENCE);
+    return exchange(request, TIMEOUT);
   }
 
-  /** The same, with less patience. */
-  public Reply exchange(Request request, Duration patience) {
+  /** The same, with less timeout. */
+  public Reply exchange(Request request, Duration timeout) {
     // A write to a paused node blocks for ever, and only closing the socket ends it.
-    Future<?> alarm = ALARMS.schedule(this::close, patience.toNanos(), NANOSECONDS);
+    Future<?> alarm = ALARMS.schedule(this::close, timeout.toNanos(), NANOSECONDS);
     busy.add(this);
     try {
       try {
@@ -85,9 +85,8 @@ public final class Connection implements AutoCloseable {
   public void sendHead(Request request) throws IOException {
     if (input == null) {
       socket.setTcpNoDelay(true);
-      socket.connect(
-          new InetSocketAddress(url.getHost(), url.getPort()), (int) PATIENCE.toMillis());
-      socket.setSoTimeout((int) PATIENCE.toMillis());
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), (int) TIMEOUT.toMillis());
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
       if (trust != null) {
         stream = trust.getSocketFactory().createSocket(socket, url.getHost(), url.getPort(), true);
       }

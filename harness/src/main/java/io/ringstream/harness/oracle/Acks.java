@@ -27,7 +27,7 @@ final class Acks {
   /** When each batch was first sent without then getting a 429: it cannot be older than that. */
   private final long[] bornNanos;
 
-  Acks(Workload workload, List<Sending> sendings, Sightings seen, Verdict verdict) {
+  Acks(Workload workload, List<Sending> sendings, SeenWatermarks seen, Verdict verdict) {
     this.workload = workload;
     this.sendings = sendings;
     this.verdict = verdict;
@@ -54,7 +54,7 @@ final class Acks {
   }
 
   /** To be called once {@code seen} holds the whole history. */
-  void check(Sightings seen) {
+  void check(SeenWatermarks seen) {
     for (Sending sending : sendings) {
       int batch = sending.batch();
       Exchange last = sending.exchanges().getLast();
@@ -68,7 +68,7 @@ final class Acks {
     }
   }
 
-  private void read(Sending sending, Exchange exchange, Sightings seen) {
+  private void read(Sending sending, Exchange exchange, SeenWatermarks seen) {
     int batch = sending.batch();
     if (exchange.reply().status() != 429) {
       bornNanos[batch] = Math.min(bornNanos[batch], exchange.sentNanos());

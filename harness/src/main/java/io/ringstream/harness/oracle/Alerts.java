@@ -6,7 +6,7 @@ import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_TRUE;
 import static io.ringstream.harness.oracle.Promise.ALERTS_KEEP_THEIR_NUMBERS;
 
 import io.ringstream.api.Alert;
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.history.Alerting;
 import io.ringstream.harness.history.Exchange;
@@ -44,15 +44,15 @@ final class Alerts {
 
   private record Watched(Set<String> a, Set<String> b, long acceptedNanos) {}
 
-  /** At one watermark, an order's effect comes first, and then the alerts by their numbers. */
+  /** At one watermark, a job's effect comes first, and then the alerts by their numbers. */
   private record Step(long watermark, long rank, Consumer<Groups> check) {}
 
-  Alerts(Workload workload, Alerting history, Sightings seen, Verdict verdict) {
+  Alerts(Workload workload, Alerting history, SeenWatermarks seen, Verdict verdict) {
     this.workload = workload;
     this.history = history;
     this.verdict = verdict;
     history.settings().forEach(this::accept);
-    var newest = new Sightings();
+    var newest = new SeenWatermarks();
     history.readings().stream()
         .sorted(Comparator.comparingLong(reading -> reading.exchange().sentNanos()))
         .forEach(
@@ -63,7 +63,7 @@ final class Alerts {
   }
 
   /** Lays out the steps. Call it before the graph moves. */
-  void prepare(Orders orders) {
+  void prepare(Jobs jobs) {
     if (watches.isEmpty() && byNumber.isEmpty()) {
       return;
     }
@@ -72,10 +72,10 @@ final class Alerts {
       steps.add(new Step(alert.watermark(), alert.number(), groups -> check(alert, groups)));
     }
     long previous = 0;
-    for (Effect effect : orders.effects()) {
+    for (Effect effect : jobs.effects()) {
       steps.add(new Step(effect.watermark(), 0, this::forgetWhatHasEnded));
       if (history.isComplete() && !effect.is(Kind.TAGGING) && effect.scope() > previous) {
-        long placedNanos = orders.placedNanos(effect.instruction());
+        long placedNanos = jobs.placedNanos(effect.instruction());
         steps.add(
             new Step(
                 effect.scope(), 0, groups -> requireAll(groups, placedNanos, effect.watermark())));
@@ -115,7 +115,8 @@ final class Alerts {
         (one, other) -> one.acceptedNanos() <= other.acceptedNanos() ? one : other);
   }
 
-  private void accept(Alerting.Reading reading, Alert.Page page, Sightings newest, Sightings seen) {
+  private void accept(
+      Alerting.Reading reading, Alert.Page page, SeenWatermarks newest, SeenWatermarks seen) {
     Exchange exchange = reading.exchange();
     long known = newest.highestBefore(exchange.sentNanos());
     boolean hidesNone =

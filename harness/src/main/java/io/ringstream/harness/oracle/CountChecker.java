@@ -3,7 +3,7 @@ package io.ringstream.harness.oracle;
 import static io.ringstream.harness.oracle.Promise.COUNTS_ARE_EXACT;
 import static io.ringstream.harness.oracle.Promise.MAX_DROPPED;
 
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.harness.workload.Batch;
 import io.ringstream.harness.workload.Workload;
 import java.util.Arrays;
@@ -19,7 +19,7 @@ record CountChecker(Workload workload, Acks acks, List<Effect> effects, Verdict 
   void check(List<Effect> overLimit) {
     List<Effect> all =
         Stream.concat(effects.stream(), overLimit.stream())
-            .filter(order -> !order.is(Kind.UNMUTE))
+            .filter(job -> !job.is(Kind.UNMUTE))
             .sorted(Comparator.comparingLong(Effect::scope))
             .toList();
     if (all.isEmpty()) {
@@ -35,37 +35,35 @@ record CountChecker(Workload workload, Acks acks, List<Effect> effects, Verdict 
     }
   }
 
-  private void check(Effect order, long matched, long held) {
-    if (!order.is(Kind.CUT)) {
-      verdict.require(order.matched() == matched, COUNTS_ARE_EXACT, order, "should match", matched);
+  private void check(Effect job, long matched, long held) {
+    if (!job.is(Kind.CUT)) {
+      verdict.require(job.matched() == matched, COUNTS_ARE_EXACT, job, "should match", matched);
       return;
     }
-    long limit = Objects.requireNonNullElse(order.instruction().maxDropped(), Long.MAX_VALUE);
+    long limit = Objects.requireNonNullElse(job.instruction().maxDropped(), Long.MAX_VALUE);
     boolean fits = matched - held <= limit;
-    verdict.require(fits == isDone(order), MAX_DROPPED, order, "would drop", matched - held);
-    verdict.require(
-        !isDone(order) || order.held() == held, COUNTS_ARE_EXACT, order, "should hold", held);
+    verdict.require(fits == isDone(job), MAX_DROPPED, job, "would drop", matched - held);
+    verdict.require(!isDone(job) || job.held() == held, COUNTS_ARE_EXACT, job, "should hold", held);
   }
 
-  /** For each order, the links of the batch that it matches, and then those that a hold saves. */
-  private long[] count(int index, List<Effect> orders) {
+  /** For each job, the links of the batch that it matches, and then those that a hold saves. */
+  private long[] count(int index, List<Effect> jobs) {
     Batch batch = workload.batch(index);
     long watermark = acks.watermark(index);
-    long[] counts = new long[2 * orders.size()];
+    long[] counts = new long[2 * jobs.size()];
     for (int row = 0; row < batch.size(); row++) {
       int tags = batch.tags()[row];
-      for (int i = 0; i < orders.size(); i++) {
-        Effect order = orders.get(i);
-        if (order.scope() < watermark
-            || !order.instruction().rule().test().matches(batch, row, tags)) {
+      for (int i = 0; i < jobs.size(); i++) {
+        Effect job = jobs.get(i);
+        if (job.scope() < watermark || !job.instruction().rule().test().matches(batch, row, tags)) {
           continue;
         }
         counts[2 * i]++;
-        if (order.is(Kind.TAGGING)) {
-          tags |= Objects.requireNonNull(order.instruction().tag()).bit();
-        } else if (order.is(Kind.CUT) && order.spares(batch, row, tags)) {
+        if (job.is(Kind.TAGGING)) {
+          tags |= Objects.requireNonNull(job.instruction().tag()).bit();
+        } else if (job.is(Kind.CUT) && job.spares(batch, row, tags)) {
           counts[2 * i + 1]++;
-        } else if (order.is(Kind.CUT) && isDone(order)) {
+        } else if (job.is(Kind.CUT) && isDone(job)) {
           break;
         }
       }
@@ -73,8 +71,8 @@ record CountChecker(Workload workload, Acks acks, List<Effect> effects, Verdict 
     return counts;
   }
 
-  private static boolean isDone(Effect order) {
-    return order.watermark() >= 0;
+  private static boolean isDone(Effect job) {
+    return job.watermark() >= 0;
   }
 
   private static long[] sum(long[] some, long[] more) {

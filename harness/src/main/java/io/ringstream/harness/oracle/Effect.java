@@ -1,13 +1,13 @@
 package io.ringstream.harness.oracle;
 
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.workload.Batch;
 import io.ringstream.harness.workload.Rule;
 import java.util.List;
 
 /**
- * An order that was done. The counts are what the cluster claims, or -1.
+ * A job that was done. The counts are what the cluster claims, or -1.
  *
  * @param holds those that were in force at its scope
  */

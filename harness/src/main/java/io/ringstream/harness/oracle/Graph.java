@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The true graph, moving forward through the watermarks. Whenever an order takes effect, it starts
+ * The true graph, moving forward through the watermarks. Whenever a job takes effect, it starts
  * again from the first batch. All cores make batches and set aside the links that would change no
  * group; one thread joins the rest.
  */

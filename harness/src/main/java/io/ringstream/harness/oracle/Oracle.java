@@ -7,7 +7,7 @@ import static io.ringstream.harness.oracle.Promise.MIN_WATERMARK;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.workload.Workload;
@@ -18,17 +18,17 @@ import java.util.List;
 public final class Oracle {
   private final Workload workload;
   private final Verdict verdict = new Verdict();
-  private final Sightings seen = new Sightings();
+  private final SeenWatermarks seen = new SeenWatermarks();
   private final Acks acks;
-  private final Orders orders;
+  private final Jobs jobs;
   private final Alerts alerts;
   private final List<Claim> claims;
 
   private Oracle(Workload workload, History history) {
     this.workload = workload;
     this.acks = new Acks(workload, history.sendings(), seen, verdict);
-    this.orders =
-        new Orders(
+    this.jobs =
+        new Jobs(
             history.orderings(), new HoldTimeline(history.holdChanges(), verdict), seen, verdict);
     this.alerts = new Alerts(workload, history.alerting(), seen, verdict);
     this.claims =
@@ -44,7 +44,7 @@ public final class Oracle {
   public static Verdict judge(Workload workload, History history) {
     var oracle = new Oracle(workload, history);
     oracle.acks.check(oracle.seen);
-    oracle.orders.check(oracle.seen);
+    oracle.jobs.check(oracle.seen);
     oracle.claims.forEach(oracle::checkAge);
     oracle.checkContents();
     return oracle.verdict;
@@ -57,7 +57,7 @@ public final class Oracle {
     verdict.require(honest, FRESH_ANSWERS, "with", newest, "seen,", claim);
     verdict.require(claim.watermark() >= asked.minWatermark(), MIN_WATERMARK, claim);
     for (Claim.Page page : claim.pages()) {
-      long cut = orders.cutsSeenDone().highestBefore(page.exchange().sentNanos());
+      long cut = jobs.cutsSeenDone().highestBefore(page.exchange().sentNanos());
       boolean after = page.answer().watermark() >= cut;
       verdict.require(after, CUTS_ARE_FINAL, "after the cut at", cut, page.exchange());
     }
@@ -70,15 +70,15 @@ public final class Oracle {
         path.links().forEach(evidence::cite);
       }
     }
-    List<Effect> effects = orders.effects();
+    List<Effect> effects = jobs.effects();
     var graph = new Graph(workload, acks, effects, evidence);
     claims.stream()
         .filter(claim -> Question.Kind.ABOUT_LINKS.contains(claim.question().kind()))
         .mapToLong(Claim::watermark)
         .max()
         .ifPresent(graph::storeLinksThrough);
-    var examiner = new Examiner(workload, graph, verdict);
-    alerts.prepare(orders);
+    var examiner = new AnswerChecker(workload, graph, verdict);
+    alerts.prepare(jobs);
     for (Claim claim : claims) {
       alerts.checkThrough(claim.watermark(), graph);
       examiner.examine(claim);
@@ -90,6 +90,6 @@ public final class Oracle {
       boolean exact = !effect.is(Kind.CUT) || effect.dropped() == truth;
       verdict.require(exact, DROPPED_IS_EXACT, effect, "should have dropped", truth);
     }
-    new CountChecker(workload, acks, effects, verdict).check(orders.overLimit());
+    new CountChecker(workload, acks, effects, verdict).check(jobs.overLimit());
   }
 }

@@ -18,7 +18,7 @@ public enum Promise {
   CUTS_ARE_FINAL,
   /** An accepted order is never lost, keeps its scope, and ends once and in one way. */
   ORDERS_ARE_STABLE,
-  /** An order has a scope of its own and takes effect no earlier; cuts in the order of scopes. */
+  /** A job has a scope of its own and takes effect no earlier; cuts in the order of scopes. */
   ORDERS_TAKE_TURNS,
   /** {@code dropped} counts the links that this cut removed and no earlier one had. */
   DROPPED_IS_EXACT,
@@ -40,7 +40,7 @@ public enum Promise {
   ALERTS_KEEP_THEIR_NUMBERS,
   /** A name that matches at the scope of a cut or mute, or at the end, has alerted. */
   ALERTS_ARE_NOT_LOST,
-  /** A name alerts again only after an order has ended its match. */
+  /** A name alerts again only after a job has ended its match. */
   ALERTS_ARE_NOT_REPEATED,
   /** Pages of neighbours or links are of one watermark, and together have each true row once. */
   LISTINGS_ARE_COMPLETE,

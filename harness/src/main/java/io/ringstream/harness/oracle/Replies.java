@@ -5,8 +5,8 @@ import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_NULL
 import static io.ringstream.harness.oracle.Promise.WELL_FORMED_REPLIES;
 
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.ringstream.api.Job;
 import io.ringstream.api.Json;
-import io.ringstream.api.Order;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.http.Reply;
 import java.io.IOException;
@@ -38,8 +38,8 @@ record Replies(Verdict verdict) {
 
   private <T> Optional<T> parse(Exchange exchange, Class<T> type, Object about) {
     try {
-      // An order may leave out what it does not have yet.
-      ObjectReader reader = type == Order.class ? Json.MAPPER.reader() : STRICT;
+      // A job may leave out what it does not have yet.
+      ObjectReader reader = type == Job.class ? Json.MAPPER.reader() : STRICT;
       return Optional.of(reader.readValue(exchange.reply().body(), type));
     } catch (IOException e) {
       verdict.require(false, WELL_FORMED_REPLIES, about, exchange, e);

@@ -1,6 +1,6 @@
 package io.ringstream.harness.oracle;
 
-import io.ringstream.api.Order.Kind;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.workload.Batch;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ final class Rules {
   private final long watermark;
   private final Instruction[] mutes;
 
-  /** {@code effects} are all the orders ever done, by scope. */
+  /** {@code effects} are all the jobs ever done, by scope. */
   Rules(List<Effect> effects, long watermark) {
     this.effects = effects.toArray(Effect[]::new);
     this.watermark = watermark;
@@ -23,7 +23,7 @@ final class Rules {
         effects.stream().filter(e -> e.watermark() <= watermark).map(Effect::instruction).toList();
     this.mutes =
         inForce.stream()
-            .filter(order -> order.kind() == Kind.MUTE && !isLifted(order, inForce))
+            .filter(job -> job.kind() == Kind.MUTE && !isLifted(job, inForce))
             .toArray(Instruction[]::new);
   }
 
@@ -37,22 +37,22 @@ final class Rules {
    */
   int tags(Batch batch, int row, long batchWatermark, long[] droppedBy) {
     int shown = batch.tags()[row];
-    // Later orders see a tagging even before it has taken effect.
+    // Later jobs see a tagging even before it has taken effect.
     int promised = shown;
     for (int i = 0; i < effects.length; i++) {
       Effect effect = effects[i];
-      Instruction order = effect.instruction();
+      Instruction job = effect.instruction();
       boolean inForce = effect.watermark() <= watermark;
       boolean applies = effect.is(Kind.TAGGING) || (effect.is(Kind.CUT) && inForce);
       if (applies
           && effect.scope() >= batchWatermark
-          && order.rule().test().matches(batch, row, promised)
+          && job.rule().test().matches(batch, row, promised)
           && !(effect.is(Kind.CUT) && effect.spares(batch, row, promised))) {
         if (effect.is(Kind.CUT)) {
           droppedBy[i]++;
           return DROPPED;
         }
-        int bit = Objects.requireNonNull(order.tag()).bit();
+        int bit = Objects.requireNonNull(job.tag()).bit();
         promised |= bit;
         shown |= inForce ? bit : 0;
       }

@@ -32,15 +32,15 @@ final class Analysts implements AutoCloseable {
   private static final int MAX_PROBES_IN_FLIGHT = 256;
 
   private final Workload workload;
-  private final Wire wire;
-  private final Crew wanderers = new Crew();
-  private final Crew probers = new Crew();
+  private final TimedSender wire;
+  private final ThreadScope wanderers = new ThreadScope();
+  private final ThreadScope probers = new ThreadScope();
   private final Semaphore probing = new Semaphore(MAX_PROBES_IN_FLIGHT, true);
   private final Queue<Asking> askings = new ConcurrentLinkedQueue<>();
   private final Queue<Probe> probes = new ConcurrentLinkedQueue<>();
   private final SplittableRandom seeds = new SplittableRandom(1);
 
-  Analysts(Workload workload, Wire wire) {
+  Analysts(Workload workload, TimedSender wire) {
     this.workload = workload;
     this.wire = wire;
   }
@@ -79,7 +79,7 @@ final class Analysts implements AutoCloseable {
     probers.start(
         () -> {
           try {
-            Crew.acquire(probing);
+            ThreadScope.acquire(probing);
             Batch batch = workload.batch(sending.batch());
             ask(
                 new Question(Kind.CONNECTED, batch.src()[0], batch.dst()[0], 0, Freshness.FRESH),
@@ -92,7 +92,7 @@ final class Analysts implements AutoCloseable {
   }
 
   void awaitProbes() {
-    Await.until("the last probes", wire.patience(), probers::busy, busy -> busy == 0);
+    Await.until("the last probes", wire.timeout(), probers::busy, busy -> busy == 0);
   }
 
   /** A question about recent links, which may still be on their way, or about any earlier ones. */

@@ -1,6 +1,6 @@
 package io.ringstream.harness.recorder;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History.HoldChange;
 import io.ringstream.harness.history.History.Ordering;
@@ -20,31 +20,31 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Gives orders, and watches each until it ends. */
+/** Gives jobs, and watches each until it ends. */
 final class Operators implements AutoCloseable {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
   /** A cut of the full history may take half an hour. */
-  private static final Duration LONGEST_ORDER = Duration.ofHours(1);
+  private static final Duration LONGEST_JOB = Duration.ofHours(1);
 
-  private final Wire wire;
-  private final Crew watchers = new Crew();
+  private final TimedSender wire;
+  private final ThreadScope watchers = new ThreadScope();
   private final Queue<Ordering> orderings = new ConcurrentLinkedQueue<>();
-  private final Map<Instruction, Order> lastSeen = new ConcurrentHashMap<>();
+  private final Map<Instruction, Job> lastSeen = new ConcurrentHashMap<>();
   private final Queue<HoldChange> holdChanges = new ConcurrentLinkedQueue<>();
-  private final Crew clerk = new Crew();
+  private final ThreadScope clerk = new ThreadScope();
   private volatile boolean dismissed;
 
-  Operators(Wire wire) {
+  Operators(TimedSender wire) {
     this.wire = wire;
   }
 
-  Order place(Instruction instruction) {
-    Order order = send(instruction, Verb.PLACE, instruction.request()).as(Order.class);
-    if (lastSeen.putIfAbsent(instruction, order) == null) {
+  Job place(Instruction instruction) {
+    Job job = send(instruction, Verb.PLACE, instruction.request()).as(Job.class);
+    if (lastSeen.putIfAbsent(instruction, job) == null) {
       watchers.start(() -> watch(instruction));
     }
-    return order;
+    return job;
   }
 
   /** Sets a hold, or lifts it if {@code keep} is null. */
@@ -72,12 +72,12 @@ final class Operators implements AutoCloseable {
 
   void dismiss() {
     dismissed = true;
-    Await.until("the last order", LONGEST_ORDER, clerk::busy, busy -> busy == 0);
+    Await.until("the last order", LONGEST_JOB, clerk::busy, busy -> busy == 0);
   }
 
-  Order awaitEnd(Instruction instruction) {
+  Job awaitEnd(Instruction instruction) {
     return Await.until(
-        instruction + " to end", LONGEST_ORDER, () -> lastSeen(instruction), Client::hasEnded);
+        instruction + " to end", LONGEST_JOB, () -> lastSeen(instruction), Client::hasEnded);
   }
 
   void awaitAll() {
@@ -87,13 +87,13 @@ final class Operators implements AutoCloseable {
   /** Asks again after every cut, since one that has ended must stay as it was. */
   void revisitCuts() {
     for (Instruction instruction : lastSeen.keySet()) {
-      if (instruction.kind() == Order.Kind.CUT) {
+      if (instruction.kind() == Job.Kind.CUT) {
         send(instruction, Verb.LOOK, Request.get(instruction.path()));
       }
     }
   }
 
-  Order lastSeen(Instruction instruction) {
+  Job lastSeen(Instruction instruction) {
     watchers.busy();
     return Objects.requireNonNull(lastSeen.get(instruction));
   }
@@ -111,8 +111,8 @@ final class Operators implements AutoCloseable {
   private void watch(Instruction instruction) {
     while (!Client.hasEnded(Objects.requireNonNull(lastSeen.get(instruction)))) {
       Reply reply = send(instruction, Verb.LOOK, Request.get(instruction.path()));
-      if (reply.isSuccess() && reply.as(Order.class).kind() == instruction.kind()) {
-        lastSeen.put(instruction, reply.as(Order.class));
+      if (reply.isSuccess() && reply.as(Job.class).kind() == instruction.kind()) {
+        lastSeen.put(instruction, reply.as(Job.class));
       }
       Await.sleep(BETWEEN_LOOKS);
     }

@@ -27,7 +27,7 @@ final class Producer {
       }
       waiting.put(sequence, turn);
     }
-    Crew.acquire(turn);
+    ThreadScope.acquire(turn);
   }
 
   synchronized void end(long sequence) {

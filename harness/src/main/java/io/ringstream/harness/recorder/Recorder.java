@@ -1,7 +1,7 @@
 package io.ringstream.harness.recorder;
 
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.history.History;
@@ -35,7 +35,7 @@ import java.util.SplittableRandom;
  */
 public final class Recorder implements AutoCloseable {
   /** Longer than any fault that a test holds, so that only a stuck cluster outlasts it. */
-  public static final Duration PATIENCE = Duration.ofMinutes(3);
+  public static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private static final int AUDIT_ROUNDS = 10;
   private static final int AUDIT_PAGE = 10_000;
@@ -47,27 +47,28 @@ public final class Recorder implements AutoCloseable {
   private final Workload workload;
   private final List<Kind> kinds;
   private final boolean isTest;
-  private final Wire wire;
+  private final TimedSender wire;
   private final Sensors sensors;
   private final Analysts analysts;
   private final Operators operators;
   private final Watchers watchers;
 
   public Recorder(Client cluster, Workload workload) {
-    this(cluster, workload, Habits.OF_TESTS);
+    this(cluster, workload, ClientBehavior.OF_TESTS);
   }
 
-  public Recorder(Client cluster, Workload workload, Habits habits) {
+  public Recorder(Client cluster, Workload workload, ClientBehavior habits) {
     this.workload = workload;
     this.kinds = habits.kinds();
-    this.isTest = habits.equals(Habits.OF_TESTS);
-    this.wire = new Wire(cluster.nodes(), habits.patience(), new Lookout(cluster.nodes()));
+    this.isTest = habits.equals(ClientBehavior.OF_TESTS);
+    this.wire =
+        new TimedSender(cluster.nodes(), habits.timeout(), new NodeHealthTracker(cluster.nodes()));
     this.analysts = new Analysts(workload, wire);
     this.sensors = new Sensors(workload, habits, wire, analysts::probe);
     this.operators = new Operators(wire);
     this.watchers = new Watchers(wire);
     if (habits.wary()) {
-      wire.lookout().start();
+      wire.nodeHealth().start();
     }
   }
 
@@ -107,7 +108,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** Returns once the order is accepted, and goes on watching it. */
-  public Order order(Instruction instruction) {
+  public Job job(Instruction instruction) {
     return operators.place(instruction);
   }
 
@@ -121,11 +122,11 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** The order as its watcher last saw it. */
-  public Order lastSeen(Instruction instruction) {
+  public Job lastSeen(Instruction instruction) {
     return operators.lastSeen(instruction);
   }
 
-  public Order awaitEnd(Instruction instruction) {
+  public Job awaitEnd(Instruction instruction) {
     return operators.awaitEnd(instruction);
   }
 
@@ -161,7 +162,7 @@ public final class Recorder implements AutoCloseable {
 
   /** Each time that wary clients have set a node aside. */
   public List<Absence> absences() {
-    return wire.lookout().absences();
+    return wire.nodeHealth().absences();
   }
 
   /** Puts every kind of question to that node, fresh and stale, and does not wait for replies. */
@@ -227,7 +228,7 @@ public final class Recorder implements AutoCloseable {
     operators.close();
     watchers.close();
     analysts.close();
-    wire.lookout().close();
+    wire.nodeHealth().close();
     wire.nodes().forEach(node -> node.hangUp());
   }
 

@@ -5,7 +5,7 @@ import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Tag;
 
 /**
- * An endless series of orders of every kind, each of which touches a few links from all over the
+ * An endless series of jobs of every kind, each of which touches a few links from all over the
  * history. Each is to be given once the one before it is done.
  */
 public final class Routine {

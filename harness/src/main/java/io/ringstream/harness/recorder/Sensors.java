@@ -36,10 +36,10 @@ final class Sensors implements AutoCloseable {
   private static final int BATCHES_PER_REPEAT = 128;
 
   private final Workload workload;
-  private final Habits habits;
-  private final Wire wire;
+  private final ClientBehavior habits;
+  private final TimedSender wire;
   private final Consumer<Sending> probe;
-  private final Crew crew = new Crew();
+  private final ThreadScope threads = new ThreadScope();
   private final Queue<Sending> sendings = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Producer> producers = new ConcurrentHashMap<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING_BATCHES);
@@ -49,14 +49,14 @@ final class Sensors implements AutoCloseable {
   private volatile int scheduled;
   private volatile boolean stopping;
   private Pace pace = Pace.of(1);
-  private Switchboard switchboard;
+  private ConnectionPool connectionPool;
 
-  Sensors(Workload workload, Habits habits, Wire wire, Consumer<Sending> probe) {
+  Sensors(Workload workload, ClientBehavior habits, TimedSender wire, Consumer<Sending> probe) {
     this.workload = workload;
     this.habits = habits;
     this.wire = wire;
     this.probe = probe;
-    this.switchboard = new Switchboard(wire, 0);
+    this.connectionPool = new ConnectionPool(wire, 0);
     int links = Math.max(MIN_LINKS_IN_FLIGHT, LINKS_IN_FLIGHT_PER_NODE * wire.nodes().size());
     int batches = links / workload.linksPerBatch();
     this.inFlight = new Semaphore(Math.min(batches, MAX_BATCHES_IN_FLIGHT), true);
@@ -66,13 +66,13 @@ final class Sensors implements AutoCloseable {
   void sendUpTo(int end, Pace newPace) {
     awaitAll();
     if (newPace.connections() != pace.connections()) {
-      switchboard.close();
-      switchboard = new Switchboard(wire, newPace.connections());
+      connectionPool.close();
+      connectionPool = new ConnectionPool(wire, newPace.connections());
     }
     pace = newPace;
     int first = scheduled;
     scheduled = end;
-    crew.start(() -> keepSchedule(first, end));
+    threads.start(() -> keepSchedule(first, end));
   }
 
   /** Leaves out the batches that are not yet due, and waits for the others. */
@@ -91,15 +91,15 @@ final class Sensors implements AutoCloseable {
   void awaitEnded(int batches) {
     for (int seen = ended.get(); seen < Math.min(batches, scheduled); seen = ended.get()) {
       int before = seen;
-      Duration limit = wire.patience().plus(Await.LIMIT);
+      Duration limit = wire.timeout().plus(Await.LIMIT);
       Await.until(
-          "a batch to end", limit, crew::busy, _ -> ended.get() > before || before >= scheduled);
+          "a batch to end", limit, threads::busy, _ -> ended.get() > before || before >= scheduled);
     }
   }
 
   void awaitAll() {
     awaitEnded(scheduled);
-    Await.until("the last repeats", wire.patience(), crew::busy, busy -> busy == 0);
+    Await.until("the last repeats", wire.timeout(), threads::busy, busy -> busy == 0);
   }
 
   /** Sends a batch again, however long ago it was acknowledged. */
@@ -109,7 +109,7 @@ final class Sensors implements AutoCloseable {
   }
 
   long connectionsLost() {
-    return switchboard.lost();
+    return connectionPool.lost();
   }
 
   List<Sending> sendings() {
@@ -118,8 +118,8 @@ final class Sensors implements AutoCloseable {
 
   @Override
   public void close() {
-    crew.close();
-    switchboard.close();
+    threads.close();
+    connectionPool.close();
   }
 
   private void keepSchedule(int first, int end) {
@@ -141,11 +141,11 @@ final class Sensors implements AutoCloseable {
       if (earlyNanos > 0) {
         Await.sleep(Duration.ofNanos(earlyNanos));
       }
-      Crew.acquire(waiting);
+      ThreadScope.acquire(waiting);
       Producer producer = producers.computeIfAbsent(workload.producer(index), _ -> new Producer());
       boolean probed = pace.probed() && index % batchesPerProbe == 0;
       var due = new Due(index, producer, producer.nextSequence(), dueNanos, probed);
-      crew.start(() -> sendInTurn(due));
+      threads.start(() -> sendInTurn(due));
     }
   }
 
@@ -153,7 +153,7 @@ final class Sensors implements AutoCloseable {
 
   private void sendInTurn(Due due) {
     due.producer().awaitTurn(due.sequence());
-    Crew.acquire(inFlight);
+    ThreadScope.acquire(inFlight);
     if (System.nanoTime() - due.nanos() < pace.maxDelay().toNanos()) {
       started.incrementAndGet();
       deliver(due);
@@ -168,20 +168,20 @@ final class Sensors implements AutoCloseable {
     Request request = request(due.batch(), due.sequence());
     Runnable repeat = () -> send(due.batch(), due.sequence(), due.nanos(), true, request);
     if (due.batch() % BATCHES_PER_REPEAT == 1) {
-      crew.start(repeat);
+      threads.start(repeat);
     }
     Sending sending = send(due.batch(), due.sequence(), due.nanos(), false, request);
     if (due.probed() && sending.exchanges().getLast().succeeded()) {
       probe.accept(sending);
     }
     if (due.batch() % BATCHES_PER_REPEAT == 2) {
-      crew.start(repeat);
+      threads.start(repeat);
     }
   }
 
   private Sending send(int batch, long sequence, long dueNanos, boolean repeat, Request request) {
     Supplier<Exchange> attempt =
-        pace.connections() > 0 ? () -> switchboard.once(request) : () -> wire.once(request);
+        pace.connections() > 0 ? () -> connectionPool.once(request) : () -> wire.once(request);
     var sending = new Sending(batch, sequence, dueNanos, repeat, wire.untilFinal(attempt));
     sendings.add(sending);
     return sending;

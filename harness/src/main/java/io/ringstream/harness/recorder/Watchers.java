@@ -24,15 +24,15 @@ final class Watchers implements AutoCloseable {
   private static final int PAGE = 1_000;
   private static final int NAMES_PER_LOOKUP = 5_000;
 
-  private final Wire wire;
-  private final Crew reader = new Crew();
+  private final TimedSender wire;
+  private final ThreadScope reader = new ThreadScope();
   private final Map<String, Watch.Definition> watches = new ConcurrentHashMap<>();
   private final Queue<Alerting.Setting> settings = new ConcurrentLinkedQueue<>();
   private final Queue<Alerting.Reading> readings = new ConcurrentLinkedQueue<>();
   private final Set<List<String>> alerted = ConcurrentHashMap.newKeySet();
   private volatile boolean audited;
 
-  Watchers(Wire wire) {
+  Watchers(TimedSender wire) {
     this.wire = wire;
   }
 

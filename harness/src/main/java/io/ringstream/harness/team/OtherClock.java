@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /**
  * What another machine's clock may have read at each moment of this one's. An exchange is moved to
  * that clock by the earliest reading for its start and the latest for its end, so the oracle never
- * takes two events to be in an order that they were not in.
+ * takes two events to be in a job that they were not in.
  */
 final class OtherClock {
   /** Linux slews a clock by at most one part in 2,000, and the two may be slewed apart. */

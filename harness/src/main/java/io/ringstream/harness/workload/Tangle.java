@@ -72,7 +72,7 @@ final class Tangle implements Workload {
     int from;
     int to;
     if (row < STRETCH) {
-      // 77 has no factor in common with the stretch, so this too is an order that leaves gaps.
+      // 77 has no factor in common with the stretch, so this too is a job that leaves gaps.
       from = start(index) + row * 77 % STRETCH;
       to = from + 1;
     } else if (row == STRETCH) {

@@ -51,11 +51,11 @@ class BenchIT {
           "--workload=swarm --connections=200 --zstd --history=22k --rate=11k --warm-up=1"
               + " --duration=3 --analysts=4 --urls=%s --token=%s --chief=127.0.0.1:%d"
                   .formatted(cluster.endpoint(0).url(), cluster.token(), ports.first());
-      var deputy = CompletableFuture.supplyAsync(() -> bench(load, "--share=1/2"));
+      var worker = CompletableFuture.supplyAsync(() -> bench(load, "--share=1/2"));
 
       JsonNode figures = figures(bench(load, "--share=0/2"));
 
-      deputy.join().requireSuccess();
+      worker.join().requireSuccess();
       assertThat(figures.path("links").asLong()).isEqualTo(44_000);
       assertThat(cluster.client().summary().links()).isEqualTo(66_000);
     }

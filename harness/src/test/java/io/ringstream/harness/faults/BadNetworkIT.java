@@ -45,7 +45,7 @@ class BadNetworkIT {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
       // The second time, the link is broken in the layout that got round the first.
       for (int time = 0; time < 2; time++) {
-        drill.awaitWhole();
+        drill.awaitHealthy();
         Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
         int stage = ring.stages().getLast().host();
         int next = ring.head();
@@ -82,7 +82,7 @@ class BadNetworkIT {
         drill.nodes.note("the link between nodes " + one + " and " + other + " is cut");
         drill.watch(Drill.VIGIL, () -> drill.awaitProgress(List.of()));
 
-        drill.awaitWhole();
+        drill.awaitHealthy();
         drill.awaitPurged(drill.cut());
         drill.network.heal();
       }
@@ -91,20 +91,20 @@ class BadNetworkIT {
   }
 
   @Test
-  void linksMayFlapLagAndLosePacketsDuringOrders() {
+  void linksMayFlapLagAndLosePacketsDuringJobs() {
     var random = new SplittableRandom(7);
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
       for (Role role : List.of(Role.CONTROL_LEADER, Role.HEAD)) {
         List<Integer> victim = List.of(drill.find(role));
-        Instruction order = drill.routine.next();
-        drill.recorder.order(order);
+        Instruction job = drill.routine.next();
+        drill.recorder.job(job);
         for (int flap = 0; flap < 6; flap++) {
           drill.network.split(victim);
           Await.sleep(Duration.ofMillis(random.nextInt(200, 3_000)));
           drill.network.heal();
           Await.sleep(Duration.ofMillis(random.nextInt(100, 1_500)));
         }
-        drill.awaitDone(order);
+        drill.awaitDone(job);
       }
       drill.network.degrade(Duration.ofMillis(40), 0.01);
       drill.watch(Drill.VIGIL, () -> drill.awaitProgress(List.of()));

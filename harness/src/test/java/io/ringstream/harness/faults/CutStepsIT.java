@@ -1,6 +1,6 @@
 package io.ringstream.harness.faults;
 
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
@@ -31,14 +31,14 @@ class CutStepsIT {
     SWITCHED(Client::hasEnded);
 
     @SuppressWarnings("ImmutableEnumChecker")
-    final Predicate<Order> isReached;
+    final Predicate<Job> isReached;
 
-    Step(Predicate<Order> isReached) {
+    Step(Predicate<Job> isReached) {
       this.isReached = isReached;
     }
 
     /** Whether a cut that is seen thus after the kill was still at this step. */
-    boolean lastsUntil(Order cut) {
+    boolean lastsUntil(Job cut) {
       return this == SWITCHED ? !cut.purged() : !Client.hasEnded(cut);
     }
   }
@@ -78,10 +78,10 @@ class CutStepsIT {
   }
 
   private static boolean landsInTime(Drill drill, Step step, Role role, boolean ofNewRing) {
-    drill.awaitWhole();
+    drill.awaitHealthy();
     drill.network.degrade(STRETCH, 0);
     Instruction cut = drill.routine.nextCut();
-    drill.recorder.order(cut);
+    drill.recorder.job(cut);
     drill.await(
         step.name(), () -> drill.recorder.lastSeen(cut), step.isReached.or(Client::hasEnded));
     Function<Status, Optional<Integer>> player =

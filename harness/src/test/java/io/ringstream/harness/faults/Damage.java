@@ -21,7 +21,7 @@ enum Damage {
 
   private static final String TERM = "\nterm=";
 
-  /** For each damaged file, a test of whether it has been mended. */
+  /** For each damaged file, a test of whether it has been repaired. */
   record Wounds(Drill drill, Map<Path, BooleanSupplier> isMended) {
     void awaitMended() {
       drill.await(
@@ -42,7 +42,7 @@ enum Damage {
     return new Wounds(drill, files.stream().collect(Collectors.toMap(file -> file, this::strike)));
   }
 
-  /** Returns a test of whether the file has since been mended or thrown away. */
+  /** Returns a test of whether the file has since been repaired or thrown away. */
   private BooleanSupplier strike(Path path) {
     byte[] before = Io.get(() -> Files.readAllBytes(path));
     int spot = spot(before);

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Files that rot. The last cut of each drill reads every link again from the mended copies. */
+/** Files that rot. The last cut of each drill reads every link again from the repaired copies. */
 @Tag("long")
 class DamageIT {
   @RegisterExtension static final Clusters clusters = new Clusters();

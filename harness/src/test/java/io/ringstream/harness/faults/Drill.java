@@ -3,7 +3,7 @@ package io.ringstream.harness.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Order;
+import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.Clusters;
@@ -37,11 +37,14 @@ import java.util.function.Supplier;
  */
 final class Drill implements AutoCloseable {
   /**
-   * About nine stages have retired once it is under load, and every node is a member of control.
+   * About nine stages have retired once it is under load, and every node is a member of the
+   * controller.
    */
   static final ClusterSpec FIVE_NODES = ClusterSpec.ofNodes(5).withForestMemory("8m");
 
-  /** Two nodes are not members of control, and some members of control share no shard. */
+  /**
+   * Two nodes are not members of the controller, and some members of the controller share no shard.
+   */
   static final ClusterSpec SEVEN_NODES = ClusterSpec.ofNodes(7).withForestMemory("8m");
 
   /** How long a test watches for something that must not happen: several rounds of elections. */
@@ -87,7 +90,7 @@ final class Drill implements AutoCloseable {
       drill.recorder.sendUpTo(1, STEADY);
       drill.carryOut(drill.routine.next());
       drill.carryOut(drill.routine.next());
-      drill.awaitWhole();
+      drill.awaitHealthy();
       return drill;
     } catch (RuntimeException | AssertionError e) {
       drill.close();
@@ -106,14 +109,14 @@ final class Drill implements AutoCloseable {
 
   /** Waits for the cluster to be whole, and finds the node in that role. */
   int find(Role role) {
-    awaitWhole();
+    awaitHealthy();
     Status status = awaitStatus("a " + role, seen -> role.in(seen).isPresent());
     int node = role.in(status).orElseThrow();
     nodes.note("node " + node + " is " + role + " in " + status);
     return node;
   }
 
-  /** Empty if the node says nothing, or is out of touch with control. */
+  /** Empty if the node says nothing, or cannot reach the controller. */
   Optional<Status> statusAt(int node) {
     return Client.statusIn(cluster.endpoint(node).send(Client.STATUS));
   }
@@ -151,11 +154,11 @@ final class Drill implements AutoCloseable {
     await("a fresh answer", () -> recorder.askAt(anyBut(absent), FRESH_SUMMARY), Reply::isSuccess);
   }
 
-  /** Waits until every node says that the cluster is whole, and gives a fresh answer. */
-  void awaitWhole() {
+  /** Waits until every node says that the cluster is healthy, and gives a fresh answer. */
+  void awaitHealthy() {
     for (int node : nodes.all()) {
       await(
-          "node " + node + " to be whole",
+          "node " + node + " to be healthy",
           () -> statusAt(node),
           seen -> seen.filter(Status::whole).isPresent());
       await(
@@ -165,9 +168,9 @@ final class Drill implements AutoCloseable {
     }
   }
 
-  /** Waits until the cluster is whole, and describes the generation that answers. */
+  /** Waits until the cluster is healthy, and describes the generation that answers. */
   Status.Generation serving() {
-    awaitWhole();
+    awaitHealthy();
     return Ring.serving(awaitStatus("a whole cluster", Status::whole));
   }
 
@@ -183,8 +186,8 @@ final class Drill implements AutoCloseable {
         Reply::isSuccess);
   }
 
-  Order carryOut(Instruction instruction) {
-    recorder.order(instruction);
+  Job carryOut(Instruction instruction) {
+    recorder.job(instruction);
     return awaitDone(instruction);
   }
 
@@ -194,19 +197,19 @@ final class Drill implements AutoCloseable {
     return cut;
   }
 
-  Order awaitDone(Instruction instruction) {
-    Order order =
+  Job awaitDone(Instruction instruction) {
+    Job job =
         await(instruction + " to end", () -> recorder.lastSeen(instruction), Client::hasEnded);
-    assertThat(order.state()).as("%s", order).isEqualTo(Order.State.DONE);
-    return order;
+    assertThat(job.state()).as("%s", job).isEqualTo(Job.State.DONE);
+    return job;
   }
 
-  Order look(Instruction cut) {
+  Job look(Instruction cut) {
     return cluster.client().cut(cut.id());
   }
 
   void awaitPurged(Instruction cut) {
-    await(cut + " to be purged", () -> look(cut), Order::purged);
+    await(cut + " to be purged", () -> look(cut), Job::purged);
   }
 
   /** A purge has every copy close its open segment and take a snapshot. */
@@ -241,7 +244,7 @@ final class Drill implements AutoCloseable {
 
   /** Demands a whole cluster, has a last cut read all the shards again, and judges the record. */
   History finish() {
-    awaitWhole();
+    awaitHealthy();
     recorder.stopSending();
     recorder.audit(Freshness.FRESH);
     awaitPurged(cut());

@@ -33,7 +33,7 @@ class FailingDiskIT {
 
       makeRoom(drill, "room");
       drill.awaitStatus("room for more", status -> status.linksSaved() > full.linksSaved() * 5 / 4);
-      drill.awaitWhole();
+      drill.awaitHealthy();
 
       // Batches fell due all the while, and after a slow cut there are enough to fill the disks
       // again.

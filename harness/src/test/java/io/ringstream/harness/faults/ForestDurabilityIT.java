@@ -83,7 +83,7 @@ class ForestDurabilityIT {
     }
   }
 
-  /** Control keeps its majority throughout, and so is free to make the wrong decision. */
+  /** The controller keeps its majority throughout, and so is free to make the wrong decision. */
   @Test
   void aPartitionThatHidesAllCopiesOfSomePartDoesNotDiscardIt() {
     ClusterSpec spec = Ring.withTinyStages(7);
@@ -97,7 +97,7 @@ class ForestDurabilityIT {
         assertThat(++sent).as("stages sent to find a builder outside control").isLessThan(stages);
         drill.recorder.sendUpTo((double) sent / stages, Pace.of(50_000).withoutProbes());
         drill.recorder.awaitSent((double) sent / stages);
-        drill.awaitWhole();
+        drill.awaitHealthy();
         status =
             drill.awaitStatus(
                 "the builder alone in the ring",
@@ -142,7 +142,7 @@ class ForestDurabilityIT {
         count -> count > alarms);
     drill.network.heal();
 
-    drill.awaitWhole();
+    drill.awaitHealthy();
     Status healed = drill.awaitStatus("one generation", seen -> seen.generations().size() == 1);
     assertThat(Ring.serving(healed).id()).as("the generation").isEqualTo(generation);
     drill.recorder.audit(Freshness.FRESH);

@@ -96,7 +96,7 @@ class ForgetfulVoterIT {
     int forgetful = members.get(middle);
     List<Integer> laggards = members.subList(middle + 1, members.size());
     Path older = drill.nodes.copyDisk(forgetful);
-    drill.awaitWhole();
+    drill.awaitHealthy();
 
     drill.network.split(laggards);
     drill.awaitServiceWithout(laggards);

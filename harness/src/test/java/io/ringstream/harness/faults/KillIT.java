@@ -39,7 +39,7 @@ class KillIT {
       }
       loseAllPower(drill);
       Instruction cut = drill.routine.nextCut();
-      drill.recorder.order(cut);
+      drill.recorder.job(cut);
       loseAllPower(drill);
       drill.awaitDone(cut);
       drill.cut();

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * One node is gone and others restart, with no operator. Every cluster is founded with three
- * members of control, as an upgraded one was, and has grown to five by itself.
+ * members of the controller, as an upgraded one was, and has grown to five by itself.
  */
 @Tag("long")
 class LossAndRestartIT {

@@ -56,14 +56,14 @@ class PartitionIT {
   void halvesLoseNothingAndJoinAgain() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(4).withForestMemory("12m"))) {
       for (int partner = 1; partner < 4; partner++) {
-        drill.awaitWhole();
+        drill.awaitHealthy();
         drill.network.split(List.of(0, partner));
         drill.nodes.note("nodes 0 and " + partner + " are split off");
         drill.awaitStatus(
             "a lost majority",
             status -> status.shards().stream().anyMatch(shard -> shard.leader() == null));
         Instruction cut = drill.routine.nextCut();
-        drill.recorder.order(cut);
+        drill.recorder.job(cut);
         drill.watch(
             Drill.VIGIL.dividedBy(2), () -> drill.nodes.all().forEach(drill.recorder::interrogate));
         drill.network.heal();

@@ -24,10 +24,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Losses for good: what the cluster mends by itself, and where it refuses instead. */
+/** Losses for good: what the cluster repairs by itself, and where it refuses instead. */
 @Tag("long")
 class RepairIT {
-  /** A majority of two shards, and a minority of control. */
+  /** A majority of two shards, and a minority of the controller. */
   private static final List<Integer> NEIGHBOURS = List.of(3, 4);
 
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -37,7 +37,7 @@ class RepairIT {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES.withSetting("replace-after=5s"))) {
       var gone = new ArrayList<Integer>();
       int first = drill.find(Role.CONTROL_LEADER);
-      // Neighbours share shards and control, so these two would have been a majority.
+      // Neighbours share shards and the controller, so these two would have been a majority.
       for (int victim : List.of(first, first == 1 ? 0 : 1)) {
         drill.nodes.kill(victim);
         gone.add(victim);
@@ -74,7 +74,7 @@ class RepairIT {
           gone,
           status -> status.warnings().toString().contains("has lost its majority"));
       Instruction cut = drill.routine.nextCut();
-      drill.recorder.order(cut);
+      drill.recorder.job(cut);
       drill.watch(Drill.VIGIL, () -> drill.nodes.all().forEach(drill.recorder::interrogate));
 
       gone.forEach(drill.nodes::restart);
@@ -106,7 +106,7 @@ class RepairIT {
     try (var drill = Drill.underLoad(clusters, Drill.SEVEN_NODES)) {
       drill.recorder.stopSending();
       Status whole = drill.awaitStatus("a status", Status::whole);
-      // Control loses one disk, and so can tell what the shard has lost.
+      // The controller loses one disk, and so can tell what the shard has lost.
       List<Integer> wiped =
           whole.shards().stream()
               .map(Status.Shard::members)
@@ -134,8 +134,8 @@ class RepairIT {
   }
 
   /**
-   * With three nodes, nobody can tell the restarted member of control from one whose disk was
-   * swapped for an older copy.
+   * With three nodes, nobody can tell the restarted member of the controller from one whose disk
+   * was swapped for an older copy.
    */
   @Test
   void afterALossAndARestartOnlyTheOperatorCanVouchForTheDisk() {
@@ -174,7 +174,7 @@ class RepairIT {
     drill.nodes.all().stream().map(copy).forEach(Folders::delete);
     holders.forEach(drill.nodes::restart);
 
-    drill.awaitWhole();
+    drill.awaitHealthy();
     assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isGreaterThan(rebuilds);
     assertThat(Ring.serving(drill.client().status()).id()).isGreaterThan(ring.id());
   }

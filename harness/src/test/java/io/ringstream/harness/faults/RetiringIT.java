@@ -38,7 +38,7 @@ class RetiringIT {
     FETCHING_RUN("sync */forest/%d/*.run.fetch.tmp"),
     /** A replica has fetched the stage's tree links, and has not synced them. */
     FETCHING_STAGE("sync */forest/%d/*.stage.fetch.tmp"),
-    /** A replica has given a file its final name, and has not told control. */
+    /** A replica has given a file its final name, and has not told the controller. */
     STORED("sync */forest/%d/[0-9]"),
     /** A replica has merged some runs, and still has those. */
     MERGING("sync */forest/%d/*.run.merge.tmp");
@@ -96,7 +96,7 @@ class RetiringIT {
         long old = drill.serving().id();
         drill.nodes.pauseNextAt(step.callIn(old + 1));
         Instruction cut = drill.routine.nextCut();
-        drill.recorder.order(cut);
+        drill.recorder.job(cut);
         int victim = drill.nodes.awaitPaused();
         Runnable end = strike(drill, FAULTS.get(turn++ % FAULTS.size()), victim, disks);
 

@@ -64,7 +64,7 @@ class SealingIT {
   /** The next stage is named before the seal has been copied, so that is the sign to strike. */
   private static void strike(
       Drill drill, int seal, BiFunction<Status.Stage, Status, Integer> victim) {
-    drill.awaitWhole();
+    drill.awaitHealthy();
     Status.Stage sealing = Ring.builder(drill.awaitStatus("a whole cluster", Status::whole));
     assertThat(sealing.index()).as("the builder").isEqualTo(seal - 1);
     drill.recorder.sendUpTo((seal + 0.3) / STAGES, Pace.of(15_000));

@@ -42,7 +42,7 @@ class SlowRingIT {
 
   private static final Pace FLOOD = Pace.of(70_000).withoutProbes();
 
-  /** Control aims at 250,000. Left alone, the lag would pass 600,000. */
+  /** The controller aims at 250,000. Left alone, the lag would pass 600,000. */
   private static final long MAX_LAG_LINKS = 400_000;
 
   @Test

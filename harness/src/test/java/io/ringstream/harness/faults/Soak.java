@@ -85,8 +85,8 @@ class Soak {
   /** Each round has dice of its own, so a seed replays it however many faults fitted the last. */
   private void runRound(Holdings holdings, SplittableRandom random) {
     long endSecond = second() + ROUND_SECONDS;
-    drill.awaitWhole();
-    Instruction cut = orderCut("round-" + holdings.samples());
+    drill.awaitHealthy();
+    Instruction cut = jobCut("round-" + holdings.samples());
     harmOne(random);
     say(cut + " dropped " + drill.awaitDone(cut).dropped());
     drill.awaitPurged(cut);
@@ -109,21 +109,21 @@ class Soak {
     Await.sleep(Duration.ofMillis(random.nextInt(LONGEST_FAULT_MILLIS)));
     drill.recorder.interrogate(victim);
     end.run();
-    drill.awaitWhole();
+    drill.awaitHealthy();
   }
 
-  private Instruction orderCut(String id) {
+  private Instruction jobCut(String id) {
     long saved = drill.awaitStatus("a status", _ -> true).linksSaved();
     int oldestKept = (int) (Math.max(0, saved - KEPT_LINKS) / workload.linksPerBatch());
     var cut = Instruction.cut(id, Rule.before(Instant.ofEpochMilli(workload.millisAt(oldestKept))));
-    drill.recorder.order(cut);
+    drill.recorder.job(cut);
     return cut;
   }
 
   /** A last cut reads all the shards again, and so shows that they have lost nothing. */
   private void finish() {
     drill.recorder.stopSending();
-    drill.awaitDone(orderCut("last"));
+    drill.awaitDone(jobCut("last"));
     History history = Promises.assertKept(drill.recorder);
     say("Every promise was kept, in " + history.exchanges().count() + " exchanges.");
   }

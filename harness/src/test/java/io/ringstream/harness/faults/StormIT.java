@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Faults of all kinds in quick succession, while orders of all kinds run. Each comes as soon as the
+ * Faults of all kinds in quick succession, while jobs of all kinds run. Each comes as soon as the
  * cluster says that it is whole.
  */
 @Tag("long")
@@ -30,15 +30,15 @@ class StormIT {
       List<Path> disks = drill.nodes.all().stream().map(drill.nodes::copyDisk).toList();
       for (int i = 0; i < FAULTS; i++) {
         int victim = drill.find(Role.values()[random.nextInt(Role.values().length)]);
-        Instruction order = drill.routine.next();
-        drill.recorder.order(order);
+        Instruction job = drill.routine.next();
+        drill.recorder.job(job);
         Await.sleep(Duration.ofMillis(random.nextInt(2_000)));
         Fault fault = Fault.values()[(int) ((seed + i) % Fault.values().length)];
         Runnable end = fault.begin(drill, victim, disks.get(victim));
         Await.sleep(Duration.ofMillis(random.nextInt(4_000)));
         drill.recorder.interrogate(victim);
         end.run();
-        drill.awaitDone(order);
+        drill.awaitDone(job);
       }
       drill.finish();
     }

@@ -38,7 +38,7 @@ class AlertsTest {
   }
 
   @Test
-  void catchesASecondAlertUnlessAnOrderEndedTheFirst() {
+  void catchesASecondAlertUnlessAJobEndedTheFirst() {
     Instruction mute = Instruction.mute("first", FIRST_BATCH);
     Story lifted = connected().done(mute, 3, 4, 0).done(mute.lifting(), 5, 6, 0);
 

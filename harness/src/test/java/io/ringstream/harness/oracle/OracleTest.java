@@ -218,7 +218,7 @@ class OracleTest {
   }
 
   @Test
-  void catchesAnOrderThatIsLostOrChangesOrNeverEnds() {
+  void catchesAJobThatIsLostOrChangesOrNeverEnds() {
     assertCaught(
         ORDERS_ARE_STABLE,
         story -> story,

@@ -2,9 +2,9 @@ package io.ringstream.harness.oracle;
 
 import io.ringstream.api.Alert;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
-import io.ringstream.api.Order.Kind;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.history.Alerting;
 import io.ringstream.harness.history.Exchange;
@@ -78,8 +78,8 @@ final class Story implements Workload {
     return this;
   }
 
-  Story queued(Instruction order, long scope) {
-    return told(order, ok(Map.of("kind", order.kind(), "state", "queued", "scope", scope)));
+  Story queued(Instruction job, long scope) {
+    return told(job, ok(Map.of("kind", job.kind(), "state", "queued", "scope", scope)));
   }
 
   Story held(String id, Rule keep, String... cancelled) {
@@ -88,36 +88,36 @@ final class Story implements Workload {
     return this;
   }
 
-  Story ended(Instruction order, long scope, String state, String reason) {
+  Story ended(Instruction job, long scope, String state, String reason) {
     return told(
-        order, ok(Map.of("kind", order.kind(), "state", state, "scope", scope, "reason", reason)));
+        job, ok(Map.of("kind", job.kind(), "state", state, "scope", scope, "reason", reason)));
   }
 
   /** {@code count} is what a cut dropped, or what another order matched. */
-  Story done(Instruction order, long scope, long watermark, long count) {
-    return done(order, scope, watermark, count, 0);
+  Story done(Instruction job, long scope, long watermark, long count) {
+    return done(job, scope, watermark, count, 0);
   }
 
-  Story done(Instruction order, long scope, long watermark, long count, long held) {
+  Story done(Instruction job, long scope, long watermark, long count, long held) {
     Map<String, Object> body =
         Map.of(
             "kind",
-            order.kind(),
+            job.kind(),
             "state",
             "done",
             "scope",
             scope,
             "watermark",
             watermark,
-            order.kind() == Kind.CUT ? "dropped" : "matched",
+            job.kind() == Kind.CUT ? "dropped" : "matched",
             count,
             "held",
             held);
-    return told(order, ok(body));
+    return told(job, ok(body));
   }
 
-  Story told(Instruction order, Reply reply) {
-    orderings.add(new Ordering(order, Verb.LOOK, List.of(exchange(reply))));
+  Story told(Instruction job, Reply reply) {
+    orderings.add(new Ordering(job, Verb.LOOK, List.of(exchange(reply))));
     return this;
   }
 

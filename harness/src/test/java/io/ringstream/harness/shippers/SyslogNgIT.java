@@ -71,7 +71,7 @@ class SyslogNgIT {
       assertThat(shipper.output()).contains(cluster.endpoint(0).url().toString());
 
       cluster.restart(0);
-      cluster.client().awaitWhole();
+      cluster.client().awaitHealthy();
       cluster.pause(1);
       write(20_000, "");
       // A 503 may have turned it away from that node. It tries one again only when it has more to

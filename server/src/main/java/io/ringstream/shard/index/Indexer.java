@@ -1,10 +1,10 @@
 package io.ringstream.shard.index;
 
-import io.ringstream.net.Loop;
-import io.ringstream.store.LinkStore;
-import io.ringstream.store.MissingLinks;
-import io.ringstream.store.Span;
-import io.ringstream.store.StoredChunk;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +27,12 @@ public final class Indexer {
   /** Room that the index leaves on the disk, so that it never takes the log's last bytes. */
   private static final long RESERVE_BYTES = 64 << 20;
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final LinkStore store;
   private final LinkIndex index;
   private final Settings settings;
 
-  private @Nullable RunMerge merge;
+  private @Nullable IndexRunMerger merge;
   private long tailSinceMillis;
 
   /**
@@ -52,7 +52,7 @@ public final class Indexer {
   }
 
   /** Works on {@code loop} until the index is closed. */
-  public Indexer(Loop loop, LinkStore store, LinkIndex index, Settings settings) {
+  public Indexer(EventLoop loop, LinkStore store, LinkIndex index, Settings settings) {
     this.loop = loop;
     this.store = store;
     this.index = index;
@@ -68,14 +68,14 @@ public final class Indexer {
         endMerge();
         return;
       }
-      // A purge waits for an obsolete draft, so it must go even if building fails.
+      // A purge waits for an obsolete pending state, so it must go even if building fails.
       if (merge != null && merge.isObsolete()) {
         endMerge();
       }
       boolean built = build();
       boolean merged = merge(built);
       pauseMillis = built || merged ? 0 : IDLE_MILLIS;
-    } catch (LinkIndex.Superseded | MissingLinks _) {
+    } catch (LinkIndex.Superseded | MissingLinksException _) {
       pauseMillis = IDLE_MILLIS;
     } catch (IOException failure) {
       if (!index.isClosed()) {
@@ -89,21 +89,22 @@ public final class Indexer {
   /** Builds one run within one step, so that the node's replicas never hold two builders. */
   private boolean build() throws IOException {
     int purgedThrough = index.purgedThrough();
-    Span span = nextSpan().orElse(null);
+    PositionRange span = nextSpan().orElse(null);
     if (span == null) {
       return false;
     }
     requireDisk(settings.builderBytes());
-    var builder = new RunBuilder(settings.seed(), index.nextSerial(), span.from(), purgedThrough);
+    var builder =
+        new IndexRunBuilder(settings.seed(), index.nextSerial(), span.from(), purgedThrough);
     for (long at = span.from(); at < span.to() && !isFull(builder); ) {
-      for (StoredChunk chunk : store.read(new Span(at, span.to()), READ_LINKS)) {
+      for (StoredChunk chunk : store.read(new PositionRange(at, span.to()), READ_LINKS)) {
         if (!isFull(builder)) {
           builder.add(chunk, span.to());
         }
       }
       at = builder.run().span().to();
     }
-    RunWriter writer = index.create(builder.run());
+    IndexRunWriter writer = index.create(builder.run());
     try {
       builder.writeTo(writer);
       index.publish(writer);
@@ -113,34 +114,35 @@ public final class Indexer {
     return true;
   }
 
-  private boolean isFull(RunBuilder builder) {
+  private boolean isFull(IndexRunBuilder builder) {
     return builder.run().span().length() > 0 && builder.heapBytes() >= settings.builderBytes();
   }
 
   /** What readers must scan comes first, and then what only obsolete runs cover. */
-  private Optional<Span> nextSpan() {
+  private Optional<PositionRange> nextSpan() {
     long end = store.end();
-    List<Run> runs = index.runs();
+    List<IndexRun> runs = index.runs();
     long indexedEnd =
         Math.min(end, runs.stream().mapToLong(run -> run.span().to()).max().orElse(0));
-    var wanted = new ArrayList<Span>();
+    var wanted = new ArrayList<PositionRange>();
     if (indexedEnd == end) {
       tailSinceMillis = loop.nowMillis();
     } else if (end - indexedEnd >= settings.tailLinks()
         || loop.nowMillis() - tailSinceMillis >= settings.tailMillis()) {
       tailSinceMillis = loop.nowMillis();
-      wanted.add(new Span(indexedEnd, end));
+      wanted.add(new PositionRange(indexedEnd, end));
     }
     wanted.addAll(LinkIndex.holes(runs, indexedEnd));
     wanted.addAll(LinkIndex.holes(current(runs), indexedEnd));
-    List<Span> gaps = store.gaps();
+    List<PositionRange> gaps = store.gaps();
     return wanted.stream().flatMap(span -> firstStoredPart(span, gaps).stream()).findFirst();
   }
 
-  private static Optional<Span> firstStoredPart(Span span, List<Span> gaps) {
+  private static Optional<PositionRange> firstStoredPart(
+      PositionRange span, List<PositionRange> gaps) {
     long from = span.from();
     long to = span.to();
-    for (Span gap : gaps) {
+    for (PositionRange gap : gaps) {
       if (gap.contains(from)) {
         from = gap.to();
       } else if (gap.from() > from) {
@@ -148,23 +150,23 @@ public final class Indexer {
       }
     }
     return from < to
-        ? Optional.of(new Span(from, Math.min(to, from + MergePolicy.MAX_POSITIONS)))
+        ? Optional.of(new PositionRange(from, Math.min(to, from + MergePolicy.MAX_POSITIONS)))
         : Optional.empty();
   }
 
   /** While there is a backlog, runs are merged as widely as possible, which is less work in all. */
   private boolean merge(boolean justBuilt) throws IOException {
     if (merge == null) {
-      List<Run> inputs = MergePolicy.next(current(index.runs()), store.closedEnd());
+      List<IndexRun> inputs = MergePolicy.next(current(index.runs()), store.closedEnd());
       if (inputs.isEmpty() || (justBuilt && inputs.size() < MergePolicy.MAX_INPUTS)) {
         return false;
       }
       long bytes = 0;
-      for (Run input : inputs) {
+      for (IndexRun input : inputs) {
         bytes += index.fileBytes(input);
       }
       requireDisk(bytes);
-      merge = new RunMerge(index, inputs);
+      merge = new IndexRunMerger(index, inputs);
     }
     boolean ended = true;
     try {
@@ -178,14 +180,14 @@ public final class Indexer {
   }
 
   private void endMerge() throws IOException {
-    RunMerge ended = merge;
+    IndexRunMerger ended = merge;
     merge = null;
     if (ended != null) {
       ended.close();
     }
   }
 
-  private List<Run> current(List<Run> runs) {
+  private List<IndexRun> current(List<IndexRun> runs) {
     return runs.stream().filter(run -> !index.isObsolete(run)).toList();
   }
 

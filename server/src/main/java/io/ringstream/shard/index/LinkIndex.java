@@ -4,9 +4,9 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.ringstream.disk.DamagedFile;
-import io.ringstream.disk.Durably;
-import io.ringstream.store.Span;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -34,21 +34,21 @@ public final class LinkIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkIndex.class);
 
   private final Path directory;
-  private final Set<Run> drafts = new HashSet<>();
-  private volatile List<Run> runs = List.of();
+  private final Set<IndexRun> pendingStates = new HashSet<>();
+  private volatile List<IndexRun> runs = List.of();
   private volatile Purge purge;
   private long lastSerial;
   private volatile boolean closed;
 
   /** The segments are purged {@code through} that order, and all runs {@code doneThrough} that. */
-  private record Purge(int doneThrough, int through, Predicate<Run> mayHoldDropped) {}
+  private record Purge(int doneThrough, int through, Predicate<IndexRun> mayHoldDropped) {}
 
   /** Where to look for the links in a span: in that run, or else in every chunk. */
-  public record Source(Span span, @Nullable Run run) {}
+  public record Source(PositionRange span, @Nullable IndexRun run) {}
 
   /** What to do with a run's entries. */
   public interface Reading {
-    void from(RunCursor cursor) throws IOException;
+    void from(IndexRunCursor cursor) throws IOException;
   }
 
   /**
@@ -60,13 +60,13 @@ public final class LinkIndex implements AutoCloseable {
   public LinkIndex(Path directory, long end, int purgedThrough) {
     this.directory = directory;
     purge = new Purge(purgedThrough, purgedThrough, _ -> false);
-    Durably.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     // A merged run's name must be durable before its inputs are deleted.
-    Durably.syncDirectory(directory);
-    var found = new ArrayList<Run>();
+    DurableFiles.syncDirectory(directory);
+    var found = new ArrayList<IndexRun>();
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
-        Run run = describe(file);
+        IndexRun run = describe(file);
         if (run == null || run.span().to() > end) {
           Files.delete(file);
         } else {
@@ -76,19 +76,19 @@ public final class LinkIndex implements AutoCloseable {
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot open " + directory, failure);
     }
-    found.sort(Comparator.comparingLong(Run::serial));
+    found.sort(Comparator.comparingLong(IndexRun::serial));
     found.forEach(this::add);
     lastSerial = found.isEmpty() ? 0 : found.getLast().serial();
-    Durably.syncDirectory(directory);
+    DurableFiles.syncDirectory(directory);
   }
 
   // For readers.
 
   /** The source for the positions from {@code position} on, as far as one source reaches. */
   public Source sourceAt(long position) {
-    Run best = null;
+    IndexRun best = null;
     long nextStart = Long.MAX_VALUE;
-    for (Run run : runs) {
+    for (IndexRun run : runs) {
       if (run.span().from() > position) {
         nextStart = run.span().from();
         break;
@@ -97,13 +97,14 @@ public final class LinkIndex implements AutoCloseable {
         best = run;
       }
     }
-    return new Source(new Span(position, best == null ? nextStart : best.span().to()), best);
+    return new Source(
+        new PositionRange(position, best == null ? nextStart : best.span().to()), best);
   }
 
   /** Reads a run. False if it has been replaced or is damaged: then ask for another source. */
-  public boolean read(Run run, Reading reading) {
-    try (RunFile file = open(run)) {
-      reading.from(new RunCursor(file));
+  public boolean read(IndexRun run, Reading reading) {
+    try (IndexRunFile file = open(run)) {
+      reading.from(new IndexRunCursor(file));
       return true;
     } catch (IOException failure) {
       discard(run, failure);
@@ -113,7 +114,7 @@ public final class LinkIndex implements AutoCloseable {
 
   /** How many of the positions before {@code end} are in no run. */
   public long unindexed(long end) {
-    return holes(runs, end).stream().mapToLong(Span::length).sum();
+    return holes(runs, end).stream().mapToLong(PositionRange::length).sum();
   }
 
   // For the replica's maintenance.
@@ -122,18 +123,18 @@ public final class LinkIndex implements AutoCloseable {
    * Declares that the segments are purged through that order, and returns how many positions are
    * still in obsolete runs. Once it has returned 0, no file here holds a dropped name.
    */
-  public synchronized long purge(int through, Predicate<Run> mayHoldDropped) {
+  public synchronized long purge(int through, Predicate<IndexRun> mayHoldDropped) {
     if (through > purge.through()) {
-      Predicate<Run> earlier = purge.mayHoldDropped();
+      Predicate<IndexRun> earlier = purge.mayHoldDropped();
       purge = new Purge(purge.doneThrough(), through, earlier.or(mayHoldDropped));
     }
     long left =
-        Stream.concat(runs.stream(), drafts.stream())
+        Stream.concat(runs.stream(), pendingStates.stream())
             .filter(this::isObsolete)
             .mapToLong(run -> run.span().length())
             .sum();
     if (left == 0 && !closed) {
-      Durably.syncDirectory(directory);
+      DurableFiles.syncDirectory(directory);
       purge = new Purge(purge.through(), purge.through(), _ -> false);
     }
     return left;
@@ -158,11 +159,11 @@ public final class LinkIndex implements AutoCloseable {
   }
 
   /** In the order of their first positions. */
-  List<Run> runs() {
+  List<IndexRun> runs() {
     return runs;
   }
 
-  boolean isObsolete(Run run) {
+  boolean isObsolete(IndexRun run) {
     Purge now = purge;
     return Math.max(run.purgedThrough(), now.doneThrough()) < now.through()
         && now.mayHoldDropped().test(run);
@@ -174,7 +175,7 @@ public final class LinkIndex implements AutoCloseable {
   }
 
   /** The last order through which a listed run is known to be purged. */
-  synchronized int purgedThrough(Run run) {
+  synchronized int purgedThrough(IndexRun run) {
     return isObsolete(run) || !runs.contains(run)
         ? run.purgedThrough()
         : Math.max(run.purgedThrough(), purge.through());
@@ -185,64 +186,64 @@ public final class LinkIndex implements AutoCloseable {
   }
 
   /** The spans before {@code end} that none of those runs covers. */
-  static List<Span> holes(List<Run> runs, long end) {
-    var holes = new ArrayList<Span>();
+  static List<PositionRange> holes(List<IndexRun> runs, long end) {
+    var holes = new ArrayList<PositionRange>();
     long covered = 0;
-    for (Run run : runs) {
+    for (IndexRun run : runs) {
       if (covered < Math.min(end, run.span().from())) {
-        holes.add(new Span(covered, Math.min(end, run.span().from())));
+        holes.add(new PositionRange(covered, Math.min(end, run.span().from())));
       }
       covered = Math.max(covered, run.span().to());
     }
     if (covered < end) {
-      holes.add(new Span(covered, end));
+      holes.add(new PositionRange(covered, end));
     }
     return holes;
   }
 
-  RunFile open(Run run) throws IOException {
-    RunFile file = RunFile.open(fileOf(run));
+  IndexRunFile open(IndexRun run) throws IOException {
+    IndexRunFile file = IndexRunFile.open(fileOf(run));
     if (!file.run().equals(run)) {
       file.close();
-      throw new DamagedFile(fileOf(run), "another run has taken its place");
+      throw new CorruptFileException(fileOf(run), "another run has taken its place");
     }
     return file;
   }
 
   /** Starts a run's file, which must end in {@link #abandon} even if it has been published. */
-  synchronized RunWriter create(Run run) throws IOException {
+  synchronized IndexRunWriter create(IndexRun run) throws IOException {
     if (closed || run.purgedThrough() < purge.through()) {
       throw new Superseded();
     }
-    var writer = new RunWriter(run, FileChannel.open(draftOf(run), CREATE_NEW, WRITE));
-    drafts.add(run);
+    var writer = new IndexRunWriter(run, FileChannel.open(pendingStateOf(run), CREATE_NEW, WRITE));
+    pendingStates.add(run);
     return writer;
   }
 
   /** Finishes a run, and deletes the runs that it makes redundant. */
-  void publish(RunWriter writer) throws IOException {
+  void publish(IndexRunWriter writer) throws IOException {
     writer.finish();
     synchronized (this) {
       if (closed) {
         throw new Superseded();
       }
-      Files.move(draftOf(writer.run()), fileOf(writer.run()), ATOMIC_MOVE);
-      drafts.remove(writer.run());
-      Durably.syncDirectory(directory);
+      Files.move(pendingStateOf(writer.run()), fileOf(writer.run()), ATOMIC_MOVE);
+      pendingStates.remove(writer.run());
+      DurableFiles.syncDirectory(directory);
       add(writer.run());
     }
   }
 
-  synchronized void abandon(RunWriter writer) throws IOException {
+  synchronized void abandon(IndexRunWriter writer) throws IOException {
     writer.close();
-    if (!closed && drafts.contains(writer.run())) {
-      delete(draftOf(writer.run()));
-      drafts.remove(writer.run());
+    if (!closed && pendingStates.contains(writer.run())) {
+      delete(pendingStateOf(writer.run()));
+      pendingStates.remove(writer.run());
     }
   }
 
   /** Deletes a run that could not be read, unless it has been replaced meanwhile. */
-  synchronized void discard(Run run, IOException why) {
+  synchronized void discard(IndexRun run, IOException why) {
     if (runs.contains(run)) {
       LOG.warn("{} of the index is built again: {}", run.span(), why.getMessage());
       remove(run);
@@ -253,7 +254,7 @@ public final class LinkIndex implements AutoCloseable {
     return Files.getFileStore(directory).getUsableSpace();
   }
 
-  long fileBytes(Run run) throws IOException {
+  long fileBytes(IndexRun run) throws IOException {
     return Files.size(fileOf(run));
   }
 
@@ -262,15 +263,15 @@ public final class LinkIndex implements AutoCloseable {
     private static final long serialVersionUID = 1;
   }
 
-  private void add(Run added) {
-    List<Run> earlier = runs;
+  private void add(IndexRun added) {
+    List<IndexRun> earlier = runs;
     runs =
         Stream.concat(earlier.stream(), Stream.of(added))
             .sorted(Comparator.comparingLong(run -> run.span().from()))
             .toList();
-    List<Span> toIndex =
+    List<PositionRange> toIndex =
         holes(runs.stream().filter(run -> !isObsolete(run)).toList(), Long.MAX_VALUE);
-    for (Run run : earlier) {
+    for (IndexRun run : earlier) {
       boolean redundant =
           isObsolete(run)
               ? toIndex.stream().noneMatch(run.span()::overlaps)
@@ -281,29 +282,29 @@ public final class LinkIndex implements AutoCloseable {
     }
   }
 
-  private void remove(Run run) {
+  private void remove(IndexRun run) {
     runs = runs.stream().filter(other -> !other.equals(run)).toList();
     delete(fileOf(run));
   }
 
-  private @Nullable Run describe(Path file) throws IOException {
-    if (!RunFile.isRun(file)) {
+  private @Nullable IndexRun describe(Path file) throws IOException {
+    if (!IndexRunFile.isRun(file)) {
       return null;
     }
-    try (RunFile opened = RunFile.open(file)) {
+    try (IndexRunFile opened = IndexRunFile.open(file)) {
       return fileOf(opened.run()).equals(file) ? opened.run() : null;
-    } catch (DamagedFile damage) {
+    } catch (CorruptFileException damage) {
       LOG.warn("{}. That part of the index is built again.", damage.getMessage());
       return null;
     }
   }
 
-  private Path fileOf(Run run) {
-    return directory.resolve(run.span().from() + "-" + run.serial() + RunFile.SUFFIX);
+  private Path fileOf(IndexRun run) {
+    return directory.resolve(run.span().from() + "-" + run.serial() + IndexRunFile.SUFFIX);
   }
 
-  private Path draftOf(Run run) {
-    return directory.resolve(run.serial() + Durably.TEMPORARY_SUFFIX);
+  private Path pendingStateOf(IndexRun run) {
+    return directory.resolve(run.serial() + DurableFiles.TEMPORARY_SUFFIX);
   }
 
   private static void delete(Path file) {

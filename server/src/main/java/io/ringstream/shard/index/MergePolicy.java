@@ -26,14 +26,14 @@ final class MergePolicy {
    * @param runs in the order of their first positions
    * @param closedEnd where the replica's closed segments end
    */
-  static List<Run> next(List<Run> runs, long closedEnd) {
+  static List<IndexRun> next(List<IndexRun> runs, long closedEnd) {
     for (int first = 0; first < runs.size(); first++) {
       int best = first;
       long from = runs.get(first).span().from();
       long to = from;
       long longest = 0;
       for (int last = first; last < Math.min(runs.size(), first + MAX_INPUTS); last++) {
-        Run run = runs.get(last);
+        IndexRun run = runs.get(last);
         long limit = run.span().to() > closedEnd ? MAX_UNSYNCED_POSITIONS : MAX_POSITIONS;
         if (run.span().from() != to || run.span().to() - from > limit) {
           break;

@@ -2,8 +2,8 @@ package io.ringstream.shard.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ringstream.disk.DamagedFile;
-import io.ringstream.search.SearchKeys;
+import io.ringstream.model.search.SearchKeys;
+import io.ringstream.platform.disk.CorruptFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,13 +20,13 @@ public final class IndexFiles {
   public static Set<String> namesUnder(Path folder) {
     var names = new TreeSet<String>();
     try (Stream<Path> files = Files.walk(folder)) {
-      for (Path path : files.filter(RunFile::isRun).toList()) {
-        try (RunFile file = RunFile.open(path)) {
-          var cursor = new RunCursor(file);
+      for (Path path : files.filter(IndexRunFile::isRun).toList()) {
+        try (IndexRunFile file = IndexRunFile.open(path)) {
+          var cursor = new IndexRunCursor(file);
           for (boolean more = cursor.seek(new byte[0]); more; more = cursor.next()) {
             names.add(new String(SearchKeys.nameOf(cursor.key()), UTF_8));
           }
-        } catch (DamagedFile _) {
+        } catch (CorruptFileException _) {
           continue;
         }
       }

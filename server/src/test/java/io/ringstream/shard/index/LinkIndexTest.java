@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Link;
-import io.ringstream.disk.DamagedFile;
-import io.ringstream.link.Chunks;
-import io.ringstream.net.ManualLoop;
-import io.ringstream.store.LinkStore;
-import io.ringstream.store.Span;
+import io.ringstream.model.Chunks;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LinkIndexTest {
   private static final Indexer.Settings SMALL_RUNS = new Indexer.Settings(1, 200_000, 1_000, 500);
 
-  private final ManualLoop loop = new ManualLoop();
+  private final ManualEventLoop loop = new ManualEventLoop();
   @TempDir Path folder;
   private LinkStore store;
   private LinkIndex index;
@@ -47,7 +47,7 @@ class LinkIndexTest {
   @Test
   void aRareNameNeedsOneBucketAndAHubAllOfThemInFewRuns() {
     append(600_000, i -> "domain:" + Long.toHexString(i * 0x9e3779b97f4a7c15L) + ".test");
-    assertThat(candidates("nobody")).containsExactly(new Span(0, 600_000));
+    assertThat(candidates("nobody")).containsExactly(new PositionRange(0, 600_000));
 
     loop.runFor(2_000);
 
@@ -60,7 +60,8 @@ class LinkIndexTest {
           .singleElement()
           .matches(span -> span.contains(position) && span.length() <= 256);
     }
-    assertThat(candidates("hub").stream().mapToLong(Span::length).sum()).isEqualTo(600_000);
+    assertThat(candidates("hub").stream().mapToLong(PositionRange::length).sum())
+        .isEqualTo(600_000);
   }
 
   @Test
@@ -69,7 +70,7 @@ class LinkIndexTest {
     loop.runFor(2_000);
 
     assertThat(index.runs()).hasSize(1);
-    assertThat(candidates("hub")).containsExactly(new Span(0, 1_200_000));
+    assertThat(candidates("hub")).containsExactly(new PositionRange(0, 1_200_000));
   }
 
   @Test
@@ -82,13 +83,13 @@ class LinkIndexTest {
       byte[] damaged = sound.clone();
       damaged[at] ^= 4;
       Files.write(file, damaged);
-      assertThatThrownBy(() -> RunFile.check(file)).isInstanceOf(DamagedFile.class);
+      assertThatThrownBy(() -> IndexRunFile.check(file)).isInstanceOf(CorruptFileException.class);
     }
 
-    assertThat(candidates("nobody")).containsExactly(new Span(0, 20));
+    assertThat(candidates("nobody")).containsExactly(new PositionRange(0, 20));
     loop.runFor(2_000);
     assertThat(candidates("nobody")).isEmpty();
-    RunFile.check(onlyRun());
+    IndexRunFile.check(onlyRun());
   }
 
   @Test
@@ -116,7 +117,7 @@ class LinkIndexTest {
 
   @Test
   void aRunThatWasBegunBeforeAPurgeIsNeverPublished() {
-    var begun = new Run(index.nextSerial(), new Span(0, 1), 0, 0, 0);
+    var begun = new IndexRun(index.nextSerial(), new PositionRange(0, 1), 0, 0, 0);
     assertThat(index.purge(1, _ -> true)).isZero();
 
     assertThatThrownBy(() -> index.create(begun)).isInstanceOf(LinkIndex.Superseded.class);
@@ -155,14 +156,15 @@ class LinkIndexTest {
     store.closeSegment();
   }
 
-  private List<Span> candidates(String name) {
-    var candidates = new Candidates(index, List.of(NameTable.of(1, List.of(name))), _ -> true);
-    var spans = new ArrayList<Span>();
+  private List<PositionRange> candidates(String name) {
+    var candidates =
+        new CandidateSpans(index, List.of(NameHashSet.of(1, List.of(name))), _ -> true);
+    var spans = new ArrayList<PositionRange>();
     for (long at = 0; at < store.end(); ) {
-      Span span = candidates.next(at);
+      PositionRange span = candidates.next(at);
       at = Math.min(store.end(), span.to());
       if (span.from() < at) {
-        spans.add(new Span(span.from(), at));
+        spans.add(new PositionRange(span.from(), at));
       }
     }
     return spans;

@@ -2,7 +2,7 @@
 import { askForToken, signedIn, token } from "./token.js";
 
 /** A node answers or refuses within five seconds. */
-const PATIENCE_MILLIS = 8000;
+const TIMEOUT_MILLIS = 8000;
 
 /** A node gives a body a minute to arrive. */
 const UPLOAD_MILLIS = 70_000;
@@ -97,7 +97,7 @@ async function exchange(method, path, body, bearer) {
       },
       body: isUpload ? body.file : body && JSON.stringify(body),
       cache: "no-store",
-      signal: AbortSignal.timeout(isUpload ? UPLOAD_MILLIS : PATIENCE_MILLIS),
+      signal: AbortSignal.timeout(isUpload ? UPLOAD_MILLIS : TIMEOUT_MILLIS),
     });
     return { status: reply.status, json: await reply.json() };
   } catch {

@@ -68,7 +68,7 @@ function describeGraph(answer, isCurrent) {
 
 function describeHealth(status) {
   if (!status) return badge("bad", "no status");
-  if (status.control_leader === null) return badge("bad", "out of touch");
+  if (status.control_leader === null) return badge("bad", "controller unreachable");
   const down = status.nodes.filter((node) => !node.up).length;
   if (down > 0) return badge("bad", `${count(down, "node")} down`);
   if (status.warnings.length > 0) return badge("warn", count(status.warnings.length, "warning"));

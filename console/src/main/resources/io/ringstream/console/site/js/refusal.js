@@ -9,7 +9,7 @@ import { askForToken } from "./token.js";
 const MEANINGS = {
   no_reply: [
     "This node is silent",
-    "Every node serves this console, so another may answer. An order may or may not have arrived: sending it again under the same id is safe.",
+    "Every node serves this console, so another may answer. A job may or may not have arrived: sending it again under the same id is safe.",
   ],
   unavailable: [
     "No sure answer now",

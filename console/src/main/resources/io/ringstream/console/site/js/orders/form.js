@@ -73,7 +73,7 @@ export function orderForm(terms) {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
   });
   arrange();
-  return panel("New order", null, form);
+  return panel("New job", null, form);
 }
 
 function fields(terms) {
@@ -116,7 +116,7 @@ function fields(terms) {
       "Tag to add",
       el("input", { name: "tag", required: true, value: disarm(terms.tag ?? ""), ...plain }),
     ),
-    el("label", {}, "Id of the order", idField(terms.id)),
+    el("label", {}, "Id of the job", idField(terms.id)),
     el(
       "div.actions",
       {},

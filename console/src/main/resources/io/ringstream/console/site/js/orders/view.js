@@ -32,7 +32,7 @@ export function ordersView(terms, signal) {
     {},
     orderForm(terms),
     panel(
-      "Orders",
+      "Jobs",
       el("span.stamp", {}, "newest first; they take effect in the order of their scopes"),
       trouble,
       list,
@@ -63,7 +63,7 @@ function ordersTable(orders, withdraw) {
   const shown = orders.filter((order, index) => index < MOST_SHOWN || inForce.has(order));
   const columns = [
     ["Kind", (order) => (order.kind === "unmute" ? "lifting" : order.kind), "kind"],
-    ["Order", describe, "wide"],
+    ["Job", describe, "wide"],
     ["State", (order) => badge(TONES[order.state], inForce.has(order) ? "in force" : order.state)],
     ["Outcome", outcome, "outcome"],
     ["", (order) => undoing(order, inForce.has(order), withdraw), "number"],
@@ -71,7 +71,7 @@ function ordersTable(orders, withdraw) {
   return [
     table(columns, shown, (order) => ({ "data-order": `${order.kind}/${order.id}` })),
     shown.length < orders.length &&
-      note(`${count(orders.length - shown.length, "older order")} not shown.`),
+      note(`${count(orders.length - shown.length, "older job")} not shown.`),
   ];
 }
 

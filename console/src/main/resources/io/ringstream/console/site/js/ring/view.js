@@ -212,7 +212,7 @@ function nodes(status, generations) {
       ],
     ],
     [
-      "Control",
+      "Controller",
       (node) => (node.id === status.control_leader ? "leader" : node.control && "member"),
     ],
     ["Shards held", (node) => shardsOf(node).length, "number"],

@@ -1,0 +1,109 @@
+package io.ringstream.cli.admin;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.admin.BackupFolder.Contents;
+import io.ringstream.cli.admin.BackupFolder.Slot;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Ringstream;
+import io.ringstream.platform.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ringstream backup}. */
+@Command(
+    name = "backup",
+    description = {
+      "Copy the stored links, the mutes and the holds, as they stand at one watermark, into a new folder.",
+      "Watches are copied too, with the secrets of their webhooks.",
+      "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
+    })
+public final class BackupCommand implements Callable<Integer> {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final String id = UUID.randomUUID().toString();
+  private final AtomicLong links = new AtomicLong();
+
+  @Mixin private Remote remote;
+
+  @Option(names = "--to", required = true, paramLabel = "FOLDER", description = "Must not exist.")
+  private Path to;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Terminal terminal = remote.terminal();
+    try (Ringstream cluster = remote.locate(TIMEOUT).connect()) {
+      Contents contents = fill(BackupFolder.create(to), cluster, terminal);
+      String sentence =
+          "Backed up %s and %s at watermark %s."
+              .formatted(
+                  Formatting.count(contents.links(), "link"),
+                  Formatting.count(contents.point().mutes().size(), "mute"),
+                  Formatting.number(contents.point().watermark()));
+      remote.show(contents, _ -> terminal.print(sentence));
+      return Exit.OK;
+    } catch (Refusal refusal) {
+      throw refusal.code() == Code.CONFLICT ? Refusal.unavailable(refusal.detail()) : refusal;
+    } finally {
+      terminal.endProgress();
+    }
+  }
+
+  /** Half a backup is of no use, and may hold links that a cut has just deleted. */
+  private Contents fill(BackupFolder folder, Ringstream cluster, Terminal terminal)
+      throws IOException, InterruptedException {
+    try {
+      Backup point = cluster.backups().begin();
+      Answer.Summary summary = summaryAt(point.watermark());
+      folder.write(WatchBackup.of(cluster));
+      List<Integer> pages =
+          ParallelShards.overShards(
+              point.ends().size(), shard -> copy(cluster, point, shard, folder, terminal));
+      var contents = new Contents(id, point, pages, links.get(), summary, true);
+      folder.finish(contents);
+      return contents;
+    } catch (RuntimeException | InterruptedException failure) {
+      DurableFiles.deleteTree(folder.path());
+      throw failure;
+    }
+  }
+
+  /** Returns how many pages it wrote. */
+  private int copy(
+      Ringstream cluster, Backup point, int shard, BackupFolder folder, Terminal terminal) {
+    int pages = 0;
+    for (long from = 0; from < point.ends().get(shard); ) {
+      Backup.Page page = cluster.backups().page(point, shard, from);
+      if (page.links() > 0) {
+        folder.write(new Slot(id, shard, pages++), page.data());
+      }
+      from = page.reached();
+      terminal.progress("Copied " + Formatting.count(links.addAndGet(page.links()), "link") + ".");
+    }
+    return pages;
+  }
+
+  /** A backup needs no ring, and so does not wait for one. */
+  private Answer.@Nullable Summary summaryAt(long watermark) throws IOException {
+    try (Ringstream once = remote.locate(TIMEOUT).timeout(Duration.ZERO).connect()) {
+      Answer.Summary summary = once.summary();
+      return summary.watermark() == watermark ? summary : null;
+    } catch (Refusal noAnswer) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.ringstream.cli.admin;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.admin.BackupFolder.Contents;
+import io.ringstream.cli.admin.BackupFolder.Slot;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ringstream restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Load a backup into a new cluster, of any size.",
+      "Exits with 1 if the cluster's summary then differs from the backup's."
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  @Mixin private Remote remote;
+
+  @Option(names = "--from", required = true, paramLabel = "FOLDER", description = "The backup.")
+  private Path from;
+
+  @Option(
+      names = "--resume",
+      description = "Finish a restore that broke off less than a week ago. Nothing counts twice.")
+  private boolean resume;
+
+  @Option(names = "--check", description = "Only verify the backup's files. It needs no cluster.")
+  private boolean check;
+
+  @Option(
+      names = "--without-webhooks",
+      description = "For a trial: restore the watches so that they post their alerts nowhere.")
+  private boolean withoutWebhooks;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Terminal terminal = remote.terminal();
+    Contents contents = new BackupFolder(from).contents();
+    WatchBackup watches = new BackupFolder(from).watches(contents);
+    forEachPage(contents, "Verified", terminal, (_, _) -> {});
+    if (check) {
+      String sentence = "The backup is sound: " + Formatting.count(contents.links(), "link") + ".";
+      remote.show(contents, _ -> terminal.print(sentence));
+      return Exit.OK;
+    }
+    try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
+      if (!resume && cluster.backups().begin().ends().stream().anyMatch(end -> end > 0)) {
+        throw new Failure(
+            "This cluster has links already: use a new one, or add --resume if they are this backup's.");
+      }
+      contents.point().holds().forEach(cluster::setHold);
+      // The mutes come before the links, while they cost nothing, and since the forest may not fit
+      // without.
+      boolean allMutes = true;
+      for (Backup.Mute mute : contents.point().mutes()) {
+        allMutes &= restore(cluster, mute, terminal);
+      }
+      forEachPage(contents, "Restored", terminal, (slot, data) -> restore(cluster, slot, data));
+      watches.restore(cluster, !withoutWebhooks);
+      int exit = compare(contents, cluster.summary(), terminal);
+      return allMutes ? exit : Exit.NO;
+    }
+  }
+
+  private void forEachPage(
+      Contents contents, String verb, Terminal terminal, BiConsumer<Slot, byte[]> action)
+      throws InterruptedException {
+    var folder = new BackupFolder(from);
+    var done = new AtomicInteger();
+    double all = contents.pages().stream().mapToInt(Integer::intValue).sum();
+    ParallelShards.overShards(
+        contents.pages().size(),
+        shard -> {
+          for (int index = 0; index < contents.pages().get(shard); index++) {
+            var slot = new Slot(contents.id(), shard, index);
+            action.accept(slot, folder.read(slot));
+            terminal.progress(verb + " " + Formatting.bar(done.incrementAndGet() / all));
+          }
+          return shard;
+        });
+    terminal.endProgress();
+  }
+
+  /** An earlier release allowed costlier mutes. One of those must not keep the links out. */
+  private static boolean restore(Ringstream cluster, Backup.Mute mute, Terminal terminal) {
+    try {
+      cluster.backups().restore(mute);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.INVALID_PREDICATE && refusal.code() != Code.CONFLICT) {
+        throw refusal;
+      }
+      terminal.note("The mute " + mute.id() + " is left out. " + refusal.detail());
+      return false;
+    }
+    if (cluster.mutes().await(mute.id(), _ -> {}).state() != Job.State.DONE) {
+      throw new Failure("The mute " + mute.id() + " did not take effect: use a new cluster.");
+    }
+    return true;
+  }
+
+  /** A shard's pages go strictly in turn, so one that is too old to be remembered was saved. */
+  private static void restore(Ringstream cluster, Slot slot, byte[] data) {
+    try {
+      cluster.backups().restore(slot.backup() + "-" + slot.shard(), slot.index(), data);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.SEQUENCE_TOO_OLD) {
+        throw refusal;
+      }
+    }
+  }
+
+  private int compare(Contents contents, Answer.Summary now, Terminal terminal) {
+    Answer.Summary then = contents.summary();
+    boolean same =
+        now.links() == contents.links() && (then == null || counts(then).equals(counts(now)));
+    remote.show(now, _ -> terminal.print("The cluster has " + describe(now) + "."));
+    terminal.note(
+        same
+            ? "The backup is restored."
+            : "The backup has %s: see whether anything else has written to this cluster."
+                .formatted(
+                    then == null ? Formatting.count(contents.links(), "link") : describe(then)));
+    return Exit.yesIf(same);
+  }
+
+  private static List<Long> counts(Answer.Summary summary) {
+    return List.of(summary.links(), summary.entities(), summary.groups(), summary.largest());
+  }
+
+  private static String describe(Answer.Summary summary) {
+    return "%s, %s and %s, the largest of %s"
+        .formatted(
+            Formatting.count(summary.links(), "link"),
+            Formatting.count(summary.entities(), "entity"),
+            Formatting.count(summary.groups(), "group"),
+            Formatting.number(summary.largest()));
+  }
+}

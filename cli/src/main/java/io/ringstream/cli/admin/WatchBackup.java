@@ -1,0 +1,48 @@
+package io.ringstream.cli.admin;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
+import io.ringstream.client.Ringstream;
+import io.ringstream.platform.codec.StoredFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The watches in a backup, with their webhooks' secrets. Alerts are not among them: a restored
+ * cluster has watermarks of its own, and raises an alert anew for each name that matches.
+ */
+@StoredFormat
+record WatchBackup(List<String> prefixes, Map<String, Watch.Definition> watches) {
+  static final WatchBackup EMPTY = new WatchBackup(List.of(), Map.of());
+
+  static WatchBackup of(Ringstream cluster) {
+    var watches = new TreeMap<String, Watch.Definition>();
+    for (Watch watch : cluster.watches().list()) {
+      try {
+        watches.put(watch.id(), cluster.backups().watch(watch.id()));
+      } catch (Refusal refusal) {
+        // Somebody may have removed it since it was listed.
+        if (refusal.code() != Code.NOT_FOUND) {
+          throw refusal;
+        }
+      }
+    }
+    return new WatchBackup(cluster.watches().webhookPrefixes(), watches);
+  }
+
+  /** A webhook that the admin had stopped, by withdrawing its prefix, is left out. */
+  void restore(Ringstream cluster, boolean withWebhooks) {
+    if (withWebhooks && !prefixes.isEmpty()) {
+      cluster.watches().setWebhookPrefixes(prefixes);
+    }
+    watches.forEach(
+        (id, watch) -> {
+          String url = watch.webhook();
+          boolean posts =
+              withWebhooks && url != null && prefixes.stream().anyMatch(url::startsWith);
+          cluster.watches().set(id, posts ? watch : watch.withoutWebhook());
+        });
+  }
+}

@@ -1,0 +1,80 @@
+package io.ringstream.cli.job;
+
+import io.ringstream.api.Job;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Jobs;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** What cuts, mutes and taggings share: they are placed, followed, listed and shown alike. */
+public abstract class JobCommand implements Callable<Integer> {
+  @Mixin LinkSelection selection;
+  @Mixin SubmitOptions placing;
+  @Mixin Remote remote;
+
+  abstract Jobs jobs(Ringstream cluster);
+
+  @Command(description = "List them all, oldest first.")
+  public void list() throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      List<Job> all = jobs(cluster).list();
+      remote.show(all, terminal -> terminal.table(JobText.listing(all)));
+    }
+  }
+
+  @Command(description = "Show one, and how far it has got.")
+  public void show(@Parameters(paramLabel = "ID") String id) throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      Job job = jobs(cluster).find(id);
+      remote.show(
+          job,
+          terminal -> {
+            terminal.print(JobText.sentence(job));
+            terminal.table(JobText.details(job));
+          });
+    }
+  }
+
+  /** {@code job} is given the id and the predicate. Returns the exit code. */
+  int place(Ringstream cluster, Job.Kind kind, BiFunction<String, String, Job> job) {
+    String id = placing.id(kind);
+    Job placed = selection.submit(remote.terminal(), predicate -> job.apply(id, predicate));
+    Job last = placing.noWait ? placed : follow(cluster, placed);
+    report(last);
+    return Exit.yesIf(last.state() != Job.State.FAILED && last.state() != Job.State.CANCELLED);
+  }
+
+  int withdraw(String id) throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      Job last = follow(cluster, jobs(cluster).withdraw(id));
+      report(last);
+      return Exit.yesIf(last.state() != Job.State.FAILED);
+    }
+  }
+
+  private Job follow(Ringstream cluster, Job job) {
+    if (job.state() != Job.State.QUEUED && job.state() != Job.State.RUNNING) {
+      return job;
+    }
+    Terminal terminal = remote.terminal();
+    terminal.note(JobText.name(job) + " is ordered, and goes on even if you stop waiting.");
+    try {
+      return jobs(cluster).await(job.id(), now -> terminal.progress(JobText.progress(now)));
+    } finally {
+      terminal.endProgress();
+    }
+  }
+
+  private void report(Job job) {
+    remote.show(job, terminal -> terminal.print(JobText.sentence(job)));
+    JobText.warning(job).ifPresent(remote.terminal()::note);
+  }
+}

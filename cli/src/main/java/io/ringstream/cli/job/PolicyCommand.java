@@ -1,0 +1,141 @@
+package io.ringstream.cli.job;
+
+import io.ringstream.api.Policy;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ringstream policy}. Every form of it ends by listing the policies that are set. */
+@Command(
+    name = "policy",
+    description = {
+      "List or set the policies by which the cluster cuts by itself.",
+      "There are none at first.%n",
+      "  ringstream policy schedule weekly --every 7d --older-than 30d",
+      "  ringstream policy aging safety --threshold 85 --keep 50%n"
+    })
+public final class PolicyCommand implements Callable<Integer> {
+  @Mixin private Remote remote;
+
+  /** A record and no plain map, so that each policy is written with its kind. */
+  record Listing(Map<String, Policy> policies) {}
+
+  static final class AgingOptions {
+    @Option(
+        names = "--threshold",
+        required = true,
+        paramLabel = "PERCENT",
+        description = "Cut when a disk is fuller than this.")
+    double threshold;
+
+    @Option(
+        names = "--keep",
+        required = true,
+        paramLabel = "PERCENT",
+        description = "About how much of the links to keep.")
+    double keep;
+
+    @Option(
+        names = "--except-tag",
+        paramLabel = "TAG",
+        description = "Spare links with this tag. May be repeated.")
+    List<String> exceptTags = new ArrayList<>();
+
+    @Option(
+        names = "--min-age",
+        paramLabel = "TIME",
+        description = "Spare links whose time or arrival is more recent than this. Default: 7d.")
+    Duration minAge = Duration.ofSeconds(Policy.Aging.DEFAULT_MIN_AGE_SECONDS);
+
+    /** The HTTP interface takes shares. Read as percentages, they would drop nearly everything. */
+    Policy.Aging policy() {
+      if (threshold <= 1 || keep <= 1) {
+        throw new Failure("--threshold and --keep are percentages above 1: write 85, not 0.85.");
+      }
+      return new Policy.Aging(
+          threshold / 100, keep / 100, LinkSelection.named(exceptTags), minAge.toSeconds());
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    list();
+    return Exit.OK;
+  }
+
+  @Command(description = "List the policies.")
+  void list() throws IOException {
+    run(Ringstream::policies);
+  }
+
+  @Command(description = "Order a cut once in every period, starting one period from now.")
+  void schedule(
+      @Parameters(paramLabel = "ID") String id,
+      @Option(names = "--every", required = true, paramLabel = "TIME", description = "Such as 7d.")
+          Duration every,
+      @Mixin LinkSelection selection)
+      throws IOException {
+    run(
+        cluster ->
+            selection.submit(
+                remote.terminal(),
+                drop -> cluster.setPolicy(id, new Policy.Schedule(drop, every.toSeconds()))));
+  }
+
+  @Command(description = "Drop the oldest links whenever the cluster gets too full.")
+  void aging(@Parameters(paramLabel = "ID") String id, @Mixin AgingOptions options)
+      throws IOException {
+    Policy.Aging policy = options.policy();
+    run(cluster -> cluster.setPolicy(id, policy));
+  }
+
+  @Command(description = "Remove a policy. The cuts that it has ordered stand.")
+  void remove(@Parameters(paramLabel = "ID") String id) throws IOException {
+    run(cluster -> cluster.removePolicy(id));
+  }
+
+  private void run(Function<Ringstream, Map<String, Policy>> request) throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      var policies = new TreeMap<>(request.apply(cluster));
+      remote.show(new Listing(policies), terminal -> draw(policies, terminal));
+    }
+  }
+
+  private static void draw(Map<String, Policy> policies, Terminal terminal) {
+    if (policies.isEmpty()) {
+      terminal.print("No policy is set, so the cluster deletes nothing by itself.");
+    }
+    policies.forEach((id, policy) -> terminal.print(id + ": " + describe(policy)));
+  }
+
+  private static String describe(Policy policy) {
+    return switch (policy) {
+      case Policy.Schedule(String drop, long seconds) ->
+          "every " + Formatting.period(Duration.ofSeconds(seconds)) + ", drop " + drop;
+      case Policy.Aging(double threshold, double keep, List<String> tags, Long minAge) ->
+          "when over %s full, keep the newest %s of the links%s%s"
+              .formatted(
+                  Formatting.percent(threshold),
+                  Formatting.percent(keep),
+                  minAge == 0
+                      ? ""
+                      : ", and all of the last " + Formatting.period(Duration.ofSeconds(minAge)),
+                  tags.isEmpty() ? "" : ", and all tagged " + String.join(" or ", tags));
+    };
+  }
+}

@@ -1,0 +1,42 @@
+package io.ringstream.cli.job;
+
+import io.ringstream.api.Job;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.client.Jobs;
+import io.ringstream.client.Ringstream;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code ringstream tag}. */
+@Command(
+    name = "tag",
+    description = {
+      "Add a tag to links that are already saved.",
+      "Every cut that is ordered later sees it, and can spare them.%n",
+      "  ringstream tag incident-7 --entity domain:bad.example%n"
+    })
+public final class TagCommand extends JobCommand {
+  @Parameters(arity = "0..1", paramLabel = "TAG", description = "The tag to add.")
+  private String tag = "";
+
+  @Override
+  public Integer call() throws IOException {
+    if (tag.isEmpty()) {
+      throw new Failure("Name the tag to add, as in: ringstream tag incident-7 --entity NAME.");
+    }
+    try (Ringstream cluster = remote.connect()) {
+      return place(cluster, Job.Kind.TAGGING, (id, where) -> cluster.tag(id, tag, where));
+    }
+  }
+
+  @Command(description = "Cancel a tagging that has not yet taken effect.")
+  int cancel(@Parameters(paramLabel = "ID") String id) throws IOException {
+    return withdraw(id);
+  }
+
+  @Override
+  Jobs jobs(Ringstream cluster) {
+    return cluster.taggings();
+  }
+}

@@ -1,0 +1,104 @@
+package io.ringstream.cli.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Receipt.Problem;
+import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.ParseOptions;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Tells readable messages from dead letters, with the reader that the nodes have. A node's reply
+ * would not do: it names only five bad lines, and has by then saved the rest of their messages.
+ */
+final class MessageValidator {
+  private static final int MAX_BODY_BYTES = 16 << 20;
+
+  private final BodyParser reader = new BodyParser();
+  private final ParseOptions reading;
+
+  record DeadLetter(Message message, String reason) {}
+
+  /** What the first {@code count} of some messages come to. */
+  record Sorted(int count, byte[] body, List<DeadLetter> deadLetters) {}
+
+  MessageValidator(ParseOptions reading) {
+    this.reading = reading;
+  }
+
+  Sorted sortAll(List<Message> messages) {
+    var readable = new ArrayList<Message>();
+    var deadLetters = new ArrayList<DeadLetter>();
+    bisect(messages, readable, deadLetters);
+    return new Sorted(messages.size(), join(readable), deadLetters);
+  }
+
+  /** At least one. Some are readable alone but not side by side, as Zeek's JSON and its TSV. */
+  Sorted sortSome(List<Message> messages) {
+    if (fault(messages).isEmpty()) {
+      return new Sorted(messages.size(), join(messages), List.of());
+    }
+    Sorted all = sortAll(messages);
+    return messages.size() == 1 || fault(all.body()).isEmpty()
+        ? all
+        : sortSome(messages.subList(0, messages.size() / 2));
+  }
+
+  private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {
+    Optional<String> fault = fault(messages);
+    if (fault.isEmpty()) {
+      readable.addAll(messages);
+    } else if (messages.size() == 1) {
+      dead.add(new DeadLetter(messages.getFirst(), fault.get()));
+    } else {
+      int half = messages.size() / 2;
+      bisect(messages.subList(0, half), readable, dead);
+      bisect(messages.subList(half, messages.size()), readable, dead);
+    }
+  }
+
+  private Optional<String> fault(List<Message> messages) {
+    if (reading.format() == BodyFormat.CSV
+        && messages.stream().anyMatch(MessageValidator::hasCsvHeader)) {
+      // Amid a batch, it would pass for a link between "src" and "dst".
+      return Optional.of("A message in CSV may have no header row.");
+    }
+    return fault(join(messages));
+  }
+
+  private Optional<String> fault(byte[] body) {
+    if (body.length > MAX_BODY_BYTES) {
+      return Optional.of("A message may have 16 MiB.");
+    }
+    try {
+      List<Problem> problems =
+          reader.read(new ByteArrayInputStream(body), null, reading, _ -> {}).firstProblems();
+      return problems.stream()
+          .findFirst()
+          .map(bad -> "Line " + bad.line() + ": " + bad.detail() + ".");
+    } catch (Refusal refusal) {
+      return Optional.of(refusal.detail());
+    }
+  }
+
+  private static boolean hasCsvHeader(Message message) {
+    return new String(message.value(), UTF_8).lines().limit(1).anyMatch(BodyFormat::isCsvHeader);
+  }
+
+  private static byte[] join(List<Message> messages) {
+    var body = new ByteArrayOutputStream();
+    for (Message message : messages) {
+      if (body.size() > 0) {
+        body.write('\n');
+      }
+      body.writeBytes(message.value());
+    }
+    return body.toByteArray();
+  }
+}

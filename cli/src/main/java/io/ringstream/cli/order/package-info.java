@@ -1,2 +1,0 @@
-/** The commands that change the graph in bulk: cuts, mutes, taggings and standing policies. */
-package io.ringstream.cli.order;

@@ -1,0 +1,84 @@
+package io.ringstream.cli.terminal;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+
+/** How things are spelled for people. */
+public final class Formatting {
+  private static final int BAR_WIDTH = 20;
+
+  private Formatting() {}
+
+  /**
+   * Spells out every character that could command a terminal, reorder text or hide in it. The
+   * escapes are JSON's, so compact JSON still means the same afterwards.
+   */
+  public static String disarm(String text) {
+    var safe = new StringBuilder(text.length());
+    text.codePoints()
+        .forEach(
+            point -> {
+              if (isVisible(point)) {
+                safe.appendCodePoint(point);
+              } else {
+                for (char unit : Character.toChars(point)) {
+                  safe.append("\\u%04x".formatted((int) unit));
+                }
+              }
+            });
+    return safe.toString();
+  }
+
+  public static String number(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
+  }
+
+  /** Such as "1 link" or "2,000 entities". */
+  public static String count(long number, String noun) {
+    String plural = noun.endsWith("y") ? noun.substring(0, noun.length() - 1) + "ies" : noun + "s";
+    return number(number) + " " + (number == 1 ? noun : plural);
+  }
+
+  public static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static String percent(double share) {
+    return Math.round(100 * share) + "%";
+  }
+
+  public static String bar(double share) {
+    int filled = (int) Math.round(Math.clamp(share, 0, 1) * BAR_WIDTH);
+    return "[" + "#".repeat(filled) + ".".repeat(BAR_WIDTH - filled) + "] " + percent(share);
+  }
+
+  public static String time(Instant time) {
+    return time.truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  /** In the largest unit that says it exactly. */
+  public static String period(Duration period) {
+    long seconds = period.toSeconds();
+    if (seconds == 0 || seconds % 60 != 0) {
+      return seconds + "s";
+    }
+    if (period.toMinutesPart() != 0) {
+      return period.toMinutes() + "m";
+    }
+    return period.toHoursPart() != 0 ? period.toHours() + "h" : period.toDays() + "d";
+  }
+
+  private static boolean isVisible(int point) {
+    return switch (Character.getType(point)) {
+      case Character.CONTROL,
+          Character.FORMAT,
+          Character.LINE_SEPARATOR,
+          Character.PARAGRAPH_SEPARATOR,
+          Character.SURROGATE ->
+          false;
+      default -> true;
+    };
+  }
+}

@@ -1,2 +1,0 @@
-/** The commands of whoever looks after a cluster: members, backups, and checks of a disk. */
-package io.ringstream.cli.upkeep;

@@ -1,0 +1,29 @@
+package io.ringstream.cli.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Policy;
+import io.ringstream.cli.terminal.Failure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class PolicyCommandTest {
+  @Test
+  void percentagesBecomeShares() {
+    assertThat(aging("85", "50")).isEqualTo(new Policy.Aging(0.85, 0.5, List.of()));
+  }
+
+  @Test
+  void sharesAreNeverTakenForPercentages() {
+    assertThatThrownBy(() -> aging("0.85", "50")).isInstanceOf(Failure.class);
+    assertThatThrownBy(() -> aging("85", "0.5")).isInstanceOf(Failure.class);
+  }
+
+  private static Policy.Aging aging(String threshold, String keep) {
+    return CommandLine.populateCommand(
+            new PolicyCommand.AgingOptions(), "--threshold", threshold, "--keep", keep)
+        .policy();
+  }
+}

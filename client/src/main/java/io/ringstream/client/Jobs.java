@@ -1,0 +1,65 @@
+package io.ringstream.client;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import io.ringstream.api.Job;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The cluster's cuts, its mutes or its taggings. */
+public final class Jobs {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private final Transport transport;
+  private final String path;
+  private final Duration timeout;
+
+  private record Listing(@JsonAlias({"cuts", "mutes", "taggings"}) List<Job> jobs) {}
+
+  Jobs(Transport transport, String path, Duration timeout) {
+    this.transport = transport;
+    this.path = path;
+    this.timeout = timeout;
+  }
+
+  /** Oldest first. */
+  public List<Job> list() {
+    return transport.call(new Request("GET", path), Listing.class, timeout).jobs();
+  }
+
+  public Job find(String id) {
+    return call(new Request("GET", path, id));
+  }
+
+  /** Cancels a job that has not taken effect, or lifts a mute that has. */
+  public Job withdraw(String id) {
+    return call(new Request("DELETE", path, id));
+  }
+
+  /** Waits until the job is done, cancelled or failed, and shows each look to the watcher. */
+  public Job await(String id, Consumer<Job> watcher) {
+    while (true) {
+      Job job = find(id);
+      watcher.accept(job);
+      if (job.state() != Job.State.QUEUED && job.state() != Job.State.RUNNING) {
+        return job;
+      }
+      try {
+        Thread.sleep(POLL);
+      } catch (InterruptedException interrupt) {
+        throw Transport.cancelled();
+      }
+    }
+  }
+
+  Job place(String id, Map<String, ?> body) {
+    return call(new Request("PUT", path, id).json(body));
+  }
+
+  private Job call(Request request) {
+    Job job = transport.call(request, Job.class, timeout);
+    transport.saw(job.watermark() == null ? job.scope() : job.watermark());
+    return job;
+  }
+}

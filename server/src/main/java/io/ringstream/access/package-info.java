@@ -1,2 +1,0 @@
-/** Who is calling: tokens, as one node knows them. Any thread may call it. */
-package io.ringstream.access;

@@ -1,0 +1,112 @@
+package io.ringstream.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
+import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
+import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.platform.loop.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the audit log, and records in it the requests that a role forbids. Any thread may call. */
+public final class AuditService {
+  static final long SUMMARY_MILLIS = 60_000;
+  private static final Logger LOG = LoggerFactory.getLogger(AuditService.class);
+  private static final long TIMEOUT_MILLIS = 2_000;
+
+  private final EventLoop main;
+  private final EventLoop reader;
+  private final JobAndAuditArchive history;
+  private final ControllerClient control;
+
+  /** For each token that was refused lately, how often each request has been refused since. */
+  private final Map<String, Map<String, Long>> repeats = new HashMap<>();
+
+  /** {@code reader} is a loop that may wait for the disk. */
+  public AuditService(
+      EventLoop main, EventLoop reader, JobAndAuditArchive history, ControllerClient control) {
+    this.main = main;
+    this.reader = reader;
+    this.history = history;
+    this.control = control;
+  }
+
+  /** The first entries that have a number above {@code after}. */
+  public CompletableFuture<List<AuditEntry>> read(long after, int limit) {
+    return control
+        .call(new ReadAudit(after, limit), TIMEOUT_MILLIS)
+        .thenCompose(
+            recent ->
+                after >= recent.archived()
+                    ? completedFuture(recent.entries())
+                    : reader.submit(() -> completedFuture(withArchived(recent, after, limit))));
+  }
+
+  /**
+   * A token's first refusal is recorded at once, and its further ones in one entry a minute, so
+   * that a flood fills neither the log nor a queue.
+   *
+   * @param request one of a fixed set, such as {@code PUT /v1/cuts/{id}}
+   */
+  public void recordForbidden(String token, String request) {
+    synchronized (repeats) {
+      Map<String, Long> counts = repeats.get(token);
+      if (counts != null) {
+        counts.merge(request, 1L, Long::sum);
+        return;
+      }
+      repeats.put(token, new HashMap<>());
+    }
+    record(token, request, "");
+  }
+
+  private void record(String token, String subject, String detail) {
+    main.when(
+        control.call(new RecordAudit(token, "request.forbidden", subject, detail), TIMEOUT_MILLIS),
+        _ -> {},
+        _ ->
+            LOG.warn(
+                "The audit log may lack this 403 for the token {}: {} {}", token, subject, detail));
+    main.after(SUMMARY_MILLIS, () -> summarize(token));
+  }
+
+  private void summarize(String token) {
+    Map<String, Long> counts;
+    synchronized (repeats) {
+      counts = repeats.remove(token);
+      if (counts == null || counts.isEmpty()) {
+        return;
+      }
+      repeats.put(token, new HashMap<>());
+    }
+    List<String> lines =
+        counts.entrySet().stream()
+            .map(each -> each.getKey() + ": " + each.getValue())
+            .sorted()
+            .toList();
+    record(token, "(the last minute)", String.join(", ", lines));
+  }
+
+  private List<AuditEntry> withArchived(AuditPage recent, long after, int limit) {
+    List<AuditEntry> old = history.auditAfter(after, AuditEntryBuilder.PAGE_BYTES);
+    if (old.isEmpty()) {
+      throw Refusal.unavailable("This node is still copying the audit log. Ask again.");
+    }
+    long last = old.getLast().number();
+    Stream<AuditEntry> newer =
+        recent.entries().stream()
+            .filter(entry -> last >= recent.archived() && entry.number() > last);
+    return Stream.concat(old.stream(), newer).limit(limit).toList();
+  }
+}

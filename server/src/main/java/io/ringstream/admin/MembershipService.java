@@ -1,0 +1,35 @@
+package io.ringstream.admin;
+
+import io.ringstream.api.Roll;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.AddNode;
+import io.ringstream.controller.protocol.ControllerMessages.DrainNode;
+import io.ringstream.controller.protocol.ControllerMessages.ListNodes;
+import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
+import io.ringstream.service.ClusterApi;
+import java.util.concurrent.CompletableFuture;
+
+/** Puts changes of membership to the controller. Any thread may call. */
+public record MembershipService(ControllerClient control) implements ClusterApi.Nodes {
+  private static final long TIMEOUT_MILLIS = 3_000;
+
+  @Override
+  public CompletableFuture<Roll> roll() {
+    return control.call(new ListNodes(), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Roll> admit(int node, String by) {
+    return control.call(new AddNode(node, by), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Roll> drain(int node, String by) {
+    return control.call(new DrainNode(node, by), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Roll> remove(int node, String by) {
+    return control.call(new RemoveNode(node, by), TIMEOUT_MILLIS);
+  }
+}

@@ -1,9 +1,0 @@
-package io.ringstream.check;
-
-import java.util.List;
-
-/** What a check of a node's folder read, and what it found wrong. */
-public record Report(int files, long bytes, List<Damage> damage) {
-  /** One fault and what to do about it, each in a plain sentence. */
-  public record Damage(String fault, String remedy) {}
-}

@@ -1,2 +1,0 @@
-/** A node's settings, and the memory budget that follows from them. All is immutable. */
-package io.ringstream.config;

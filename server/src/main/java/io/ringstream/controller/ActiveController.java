@@ -1,0 +1,420 @@
+package io.ringstream.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Roll;
+import io.ringstream.api.Status;
+import io.ringstream.controller.job.JobLogger;
+import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.protocol.ControllerMessages.AddStage;
+import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
+import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
+import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
+import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
+import io.ringstream.controller.protocol.ControllerMessages.HoldList;
+import io.ringstream.controller.protocol.ControllerMessages.Jobs;
+import io.ringstream.controller.protocol.ControllerMessages.Policies;
+import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
+import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
+import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.Role;
+import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.controller.reconcile.DirectoryReconciler;
+import io.ringstream.controller.reconcile.ForestRebuilder;
+import io.ringstream.controller.reconcile.MembershipReconciler;
+import io.ringstream.controller.reconcile.ReplicaReconciler;
+import io.ringstream.controller.reconcile.RingReconciler;
+import io.ringstream.controller.reconcile.ShardRecovery;
+import io.ringstream.controller.reconcile.SlowNodeDetector;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.controller.state.ShardProgress;
+import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.SecurityConfig;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.watch.WatchEnvironment;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The active controller, for as long as it leads without a break. It puts each request to a round.
+ */
+final class ActiveController implements CommitBatcher.Listener {
+  private static final long HOLD_MILLIS = 250;
+  private static final long RECONCILE_EVERY_MILLIS = 80;
+  private static final long MAX_CREDIT_LINKS = 500_000;
+
+  private final int self;
+  private final EventLoop loop;
+  private final SecurityConfig security;
+  private final InstantSource calendar;
+  private final CommitBatcher rounds;
+  private final NodeLiveness liveness;
+  private final FailureDetector detector;
+  private final RingProgressTracker watch;
+  private final IngestCredits throttle;
+  private final RingReconciler ring;
+  private final ForestRebuilder rebuilder;
+  private final ReplicaReconciler copies;
+  private final JobScheduler jobs;
+  private final JobLogger jobLogger;
+  private final MembershipReconciler members;
+  private final ArchiveRetention retention;
+  private final WatchCoordinator watches;
+  private final SlowNodeDetector slowNodes;
+  private final ShardRecovery recovery;
+  private final List<ShardProgress> reported;
+  private final Set<Held<?>> held = new LinkedHashSet<>();
+  private Set<Integer> ready = Set.of();
+  private long nextReconcileMillis = Long.MIN_VALUE;
+
+  /** A reply that waits for something new to say. */
+  private record Held<R>(
+      Predicate<ControllerState> isDue,
+      Function<ControllerState, R> answer,
+      CompletableFuture<R> reply) {
+    void send(ControllerState state) {
+      reply.complete(answer.apply(state));
+    }
+  }
+
+  ActiveController(
+      LoopRpc endpoint,
+      ReplicatedLog<Boolean> log,
+      ControllerStateMachine machine,
+      NodeConfig config,
+      long startedMillis,
+      InstantSource calendar,
+      WatchEnvironment watchEnvironment) {
+    this.security = config.security();
+    this.calendar = calendar;
+    int shards = requireNonNull(machine.state()).metadata().shards().size();
+    this.self = endpoint.self();
+    this.loop = endpoint.loop();
+    this.throttle = new IngestCredits(shards);
+    this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
+    this.watch = new RingProgressTracker(loop::nowMillis);
+    var directory = new DirectoryReconciler(liveness, config.replaceAfter());
+    this.ring = new RingReconciler(liveness, watch, directory);
+    this.rebuilder =
+        new ForestRebuilder(liveness, watch, directory, loop::nowMillis, config.replaceAfter());
+    this.copies = new ReplicaReconciler(liveness, config.replaceAfter());
+    this.jobs = new JobScheduler(liveness, watch, loop::nowMillis);
+    this.jobLogger = new JobLogger(requireNonNull(machine.state()).metadata());
+    this.retention = new ArchiveRetention(liveness::isUp);
+    this.members = new MembershipReconciler(liveness);
+    this.slowNodes = new SlowNodeDetector(liveness, loop::nowMillis);
+    this.recovery = new ShardRecovery(liveness);
+    this.reported = new ArrayList<>(Collections.nCopies(shards, ShardProgress.NONE));
+    this.rounds = new CommitBatcher(log, machine, loop, CommitInterval.controlMillis(shards), this);
+    this.detector =
+        new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
+    this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
+  }
+
+  boolean hasEnded() {
+    return rounds.hasEnded();
+  }
+
+  void end() {
+    rounds.end();
+    detector.stop();
+  }
+
+  WatchCoordinator watches() {
+    return watches;
+  }
+
+  CompletableFuture<HeartbeatResponse> heartbeat(Heartbeat beat) {
+    liveness.announce(beat.node());
+    if (rounds.state().metadata().member(beat.node().id()).isPresent()) {
+      liveness.heard(beat.node().id(), beat.nodeReport());
+    }
+    Predicate<ControllerState> isNewer =
+        state -> state.metadata().version() > beat.nodeReport().metadataVersion();
+    return hold(
+        isNewer,
+        state ->
+            new HeartbeatResponse(
+                isNewer.test(state)
+                    ? MetadataUpdate.instalment(state.metadata(), beat.settledJobs())
+                    : null,
+                ready));
+  }
+
+  CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
+    int shard = report.shard();
+    liveness.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);
+    reported.set(shard, reported.get(shard).with(report));
+    throttle.waiting(shard, report.waitingLinks());
+    return rounds.afterNextRound(
+        state -> {
+          if (report.entry().epoch() != state.metadata().placement(shard).epoch().number()) {
+            // The stamps may be those of other links, at the positions of this leader's.
+            throw Refusal.unavailable("the shard has gone on in a new epoch");
+          }
+          boolean diskFull =
+              state.metadata().placement(shard).target().stream()
+                  .anyMatch(
+                      node ->
+                          liveness
+                              .nodeReport(node)
+                              .filter(nodeReport -> nodeReport.disk().full())
+                              .isPresent());
+          long credit = Math.min(MAX_CREDIT_LINKS, throttle.creditOf(shard));
+          return new ShardProgressResponse(
+              state.ledger().positions()[shard],
+              state.ledger().stamps().get(shard),
+              credit,
+              diskFull);
+        });
+  }
+
+  CompletableFuture<WatermarkResponse> poll(PollWatermark poll) {
+    if (poll.progress() != null
+        && rounds.state().metadata().generation(poll.ringEpoch()).isPresent()) {
+      watch.heard(poll.ringEpoch(), poll.progress(), poll.stoodAt());
+    }
+    Function<ControllerState, WatermarkResponse> answer =
+        state -> {
+          ForestGeneration generation = state.metadata().generation(poll.ringEpoch()).orElse(null);
+          Role role =
+              generation == null
+                  ? Role.SUPERSEDED
+                  : generation == state.metadata().serving() ? Role.SERVING : Role.BUILDING;
+          return new WatermarkResponse(
+              state.ledger().watermark(),
+              state.ledger().positions(),
+              reported.stream().mapToInt(ShardProgress::leader).toArray(),
+              state.metadata().shards().stream()
+                  .mapToInt(shard -> shard.epoch().number())
+                  .toArray(),
+              role,
+              generation == null ? 0 : generation.floor(),
+              state.metadata().version());
+        };
+    return poll.fresh()
+        ? rounds.read(answer)
+        : hold(state -> state.ledger().watermark() > poll.known(), answer);
+  }
+
+  CompletableFuture<Done> extend(AddStage request) {
+    return rounds.pendingRequest(
+        pendingState -> ring.extend(pendingState, request.ringEpoch(), request.stage()),
+        _ -> Done.DONE);
+  }
+
+  CompletableFuture<Done> broken(ReportRingFailure report) {
+    return rounds.pendingRequest(
+        pendingState -> ring.broken(pendingState, report.ringEpoch(), report.suspect()),
+        _ -> Done.DONE);
+  }
+
+  CompletableFuture<Done> lost(ReportJournalLost report) {
+    watch.stuck(report.ringEpoch());
+    return completedFuture(Done.DONE);
+  }
+
+  CompletableFuture<Jobs> place(SubmitJob request) {
+    return rounds.pendingRequest(
+        by(request.spec().by(), pendingState -> jobs.place(pendingState, request)),
+        state -> find(state, request.spec().kind(), request.spec().id(), request.earlier()));
+  }
+
+  CompletableFuture<Jobs> withdraw(CancelJob request) {
+    return rounds.pendingRequest(
+        by(request.by(), pendingState -> jobs.withdraw(pendingState, request)),
+        state -> find(state, request.kind(), request.id(), request.earlier()));
+  }
+
+  CompletableFuture<Jobs> find(GetJobs request) {
+    return rounds.read(state -> find(state, request.kind(), request.id(), request.earlier()));
+  }
+
+  CompletableFuture<Policies> policies(String author, Consumer<PendingState> change) {
+    return rounds.pendingRequest(
+        by(author, change), state -> new Policies(state.metadata().policies()));
+  }
+
+  CompletableFuture<HoldList> holds(String author, Consumer<PendingState> change) {
+    return rounds.pendingRequest(
+        by(author, change), state -> new HoldList(state.metadata().holds()));
+  }
+
+  CompletableFuture<Roll> changeMembers(
+      String author, BiConsumer<MembershipReconciler, PendingState> change) {
+    return rounds.pendingRequest(
+        by(author, pendingState -> change.accept(members, pendingState)),
+        state -> members.roll(state.metadata()));
+  }
+
+  CompletableFuture<AccessTokens> tokens(String author, Consumer<PendingState> change) {
+    return rounds.pendingRequest(by(author, change), state -> state.metadata().accessTokens());
+  }
+
+  CompletableFuture<AuditPage> audit(ReadAudit request) {
+    return rounds.read(
+        state ->
+            new AuditPage(
+                AuditEntryBuilder.page(state.audit(), request.after(), request.limit()),
+                state.auditArchived()));
+  }
+
+  CompletableFuture<Done> record(RecordAudit event) {
+    return rounds.pendingRequest(
+        by(event.by(), pendingState -> pendingState.audit().record(event)), _ -> Done.DONE);
+  }
+
+  HistoryPage history(PullHistory request) {
+    return retention.pull(rounds.state(), request);
+  }
+
+  CompletableFuture<ReadResponse> read() {
+    return rounds.read(
+        state ->
+            new ReadResponse(
+                state.ledger().watermark(),
+                state.ledger().positions(),
+                state.metadata().version()));
+  }
+
+  CompletableFuture<Status> status(GetStatus asker) {
+    return rounds.read(
+        state ->
+            new StatusBuilder(state, liveness, watch, throttle, security)
+                .describe(self, asker, watches.warnings()));
+  }
+
+  @Override
+  public void beforePendingRequests(PendingState pendingState) {
+    pendingState.audit().date(calendar.instant());
+    if (pendingState.metadata().upgradedMillis() == 0) {
+      pendingState.revise(
+          pendingState.metadata().withUpgradedMillis(Math.max(1, calendar.millis())));
+    }
+    if (!watches.holdsWatermark()) {
+      pendingState.advance(reported);
+    }
+  }
+
+  @Override
+  public void afterPendingRequests(PendingState pendingState) {
+    if (loop.nowMillis() >= nextReconcileMillis) {
+      nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
+      jobs.reconcile(pendingState, scope -> watches.maySwitch(pendingState, scope));
+      slowNodes.reconcile(pendingState);
+      retention.reconcile(pendingState, jobs.purgedEverywhere());
+      rebuilder.reconcile(pendingState);
+      ring.reconcile(pendingState);
+      copies.reconcile(pendingState);
+      recovery.reconcile(pendingState);
+      ready =
+          pendingState.metadata().memberIds().stream()
+              .filter(liveness::isReady)
+              .collect(Collectors.toUnmodifiableSet());
+    }
+  }
+
+  @Override
+  public void committed(ControllerState state) {
+    liveness.committed(state.metadata());
+    jobLogger.committed(state.metadata());
+    watch.committed(state);
+    watches.committed();
+    ForestGeneration serving = state.metadata().serving();
+    watch
+        .progress(serving)
+        .filter(_ -> !rebuilder.isLost(serving))
+        .ifPresentOrElse(
+            progress ->
+                throttle.ringMoves(progress.fed(), state.ledger().saved(), loop.nowMillis()),
+            throttle::ringStands);
+    List<Held<?>> due = held.stream().filter(reply -> reply.isDue().test(state)).toList();
+    due.forEach(this::release);
+  }
+
+  private static Consumer<PendingState> by(String author, Consumer<PendingState> decision) {
+    return pendingState ->
+        pendingState.audit().attribute(author, () -> decision.accept(pendingState));
+  }
+
+  private Jobs find(
+      ControllerState state,
+      Job.Kind kind,
+      @Nullable String id,
+      JobAndAuditArchive.Lookup earlier) {
+    ClusterMetadata metadata = state.metadata();
+    List<JobRecord> found =
+        id == null
+            ? jobs.newest(metadata, kind)
+            : List.of(
+                JobScheduler.find(metadata, kind, id, earlier)
+                    .orElseThrow(() -> JobScheduler.unknown(kind, id)));
+    ForestGeneration building = metadata.building();
+    if (building == null || metadata.isReplacingForest()) {
+      return new Jobs(found, metadata.retiredJobs(), 0, null);
+    }
+    long saved = state.ledger().saved();
+    long fed = watch.progress(building).orElse(state.checkpoint(building)).fed();
+    return new Jobs(
+        found,
+        metadata.retiredJobs(),
+        Math.min(1, fed / (double) Math.max(1, saved)),
+        watch.secondsLeft(building, saved));
+  }
+
+  private <R> CompletableFuture<R> hold(
+      Predicate<ControllerState> isDue, Function<ControllerState, R> answer) {
+    var waiting = new Held<>(isDue, answer, new CompletableFuture<>());
+    if (isDue.test(rounds.state())) {
+      waiting.send(rounds.state());
+    } else {
+      held.add(waiting);
+      loop.after(HOLD_MILLIS, () -> release(waiting));
+    }
+    return waiting.reply();
+  }
+
+  private void release(Held<?> waiting) {
+    if (held.remove(waiting)) {
+      waiting.send(rounds.state());
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.ringstream.controller;
+
+import io.ringstream.controller.client.ArchiveFollower;
+import io.ringstream.controller.job.JobSizeCache;
+import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
+import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.metadata.ArchiveLog;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * Hands settled jobs and audit entries to the nodes, and takes them out of the controller's state
+ * once the nodes have them on disk.
+ */
+final class ArchiveRetention {
+  // A backup or a cursor reads at an older watermark, and needs the jobs that have come since.
+  // A cut ends those reads anyway, so the metadata keeps only jobs after the last one, and only so
+  // many.
+  static final int KEPT_JOBS = 128;
+  private static final long KEPT_BYTES = 256 << 10;
+
+  private final IntPredicate isUp;
+  private final JobSizeCache weights = new JobSizeCache();
+  private final Map<Integer, PullHistory> saved = new HashMap<>();
+
+  ArchiveRetention(IntPredicate isUp) {
+    this.isUp = isUp;
+  }
+
+  /** A request says what its node has on disk, and gets what follows. */
+  HistoryPage pull(ControllerState state, PullHistory request) {
+    ClusterMetadata metadata = state.metadata();
+    if (metadata.member(request.node()).isPresent()) {
+      saved.put(request.node(), request);
+    }
+    boolean hasJobs = request.jobs() >= metadata.retiredJobs();
+    boolean hasAudit = request.audit() >= state.auditArchived();
+    return new HistoryPage(
+        hasJobs
+            ? page(
+                metadata.jobs((int) request.jobs(), metadata.settledJobs()),
+                JobAndAuditArchive::entry)
+            : List.of(),
+        hasAudit
+            ? page(
+                state.audit().stream().filter(entry -> entry.number() > request.audit()).toList(),
+                JobAndAuditArchive::entry)
+            : List.of(),
+        !hasJobs || !hasAudit);
+  }
+
+  /** {@code purgedThrough} is how many of the first jobs every member has purged. */
+  void reconcile(PendingState pendingState, int purgedThrough) {
+    retireJobs(pendingState, purgedThrough);
+    ClusterMetadata metadata = pendingState.metadata();
+    List<Integer> up = metadata.memberIds().stream().filter(isUp::test).toList();
+    List<Integer> control = metadata.control().holders();
+    // The audit log must not wait for a lost node, and must be as safe as it was in the
+    // controller's log.
+    if (2 * control.stream().filter(up::contains).count() > control.size()) {
+      pendingState.forgetAudit(
+          up.stream().mapToLong(node -> savedBy(node).audit()).min().orElse(0));
+    }
+  }
+
+  private void retireJobs(PendingState pendingState, int purgedThrough) {
+    ClusterMetadata metadata = pendingState.metadata();
+    long everywhere =
+        metadata.memberIds().stream().mapToLong(node -> savedBy(node).jobs()).min().orElse(0);
+    int safe = (int) Math.min(everywhere, purgedThrough);
+    if (safe <= metadata.retiredJobs()) {
+      return;
+    }
+    List<JobRecord> recent =
+        metadata.jobs(
+            Math.max(metadata.retiredJobs(), metadata.lastPurgedCut()), metadata.settledJobs());
+    int fitting = JobRecord.asManyAsFit(recent.reversed(), KEPT_BYTES, weights::bytes).size();
+    int through = Math.min(safe, metadata.settledJobs() - Math.min(fitting, KEPT_JOBS));
+    if (through > metadata.retiredJobs()) {
+      pendingState.revise(metadata.retiring(through));
+      weights.forget(through);
+    }
+  }
+
+  private PullHistory savedBy(int node) {
+    return saved.getOrDefault(node, new PullHistory(node, 0, 0));
+  }
+
+  private static <T> List<ArchiveLog.Entry> page(
+      List<T> records, Function<T, ArchiveLog.Entry> encode) {
+    var page = new ArrayList<ArchiveLog.Entry>();
+    for (long bytes = 0; page.size() < records.size() && bytes < ArchiveFollower.PAGE_BYTES; ) {
+      page.add(encode.apply(records.get(page.size())));
+      bytes += page.getLast().bytes().length;
+    }
+    return page;
+  }
+}

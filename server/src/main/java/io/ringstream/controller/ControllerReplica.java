@@ -1,0 +1,386 @@
+package io.ringstream.controller;
+
+import io.ringstream.controller.FailureDetector.AskIncarnation;
+import io.ringstream.controller.FailureDetector.Incarnation;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.job.HoldChanges;
+import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.protocol.ControllerMessages.AddNode;
+import io.ringstream.controller.protocol.ControllerMessages.AddStage;
+import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
+import io.ringstream.controller.protocol.ControllerMessages.DrainNode;
+import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
+import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
+import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
+import io.ringstream.controller.protocol.ControllerMessages.LimitToken;
+import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
+import io.ringstream.controller.protocol.ControllerMessages.ListNodes;
+import io.ringstream.controller.protocol.ControllerMessages.ListPolicies;
+import io.ringstream.controller.protocol.ControllerMessages.ListTokens;
+import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
+import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
+import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
+import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
+import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
+import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
+import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.protocol.ControllerMessages.SetToken;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.model.Label;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.watch.WatchEnvironment;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's place in the control group, if it has one: it keeps the log, and leads when elected.
+ */
+public final class ControllerReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerReplica.class);
+  private static final long SNAPSHOT_BYTES = 4 << 20;
+  private static final long CHECK_EVERY_MILLIS = 200;
+
+  private final NodeConfig config;
+  private final long startedMillis;
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
+  private final ControllerClient client;
+  private final InstantSource calendar;
+  private final Supplier<Label> newKey;
+  private final WatchEnvironment watches;
+  private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
+  private @Nullable ActiveController activeController;
+  private volatile Supplier<List<String>> policyWarnings = List::of;
+  private boolean mayFound;
+  private boolean asking;
+  private boolean warnedOfDiscord;
+
+  public ControllerReplica(
+      NodeConfig config,
+      long incarnation,
+      LoopRpc endpoint,
+      EventLoop maintenance,
+      ReplicatedLog.Factory logs,
+      MetadataCache metadataCache,
+      ControllerClient client,
+      InstantSource calendar,
+      Supplier<Label> newKey,
+      WatchEnvironment watches) {
+    this.calendar = calendar;
+    this.config = config;
+    this.startedMillis = endpoint.loop().nowMillis();
+    this.endpoint = endpoint;
+    this.metadataCache = metadataCache;
+    this.client = client;
+    this.newKey = newKey;
+    this.watches = watches;
+    this.replicaHandle =
+        new RaftReplicaHandle<>(
+            ClusterMetadata.CONTROL_GROUP,
+            config.data().resolve("control"),
+            SNAPSHOT_BYTES,
+            logs,
+            maintenance,
+            ControllerStateMachine::new);
+    endpoint
+        .peers()
+        .serve(
+            AskIncarnation.class,
+            _ -> CompletableFuture.completedFuture(new Incarnation(incarnation)));
+    endpoint.answer(GetMetadata.class, this::metadataResponse);
+    endpoint.serve(Heartbeat.class, request -> activeController().heartbeat(request));
+    endpoint.serve(ReportShardProgress.class, request -> activeController().reached(request));
+    endpoint.serve(PollWatermark.class, request -> activeController().poll(request));
+    endpoint.serve(AddStage.class, request -> activeController().extend(request));
+    endpoint.serve(ReportRingFailure.class, request -> activeController().broken(request));
+    endpoint.serve(ReportJournalLost.class, request -> activeController().lost(request));
+    endpoint.serve(SubmitJob.class, request -> activeController().place(request));
+    endpoint.serve(CancelJob.class, request -> activeController().withdraw(request));
+    endpoint.serve(GetJobs.class, request -> activeController().find(request));
+    endpoint.serve(
+        SetPolicy.class,
+        request ->
+            activeController()
+                .policies(
+                    request.by(), pendingState -> JobScheduler.setPolicy(pendingState, request)));
+    endpoint.serve(
+        RemovePolicy.class,
+        request ->
+            activeController()
+                .policies(
+                    request.by(),
+                    pendingState -> JobScheduler.removePolicy(pendingState, request.id())));
+    endpoint.serve(
+        SetHold.class,
+        set ->
+            activeController().holds(set.by(), pendingState -> HoldChanges.set(pendingState, set)));
+    endpoint.serve(
+        LiftHold.class,
+        lift ->
+            activeController()
+                .holds(lift.by(), pendingState -> HoldChanges.lift(pendingState, lift.id())));
+    endpoint.serve(
+        ListHolds.class, _ -> activeController().holds(AuditEntryBuilder.CLUSTER, _ -> {}));
+    endpoint.serve(ListPolicies.class, _ -> activeController().policies("", _ -> {}));
+    endpoint.serve(
+        AddNode.class,
+        ask ->
+            activeController()
+                .changeMembers(
+                    ask.by(), (all, pendingState) -> all.admit(pendingState, ask.node())));
+    endpoint.serve(
+        DrainNode.class,
+        ask ->
+            activeController()
+                .changeMembers(
+                    ask.by(), (all, pendingState) -> all.drain(pendingState, ask.node())));
+    endpoint.serve(
+        RemoveNode.class,
+        ask ->
+            activeController()
+                .changeMembers(
+                    ask.by(), (all, pendingState) -> all.remove(pendingState, ask.node())));
+    endpoint.serve(
+        ListNodes.class,
+        _ -> activeController().changeMembers(AuditEntryBuilder.CLUSTER, (_, _) -> {}));
+    endpoint.serve(
+        SetToken.class,
+        set ->
+            activeController()
+                .tokens(
+                    set.token().createdBy(),
+                    pendingState -> TokenChanges.set(pendingState, set.token())));
+    endpoint.serve(
+        LimitToken.class,
+        limit ->
+            activeController()
+                .tokens(limit.by(), pendingState -> TokenChanges.limit(pendingState, limit)));
+    endpoint.serve(
+        OfferToken.class,
+        offer ->
+            activeController()
+                .tokens(
+                    offer.token().createdBy(),
+                    pendingState -> TokenChanges.offer(pendingState, offer.token())));
+    endpoint.serve(
+        RevokeToken.class,
+        revoke ->
+            activeController()
+                .tokens(revoke.by(), pendingState -> TokenChanges.revoke(pendingState, revoke)));
+    endpoint.serve(
+        ListTokens.class, _ -> activeController().tokens(AuditEntryBuilder.CLUSTER, _ -> {}));
+    WatchCoordinator.serve(endpoint, () -> activeController().watches());
+    endpoint.serve(RecordAudit.class, request -> activeController().record(request));
+    endpoint.answer(PullHistory.class, request -> activeController().history(request));
+    endpoint.serve(ReadAudit.class, request -> activeController().audit(request));
+    endpoint.serve(ReadWatermark.class, _ -> activeController().read());
+    endpoint.serve(
+        GetStatus.class,
+        request ->
+            activeController()
+                .status(request)
+                .thenApply(status -> status.withMoreWarnings(policyWarnings.get())));
+    endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
+    endpoint.loop().afterEvery(config.scrubEvery().toMillis(), replicaHandle::scrub);
+    endpoint.loop().afterEvery(config.scrubEvery().toMillis(), metadataCache::scrub);
+  }
+
+  /** Policies run beside the active controller, and its status repeats what they warn of. */
+  public void reportPolicyWarnings(Supplier<List<String>> warnings) {
+    policyWarnings = warnings;
+  }
+
+  public boolean leaderTerms() {
+    return activeController != null && !activeController.hasEnded();
+  }
+
+  public Optional<NodeReport.ReplicaStatus> nodeReport() {
+    return replicaHandle
+        .taken()
+        .map(
+            taken -> NodeReport.ReplicaStatus.of(ClusterMetadata.CONTROL_GROUP, taken.log(), true));
+  }
+
+  private void check() {
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata == null) {
+      lookForCluster();
+    } else if (metadata.control().holders().contains(config.id())) {
+      replicaHandle.take(metadata.control().members(), RaftEpoch.FIRST);
+      replicaHandle
+          .taken()
+          .ifPresent(taken -> taken.log().reconfigure(metadata.control().target(), false));
+      if (metadata.isSlow(config.id())) {
+        replicaHandle
+            .taken()
+            .ifPresent(
+                taken ->
+                    taken.log().handOver(metadataCache.fitToLead(ClusterMetadata.CONTROL_GROUP)));
+      }
+    } else if (client.isConfirmed(metadata)) {
+      replicaHandle.leave();
+    }
+    succeed();
+  }
+
+  private MetadataResponse metadataResponse(GetMetadata ask) {
+    ClusterMetadata metadata = metadataCache.latest();
+    return new MetadataResponse(
+        metadata != null && metadata.version() > ask.knownVersion()
+            ? MetadataUpdate.instalment(metadata, ask.settledJobs())
+            : null,
+        configured());
+  }
+
+  private Set<Integer> configured() {
+    return config.members().stream().map(NodeAddress::id).collect(Collectors.toSet());
+  }
+
+  /**
+   * A node that came to join has other members in its settings than the founders have in theirs.
+   */
+  private boolean areFounders(List<MetadataResponse> all) {
+    boolean blank = all.stream().allMatch(its -> its.revision() == null);
+    boolean agree = all.stream().allMatch(its -> its.configured().equals(configured()));
+    if (blank && !agree && !warnedOfDiscord) {
+      warnedOfDiscord = true;
+      LOG.warn(
+          "No member knows of a cluster, and their members settings differ: to found one, make them the same");
+    }
+    return blank && agree;
+  }
+
+  /** A node with an empty disk founds a cluster only if no member at all knows of one. */
+  private void lookForCluster() {
+    ReplicaPlacement founders = ClusterMetadata.foundingPlacement(config.members(), 0);
+    if (mayFound && founders.members().contains(config.id())) {
+      replicaHandle.take(founders.members(), RaftEpoch.FIRST);
+    }
+    if (asking || !founders.members().contains(config.id())) {
+      return;
+    }
+    asking = true;
+    List<CompletableFuture<MetadataResponse>> replies =
+        config.members().stream()
+            .map(
+                member ->
+                    endpoint.call(
+                        member.id(), new GetMetadata(0, metadataCache.settledJobs()), 2_000))
+            .toList();
+    replies.forEach(
+        reply ->
+            endpoint
+                .loop()
+                .when(
+                    reply,
+                    heartbeatResponse ->
+                        Optional.ofNullable(heartbeatResponse.revision())
+                            .ifPresent(metadataCache::adopt),
+                    _ -> {}));
+    endpoint
+        .loop()
+        .when(
+            Futures.all(replies),
+            all -> {
+              asking = false;
+              mayFound = areFounders(all);
+              replicaHandle
+                  .taken()
+                  .filter(
+                      taken ->
+                          mayFound && taken.log().isLeader() && taken.machine().state() == null)
+                  .ifPresent(taken -> found(taken.log()));
+            },
+            _ -> asking = false);
+  }
+
+  private void found(ReplicatedLog<Boolean> log) {
+    ClusterMetadata metadata = ClusterMetadata.founding(config.members(), newKey.get());
+
+    log.append(
+            CborCodec.encode(
+                new ControllerStateMachine.Round(
+                    1,
+                    MetadataUpdate.of(metadata, 0),
+                    ControllerState.Ledger.empty(metadata.shards().size()),
+                    List.of(),
+                    List.of(),
+                    0)))
+        .thenAccept(
+            counted -> {
+              if (counted) {
+                LOG.info(
+                    "Founded the cluster {} with {} nodes",
+                    config.cluster(),
+                    metadata.members().size());
+              }
+            });
+  }
+
+  /** Begins or ends the leadership term, as the log's leadership comes and goes. */
+  private void succeed() {
+    var leading =
+        replicaHandle
+            .taken()
+            .filter(taken -> taken.log().isLeader() && taken.machine().state() != null);
+    if (activeController != null && (leading.isEmpty() || activeController.hasEnded())) {
+      activeController.end();
+      activeController = null;
+    }
+    if (activeController == null && leading.isPresent()) {
+      activeController =
+          new ActiveController(
+              endpoint,
+              leading.get().log(),
+              leading.get().machine(),
+              config,
+              startedMillis,
+              calendar,
+              watches);
+    }
+  }
+
+  private ActiveController activeController() {
+    succeed();
+    if (activeController == null) {
+      int leader = replicaHandle.taken().map(taken -> taken.log().leader()).orElse(client.leader());
+      throw RpcException.notLeader(leader == config.id() ? RpcException.NOBODY : leader);
+    }
+    return activeController;
+  }
+}

@@ -1,0 +1,87 @@
+package io.ringstream.controller;
+
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Tells a dead node from a busy one, for the active controller. A missing heartbeat cannot, since
+ * it needs the main loop of both nodes. So a node whose heartbeat is late is asked directly. A
+ * refused connection shows at once that its process is gone, and a reply from its network thread
+ * shows that it is not. Only a machine that says nothing at all is left to {@link
+ * io.ringstream.controller.state.NodeLiveness}'s timeout.
+ */
+final class FailureDetector {
+  private static final long TICK_MILLIS = 100;
+
+  /** A heartbeat's reply is held for 250 ms, and the next follows at once. */
+  private static final long LATE_MILLIS = 400;
+
+  private final LoopRpc endpoint;
+  private final NodeLiveness liveness;
+  private final Supplier<List<Integer>> members;
+  private final Set<Integer> asking = new HashSet<>();
+  private boolean stopped;
+
+  /** The network's thread answers it. */
+  record AskIncarnation() implements RpcRequest<Incarnation> {
+    @Override
+    public boolean mayRelay() {
+      return false;
+    }
+  }
+
+  record Incarnation(long value) {}
+
+  FailureDetector(LoopRpc endpoint, NodeLiveness liveness, Supplier<List<Integer>> members) {
+    this.endpoint = endpoint;
+    this.liveness = liveness;
+    this.members = members;
+    endpoint.loop().execute(this::tick);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    liveness.tick();
+    for (int node : members.get()) {
+      // A node that is down says so itself when it is back.
+      boolean inDoubt = !liveness.isDown(node) && liveness.isLate(node, LATE_MILLIS);
+      if (inDoubt && asking.add(node)) {
+        ask(node);
+      }
+    }
+    endpoint.loop().after(TICK_MILLIS, this::tick);
+  }
+
+  private void ask(int node) {
+    endpoint
+        .loop()
+        .when(
+            endpoint.peers().call(node, new AskIncarnation(), NodeLiveness.SILENCE_MILLIS),
+            incarnation -> {
+              asking.remove(node);
+              if (liveness.isLate(node, LATE_MILLIS)) {
+                liveness.answered(node, incarnation.value());
+              }
+            },
+            failure -> {
+              asking.remove(node);
+              if (failure instanceof RpcException peer
+                  && peer.kind() == RpcException.Kind.DECLINED
+                  && liveness.isLate(node, LATE_MILLIS)) {
+                liveness.refused(node);
+              }
+            });
+  }
+}

@@ -1,0 +1,83 @@
+package io.ringstream.controller;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * Keeps the ring's lag bounded, by telling the shards how many links they may take.
+ *
+ * <p>The ring may be about a second behind, at its recent speed. When it is further behind, as
+ * after a repair, the shards get a quarter of what it takes in, so that it gains and yet ingest
+ * goes on. A ring that stands still throttles nobody, since waiting for it would not help it.
+ */
+final class IngestCredits {
+  static final long UNLIMITED = Long.MAX_VALUE;
+  private static final long MIN_LAG_LINKS = 250_000;
+
+  /** A shard reads this many links for one request. With fewer, each costs more messages. */
+  private static final long RUN_LINKS = 32_000;
+
+  /** But not so long that questions would give up waiting. */
+  private static final double MAX_RUN_SECONDS = 1.5;
+
+  private static final long LAG_MILLIS = 1_000;
+  private static final double SHARE_WHILE_BEHIND = 0.25;
+
+  /** So that a shard where nothing waits has some credit ready for what comes. */
+  private static final long LEAST_CLAIM_LINKS = 4_096;
+
+  private final long[] claims;
+  private long lastFed = -1;
+  private long lastSaved;
+  private long lastMillis;
+  private double recentLinks;
+  private double allowance;
+  private long credit = UNLIMITED;
+
+  IngestCredits(int shards) {
+    this.claims = new long[shards];
+    Arrays.fill(claims, LEAST_CLAIM_LINKS);
+  }
+
+  /** For all shards together. */
+  long credit() {
+    return credit;
+  }
+
+  /**
+   * A shard's part goes by what waits there. One that was without a leader has a longer queue than
+   * the others, and with an equal part its batches would wait longest for as long as the ring is
+   * behind.
+   */
+  long creditOf(int shard) {
+    return (long) Math.ceil((double) credit * claims[shard] / LongStream.of(claims).sum());
+  }
+
+  void waiting(int shard, long links) {
+    claims[shard] = LEAST_CLAIM_LINKS + links;
+  }
+
+  void ringStands() {
+    lastFed = -1;
+    credit = UNLIMITED;
+  }
+
+  void ringMoves(long fed, long saved, long nowMillis) {
+    long progress = lastFed < 0 ? 0 : Math.max(0, fed - lastFed);
+    long admitted = lastFed < 0 ? 0 : saved - lastSaved;
+    recentLinks =
+        recentLinks * Math.exp(-(double) Math.max(0, nowMillis - lastMillis) / LAG_MILLIS)
+            + progress;
+    long runs = Math.min(RUN_LINKS * claims.length, (long) (MAX_RUN_SECONDS * recentLinks));
+    long limit = Math.max(MIN_LAG_LINKS, Math.max(runs, (long) recentLinks));
+    long headroom = limit - (saved - fed);
+    allowance =
+        headroom > 0
+            ? 0
+            : Math.min((double) limit, allowance + SHARE_WHILE_BEHIND * progress - admitted);
+    credit = Math.max(0, Math.max(headroom, (long) allowance));
+    lastFed = fed;
+    lastSaved = saved;
+    lastMillis = nowMillis;
+  }
+}

@@ -1,0 +1,315 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.reconcile.ShardRecovery;
+import io.ringstream.controller.reconcile.SlowNodeDetector;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.SecurityConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Describes the cluster to an operator. Touches nothing. */
+record StatusBuilder(
+    ControllerState state,
+    NodeLiveness liveness,
+    RingProgressTracker watch,
+    IngestCredits throttle,
+    SecurityConfig security) {
+  private static final double WARN_AT_DISK_FILL = 0.8;
+
+  Status describe(int leader, ControllerMessages.GetStatus asker, List<String> watchWarnings) {
+    ClusterMetadata metadata = state.metadata();
+    List<Status.Node> nodes = metadata.members().stream().map(this::node).toList();
+    List<Status.Shard> shards =
+        IntStream.range(0, metadata.shards().size()).mapToObj(this::shard).toList();
+    List<Status.Generation> generations =
+        metadata.generations().stream().map(this::generation).toList();
+    boolean whole =
+        metadata.member(asker.node()).isPresent()
+            && liveness
+                .nodeReport(asker.node())
+                .filter(nodeReport -> nodeReport.incarnation() == asker.incarnation())
+                .isPresent()
+            && nodes.stream().allMatch(Status.Node::caughtUp)
+            && metadata.groups().stream()
+                .allMatch(
+                    group ->
+                        metadata.placement(group).isAtRest()
+                            && liveness.leaderOf(metadata, group).isPresent())
+            && metadata.control().target().size()
+                >= metadata.wantedCopies(ClusterMetadata.CONTROL_GROUP)
+            && generations.getFirst().state() != Status.RingState.RECOVERING
+            && !liveness.hasShortShard()
+            && hasAllCopies(metadata.serving());
+    long saved = state.ledger().saved();
+    return new Status(
+        whole,
+        asker.node(),
+        leader,
+        state.ledger().watermark(),
+        saved,
+        Math.max(0, saved - reached(metadata.serving()).fed()),
+        throttle.credit() == 0,
+        Stream.of(
+                membership(asker.node()),
+                ringWarnings(generations.getFirst()),
+                policyWarnings(),
+                nodeWarnings(nodes),
+                slowWarnings(),
+                shardWarnings(shards),
+                watchWarnings)
+            .flatMap(List::stream)
+            .toList(),
+        nodes,
+        shards,
+        generations);
+  }
+
+  private Status.Node node(NodeAddress member) {
+    ClusterMetadata metadata = state.metadata();
+    int id = member.id();
+    // A cut is declared purged once every member has purged it, so only an older disk lags here.
+    boolean caughtUp =
+        liveness.isReady(id)
+            && liveness.hasPurged(id, metadata.lastPurgedCut())
+            && metadata.groups().stream()
+                .allMatch(
+                    group ->
+                        !metadata.placement(group).target().contains(id)
+                            || liveness.hasCompleteCopy(id, group));
+    return new Status.Node(
+        id,
+        security.url(member),
+        liveness.isRunning(id),
+        caughtUp,
+        metadata.control().target().contains(id),
+        liveness.lastNodeReport(id).map(nodeReport -> nodeReport.disk().fill()).orElse(0.0),
+        metadata.isSlow(id),
+        metadata.slow().stream()
+            .filter(slow -> slow.node() == id)
+            .map(slow -> slow.cause().name().toLowerCase(Locale.ROOT))
+            .findFirst()
+            .orElse(null),
+        liveness.nodeReport(id).map(NodeReport::delays).orElse(Status.Delays.NONE));
+  }
+
+  private Status.Shard shard(int shard) {
+    List<Integer> members = state.metadata().placement(shard).target();
+    int copies =
+        (int) members.stream().filter(node -> liveness.hasCompleteCopy(node, shard)).count();
+    return new Status.Shard(
+        shard, members, liveness.leaderOf(state.metadata(), shard).orElse(null), copies);
+  }
+
+  private Status.Generation generation(ForestGeneration generation) {
+    RingCheckpoint reached = reached(generation);
+    List<Status.Stage> stages =
+        generation.ring().stageNumbers().mapToObj(i -> stage(generation, reached, i)).toList();
+    boolean serving = generation.id() == state.metadata().serving().id();
+    boolean running =
+        watch.progress(generation).isPresent()
+            && (!serving
+                || watch.wasBuiltForAJob(generation)
+                || watch.stoodAt(generation) >= generation.floor());
+    return new Status.Generation(
+        generation.id(),
+        serving,
+        generation.ringEpoch(),
+        running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
+        Math.max(0, Math.max(watch.stoodAt(generation), generation.base().watermark())),
+        generation.isLaidOut() ? generation.head() : null,
+        stages,
+        directory(generation, reached));
+  }
+
+  private Status.Stage stage(ForestGeneration generation, RingCheckpoint reached, int index) {
+    StageAssignment assignment = generation.ring().assignment(index);
+    boolean isReported = index >= reached.firstStage() && index < reached.endStage();
+    return new Status.Stage(
+        index,
+        assignment.host(),
+        assignment.followers(),
+        index + 1 < generation.ring().endStage(),
+        isReported ? reached.stages().get(index - reached.firstStage()).blocks() : 0,
+        liveness.lastNodeReport(assignment.host()).map(NodeReport::stageCapacity).orElse(0));
+  }
+
+  private Status.Directory directory(ForestGeneration generation, RingCheckpoint reached) {
+    DirectoryAssignment directory = generation.directory();
+    long bytes = 0;
+    int missing = 0;
+    for (int partition = 0; partition < directory.partitions().size(); partition++) {
+      for (int node : directory.target(partition)) {
+        bytes +=
+            liveness
+                .partition(node, generation.id(), partition)
+                .map(NodeReport.Partition::bytes)
+                .orElse(0L);
+        missing += liveness.isCurrent(node, generation, partition) ? 0 : 1;
+      }
+    }
+    ForestTotals retired =
+        reached.startingAt(Math.min(directory.retired(), reached.endStage())).retired();
+    return new Status.Directory(
+        directory.retired(),
+        retired.entities(),
+        reached.totals().entities() - retired.entities(),
+        bytes,
+        directory.partitions().size(),
+        missing);
+  }
+
+  private RingCheckpoint reached(ForestGeneration generation) {
+    return watch.progress(generation).orElse(state.checkpoint(generation));
+  }
+
+  private boolean hasAllCopies(ForestGeneration generation) {
+    RingCheckpoint saved = state.checkpoint(generation);
+    int copies = Math.min(ClusterMetadata.COPIES, state.metadata().workers().size());
+    return liveness.hasAllReplicas(generation)
+        && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= copies)
+        && IntStream.range(generation.directory().retired(), generation.ring().endStage())
+            .allMatch(
+                stage -> {
+                  List<Integer> holders = generation.ring().assignment(stage).holders();
+                  return holders.size() >= copies
+                      && holders.stream()
+                          .allMatch(
+                              node ->
+                                  liveness.keeps(
+                                      node, generation.ringEpochId(), stage, saved.extent(stage)));
+                });
+  }
+
+  private List<String> ringWarnings(Status.Generation ring) {
+    var warnings = new ArrayList<String>();
+    if (state.metadata().isReplacingForest()) {
+      warnings.add(
+          "Part of the forest is damaged or out of reach, so it is being built again from the links. Links are still saved. Answers are back sooner if the nodes that are down return.");
+    }
+    if (ring.state() == Status.RingState.RECOVERING) {
+      warnings.add(
+          "The ring is recovering. Links are still saved, and answers will be back by themselves.");
+    }
+    return warnings;
+  }
+
+  private List<String> policyWarnings() {
+    ClusterMetadata metadata = state.metadata();
+    return metadata.policies().entrySet().stream()
+        .filter(policy -> policy.getValue().hasGivenUp(metadata.cutsOfPolicy(policy.getKey())))
+        .map(
+            policy ->
+                "The policy "
+                    + policy.getKey()
+                    + " has given up, since its last cuts all failed: have it spare less, or add nodes and set it anew.")
+        .toList();
+  }
+
+  private List<String> nodeWarnings(List<Status.Node> nodes) {
+    var warnings = new ArrayList<String>();
+    boolean hasNodeToSpare =
+        state.metadata().workers().stream().filter(node -> !liveness.isDown(node)).count()
+            >= ClusterMetadata.COPIES;
+    for (Status.Node node : nodes) {
+      if (liveness.isDown(node.id())) {
+        warnings.add(
+            "Node "
+                + node.id()
+                + " is down: start it again."
+                + (hasNodeToSpare ? " If it stays away, its replicas are made elsewhere." : ""));
+      } else if (liveness
+          .nodeReport(node.id())
+          .filter(nodeReport -> nodeReport.disk().full())
+          .isPresent()) {
+        warnings.add(
+            "The disk of node "
+                + node.id()
+                + " is full, so its shards take no links: order a cut, or free some space.");
+      } else if (node.diskFill() >= WARN_AT_DISK_FILL) {
+        warnings.add(
+            "The disk of node "
+                + node.id()
+                + " is "
+                + percent(node.diskFill())
+                + " full: order a cut, or free some space.");
+      }
+    }
+    return warnings;
+  }
+
+  private List<String> slowWarnings() {
+    return state.metadata().slow().stream()
+        .filter(slow -> !liveness.isDown(slow.node()))
+        .map(slow -> SlowNodeDetector.describe(state.metadata(), liveness, slow))
+        .toList();
+  }
+
+  private List<String> shardWarnings(List<Status.Shard> shards) {
+    var warnings = new ArrayList<String>();
+    liveness
+        .shardsThatLostLinks()
+        .forEach(
+            shard ->
+                warnings.add(
+                    "Shard "
+                        + shard
+                        + " has lost acknowledged links on all its replicas, and takes no more: bring back one of its disks, or restore a backup."));
+    for (Status.Shard shard : shards) {
+      if (ShardRecovery.lacksAcknowledged(liveness, state, shard.id())) {
+        warnings.add(
+            "Shard "
+                + shard.id()
+                + " takes no links, because the disks of its running nodes lack some that were acknowledged: bring back nodes "
+                + shard.members()
+                + ", each with its latest disk.");
+      } else if (shard.leader() == null
+          && 2 * shard.members().stream().filter(liveness::isDown).count()
+              >= shard.members().size()) {
+        warnings.add(
+            "Shard "
+                + shard.id()
+                + " has lost its majority and takes no links: bring back nodes "
+                + shard.members()
+                + ".");
+      }
+    }
+    return warnings;
+  }
+
+  private List<String> membership(int asker) {
+    ClusterMetadata metadata = state.metadata();
+    var warnings = new ArrayList<String>();
+    if (metadata.removed().contains(asker)) {
+      warnings.add(metadata.whyOutside(asker));
+    }
+    for (NodeAddress node : liveness.announced()) {
+      if (metadata.member(node.id()).isEmpty() && !metadata.removed().contains(node.id())) {
+        warnings.add(metadata.whyOutside(node.id()));
+      } else if (metadata.member(node.id()).filter(known -> !known.equals(node)).isPresent()) {
+        warnings.add(
+            "Node %d now listens at %s: accept that with \"ringstream nodes add %d\"."
+                .formatted(node.id(), node.address(), node.id()));
+      }
+    }
+    return warnings;
+  }
+
+  private static String percent(double share) {
+    return Math.round(100 * share) + "%";
+  }
+}

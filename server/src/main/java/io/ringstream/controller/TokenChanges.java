@@ -1,0 +1,37 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.metadata.AccessTokens;
+
+/** Changes the metadata's tokens. */
+public final class TokenChanges {
+  private TokenChanges() {}
+
+  public static void set(PendingState pendingState, Token wanted) {
+    revise(pendingState, pendingState.metadata().accessTokens().with(wanted));
+  }
+
+  static void limit(PendingState pendingState, ControllerMessages.LimitToken request) {
+    AccessTokens next =
+        pendingState.metadata().accessTokens().withLimits(request.name(), request.limits());
+    if (!next.equals(pendingState.metadata().accessTokens())) {
+      pendingState.reviseIfItFits(pendingState.metadata().withAccessTokens(next));
+    }
+  }
+
+  static void offer(PendingState pendingState, Token first) {
+    revise(pendingState, pendingState.metadata().accessTokens().withConfigured(first));
+  }
+
+  static void revoke(PendingState pendingState, ControllerMessages.RevokeToken request) {
+    revise(pendingState, pendingState.metadata().accessTokens().without(request.name()));
+  }
+
+  private static void revise(PendingState pendingState, AccessTokens next) {
+    if (!next.equals(pendingState.metadata().accessTokens())) {
+      pendingState.revise(pendingState.metadata().withAccessTokens(next));
+    }
+  }
+}

@@ -1,0 +1,356 @@
+package io.ringstream.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
+import io.ringstream.controller.protocol.WatchMessages.Definition;
+import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
+import io.ringstream.controller.protocol.WatchMessages.GetPrefixes;
+import io.ringstream.controller.protocol.WatchMessages.GetWatch;
+import io.ringstream.controller.protocol.WatchMessages.ListWatches;
+import io.ringstream.controller.protocol.WatchMessages.Prefixes;
+import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.controller.protocol.WatchMessages.ReadAlerts;
+import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
+import io.ringstream.controller.protocol.WatchMessages.Watches;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.watch.AlertLog;
+import io.ringstream.watch.GenerationSwitchBarrier;
+import io.ringstream.watch.StoredWatch;
+import io.ringstream.watch.WatchChange;
+import io.ringstream.watch.WatchEnvironment;
+import io.ringstream.watch.WatchEvaluator;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchLog;
+import io.ringstream.watch.WatchState;
+import io.ringstream.watch.Webhook;
+import io.ringstream.watch.WebhookDispatcher;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the active controller that owns watches. It serves users' requests, and gives the
+ * evaluator and the webhook dispatcher their way into the log.
+ */
+final class WatchCoordinator implements WatchLog {
+  private static final int MAX_WATCHES = 1_000;
+  private static final long MAX_NAME_BYTES = 16 << 20;
+  private static final int UPLOAD_PART_BYTES = 384 << 10;
+  private static final int MAX_QUEUED_WRITES = 64;
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int SECRET_BYTES = 32;
+  private static final long WARN_AFTER_MILLIS = 10_000;
+  private static final int MAX_WEBHOOK_WARNINGS = 10;
+
+  private final CommitBatcher rounds;
+  private final InstantSource calendar;
+  private final RandomGenerator random;
+  private final WatchEvaluator evaluator;
+  private final WebhookDispatcher dispatcher;
+  private final GenerationSwitchBarrier barrier;
+  private @Nullable WatchState dispatched;
+  private CompletableFuture<?> lastWrite = completedFuture(true);
+  private int queuedWrites;
+  private long queuedBytes;
+
+  WatchCoordinator(
+      CommitBatcher rounds, EventLoop loop, InstantSource calendar, WatchEnvironment world) {
+    this.rounds = rounds;
+    this.calendar = calendar;
+    this.random = world.random();
+    this.evaluator = new WatchEvaluator(this, world.lookup(), loop, calendar);
+    this.dispatcher = new WebhookDispatcher(this, world.sender(), loop, calendar);
+    this.barrier = new GenerationSwitchBarrier(evaluator, loop::nowMillis);
+    loop.execute(this::committed);
+  }
+
+  /** {@code leader} throws unless this node leads. */
+  static void serve(LoopRpc endpoint, Supplier<WatchCoordinator> leader) {
+    endpoint.serve(PutWatch.class, request -> leader.get().put(request));
+    endpoint.serve(DeleteWatch.class, request -> leader.get().delete(request));
+    endpoint.serve(SetPrefixes.class, request -> leader.get().setPrefixes(request));
+    endpoint.serve(ListWatches.class, _ -> leader.get().list());
+    endpoint.serve(GetWatch.class, get -> leader.get().read(state -> definition(state, get.id())));
+    endpoint.serve(GetPrefixes.class, _ -> leader.get().read(all -> new Prefixes(all.prefixes())));
+    endpoint.serve(ReadAlerts.class, page -> leader.get().read(state -> alerts(state, page)));
+  }
+
+  @Override
+  public View view() {
+    ControllerState state = rounds.state();
+    return new View(
+        state.watches(),
+        state.metadata().key(),
+        state.metadata().serving().id(),
+        state.ledger().watermark());
+  }
+
+  @Override
+  public CompletableFuture<?> commit(List<WatchChange> changes) {
+    return decide(pendingState -> changes.forEach(pendingState::change), _ -> true);
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return rounds.hasEnded();
+  }
+
+  void committed() {
+    evaluator.wake();
+    if (dispatched != rounds.state().watches() && !hasEnded()) {
+      dispatched = rounds.state().watches();
+      dispatcher.wake();
+    }
+  }
+
+  /** See {@link GenerationSwitchBarrier#holdsWatermark}. */
+  boolean holdsWatermark() {
+    return barrier.holdsWatermark();
+  }
+
+  /** See {@link GenerationSwitchBarrier#maySwitch}. */
+  boolean maySwitch(PendingState pendingState, long scope) {
+    return barrier.maySwitch(pendingState.watches(), scope, pendingState.watermark());
+  }
+
+  List<String> warnings() {
+    WatchState state = rounds.state().watches();
+    var warnings = new ArrayList<String>();
+    if (evaluator.stalledMillis() >= WARN_AFTER_MILLIS) {
+      warnings.add(
+          "Watches have not been checked for %d s, because the ring gives no fresh answers. Their alerts will come late."
+              .formatted(evaluator.stalledMillis() / 1_000));
+    }
+    if (state.alerts().isShortened()) {
+      warnings.add(
+          "Only the alerts from number %d on are kept, because their names are unusually long."
+              .formatted(state.alerts().oldest()));
+    }
+    state.watches().keySet().stream()
+        .filter(id -> dispatcher.error(id) != null)
+        .limit(MAX_WEBHOOK_WARNINGS)
+        .map(
+            id ->
+                "The webhook of the watch %s fails: %s. Its alerts are kept, and will be posted again."
+                    .formatted(id, dispatcher.error(id)))
+        .forEach(warnings::add);
+    return warnings;
+  }
+
+  private CompletableFuture<Watch.Saved> put(PutWatch request) {
+    return inTurn(
+        request.lists().bytes(),
+        () ->
+            read(state -> changesFor(request, state))
+                .thenCompose(changes -> commitInOrder(request, changes))
+                .thenApply(_ -> saved(request.id())));
+  }
+
+  /** Nothing, if the watch is set like that already. Otherwise an upload, and then the watch. */
+  private List<WatchChange> changesFor(PutWatch request, WatchState state) {
+    StoredWatch old = state.watches().get(request.id());
+    Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
+    if (old != null
+        && old.lists().equals(request.lists())
+        && Objects.equals(old.webhook(), webhook)) {
+      return List.of();
+    }
+    if (webhook != null && !webhook.isAllowedBy(state.prefixes())) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "'webhook' does not begin with a prefix that an admin has allowed.",
+          Map.of("field", "webhook"));
+    }
+    requireRoom(request, state);
+    var changes = new ArrayList<WatchChange>();
+    byte[] lists = CborCodec.encode(request.lists());
+    for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {
+      int to = Math.min(lists.length, from + UPLOAD_PART_BYTES);
+      changes.add(new WatchChange.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
+    }
+    changes.add(new WatchChange.Put(request.id(), webhook, request.by(), calendar.millis()));
+    return changes;
+  }
+
+  private CompletableFuture<?> commitInOrder(PutWatch request, List<WatchChange> changes) {
+    CompletableFuture<?> done = completedFuture(true);
+    for (WatchChange change : changes) {
+      done =
+          done.thenCompose(
+              _ ->
+                  decide(
+                      pendingState -> {
+                        requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
+                        pendingState.change(change);
+                        if (change instanceof WatchChange.Put) {
+                          pendingState
+                              .audit()
+                              .record(request.by(), "watch.set", request.id(), detail(request));
+                        }
+                      },
+                      _ -> true));
+    }
+    return done;
+  }
+
+  /** A node can lose the lead and regain it unawares, and another may have uploaded meanwhile. */
+  private static void requireOwnUpload(PendingState pendingState, List<WatchChange> earlier) {
+    List<byte[]> parts = pendingState.watches().upload();
+    for (int i = 0; i < earlier.size(); i++) {
+      if (i >= parts.size()
+          || !Arrays.equals(parts.get(i), ((WatchChange.Upload) earlier.get(i)).bytes())) {
+        throw Refusal.unavailable("The active controller changed. Send it again.");
+      }
+    }
+  }
+
+  private static String detail(PutWatch request) {
+    String url = request.url();
+    return request.lists().names()
+        + " names"
+        + (url == null ? "" : ", posting to " + Webhook.originOf(url));
+  }
+
+  private @Nullable Webhook webhookFor(PutWatch request, @Nullable Webhook old) {
+    String url = request.url();
+    String secret = request.secret();
+    if (url == null) {
+      return null;
+    } else if (secret == null && old != null && old.url().equals(url)) {
+      secret = old.secret();
+    } else if (secret == null) {
+      byte[] key = new byte[SECRET_BYTES];
+      random.nextBytes(key);
+      secret = Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
+    }
+    return new Webhook(url, request.authorization(), secret);
+  }
+
+  private static void requireRoom(PutWatch request, WatchState state) {
+    var all = new ArrayList<>(List.of(request.lists()));
+    state.watches().values().stream()
+        .filter(watch -> !watch.id().equals(request.id()))
+        .forEach(watch -> all.add(watch.lists()));
+    if (all.size() > MAX_WATCHES
+        || all.stream().mapToInt(WatchLists::names).sum() > Watch.MAX_NAMES
+        || all.stream().mapToLong(WatchLists::bytes).sum() > MAX_NAME_BYTES) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "There is room for 1,000 watches with 250,000 names and 16 MiB in all. Remove or shorten some.");
+    }
+  }
+
+  private Watch.Saved saved(String id) {
+    StoredWatch watch = find(rounds.state().watches(), id);
+    Webhook webhook = watch.webhook();
+    return new Watch.Saved(
+        watch.summary(dispatcher.error(id)), webhook == null ? null : webhook.secret());
+  }
+
+  private CompletableFuture<Watches> delete(DeleteWatch request) {
+    Consumer<PendingState> deletion =
+        pendingState -> {
+          if (pendingState.watches().watches().containsKey(request.id())) {
+            pendingState.change(new WatchChange.Delete(request.id()));
+            pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
+          }
+        };
+    return inTurn(0, () -> decide(deletion, this::summaries));
+  }
+
+  private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {
+    Consumer<PendingState> change =
+        pendingState -> {
+          if (!pendingState.watches().prefixes().equals(request.prefixes())) {
+            String origins =
+                request.prefixes().stream().map(Webhook::originOf).collect(Collectors.joining(" "));
+            pendingState.change(new WatchChange.SetPrefixes(request.prefixes()));
+            pendingState.audit().record(request.by(), "webhook-prefixes.set", "", origins);
+          }
+        };
+    return inTurn(0, () -> decide(change, state -> new Prefixes(state.prefixes())));
+  }
+
+  /** Users' writes go one at a time, because an upload spans rounds and there is room for one. */
+  private <R> CompletableFuture<R> inTurn(long bytes, Supplier<CompletableFuture<R>> write) {
+    if (queuedWrites >= MAX_QUEUED_WRITES || queuedBytes + bytes > MAX_QUEUED_BYTES) {
+      throw new Refusal(Code.BACKPRESSURE, "Other watches are being set. Send it again.");
+    }
+    queuedWrites++;
+    queuedBytes += bytes;
+    CompletableFuture<R> written = lastWrite.thenCompose(_ -> write.get());
+    lastWrite =
+        written.handle(
+            (_, _) -> {
+              queuedWrites--;
+              queuedBytes -= bytes;
+              return true;
+            });
+    return written;
+  }
+
+  private CompletableFuture<Watches> list() {
+    return read(this::summaries);
+  }
+
+  private Watches summaries(WatchState state) {
+    return new Watches(
+        state.watches().values().stream()
+            .map(watch -> watch.summary(dispatcher.error(watch.id())))
+            .toList());
+  }
+
+  private static Definition definition(WatchState state, String id) {
+    StoredWatch watch = find(state, id);
+    return new Definition(watch.lists(), watch.webhook());
+  }
+
+  private static Alert.Page alerts(WatchState state, ReadAlerts request) {
+    AlertLog log = state.alerts();
+    return new Alert.Page(log.after(request.after(), request.limit()), log.oldest(), log.newest());
+  }
+
+  private static StoredWatch find(WatchState state, String id) {
+    StoredWatch watch = state.watches().get(id);
+    if (watch == null) {
+      throw new Refusal(Code.NOT_FOUND, "There is no watch " + id + ".");
+    }
+    return watch;
+  }
+
+  private <R> CompletableFuture<R> read(Function<WatchState, R> answer) {
+    return hasEnded() ? ended() : rounds.read(state -> answer.apply(state.watches()));
+  }
+
+  private <R> CompletableFuture<R> decide(
+      Consumer<PendingState> decision, Function<WatchState, R> answer) {
+    return hasEnded()
+        ? ended()
+        : rounds.pendingRequest(decision, state -> answer.apply(state.watches()));
+  }
+
+  private static <R> CompletableFuture<R> ended() {
+    return failedFuture(RpcException.unknown("the active controller changed"));
+  }
+}

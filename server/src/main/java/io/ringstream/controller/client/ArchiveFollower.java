@@ -1,0 +1,87 @@
+package io.ringstream.controller.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.controller.protocol.ControllerMessages.CopyHistory;
+import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
+import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps this node's {@link JobAndAuditArchive} up to date. It pulls new records from the
+ * controller, and from another member those that the controller has forgotten. Files are written on
+ * the maintenance loop.
+ */
+public final class ArchiveFollower {
+  public static final long PAGE_BYTES = 1 << 20;
+  private static final long IDLE_MILLIS = 1_000;
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  private final LoopRpc maintenance;
+  private final MetadataCache metadataCache;
+  private final ControllerClient control;
+  private final JobAndAuditArchive history;
+  private int turn;
+
+  public ArchiveFollower(
+      LoopRpc maintenance,
+      MetadataCache metadataCache,
+      ControllerClient control,
+      Duration scrubEvery) {
+    this.maintenance = maintenance;
+    this.metadataCache = metadataCache;
+    this.control = control;
+    this.history = metadataCache.history();
+    maintenance.answer(CopyHistory.class, this::lend);
+    maintenance.loop().afterEvery(scrubEvery.toMillis(), history::scrub);
+    maintenance.loop().execute(this::pull);
+  }
+
+  private void pull() {
+    var pull = new PullHistory(maintenance.self(), history.jobs().last(), history.audit().last());
+    EventLoop loop = maintenance.loop();
+    loop.when(
+        control.call(pull, TIMEOUT_MILLIS),
+        page -> loop.when(orFromAPeer(page, pull), better -> save(better, pull), _ -> rest()),
+        _ -> rest());
+  }
+
+  private CompletableFuture<HistoryPage> orFromAPeer(HistoryPage page, PullHistory pull) {
+    ClusterMetadata metadata = metadataCache.latest();
+    if (!page.needsPeer() || !page.isEmpty() || metadata == null) {
+      return completedFuture(page);
+    }
+    List<Integer> members = metadata.memberIds();
+    int peer = members.get(Math.floorMod(maintenance.self() + ++turn, members.size()));
+    return maintenance.call(peer, new CopyHistory(pull.jobs(), pull.audit()), TIMEOUT_MILLIS);
+  }
+
+  /** The audit log comes first, because a new copy of a shard waits only for the jobs. */
+  private void save(HistoryPage page, PullHistory pull) {
+    history.audit().append(pull.audit(), page.audit());
+    history.jobs().append(pull.jobs(), page.jobs());
+    if (page.isEmpty()) {
+      rest();
+    } else {
+      pull();
+    }
+  }
+
+  private void rest() {
+    maintenance.loop().after(IDLE_MILLIS, this::pull);
+  }
+
+  private HistoryPage lend(CopyHistory request) {
+    return new HistoryPage(
+        history.jobs().after(request.jobs(), PAGE_BYTES),
+        history.audit().after(request.audit(), PAGE_BYTES),
+        false);
+  }
+}

@@ -1,0 +1,188 @@
+package io.ringstream.controller.client;
+
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.LeaderClient;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's line to the active controller. It sends the heartbeats, and keeps the metadata cache
+ * current.
+ */
+public final class ControllerClient {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
+  private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
+  private static final long RETRY_MILLIS = 50;
+  private static final long USUAL_SEARCH_MILLIS = 30_000;
+  private static final long UNCONFIRMED = Long.MAX_VALUE;
+
+  private final NodeConfig config;
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
+  private final LeaderClient search;
+  private final long sinceMillis;
+  private long confirmedVersion = UNCONFIRMED;
+  private boolean confirming;
+  private boolean toldOfSearch;
+  private int outsider;
+  private int informant;
+  private volatile boolean controllerReachable;
+  private volatile OptionalLong briefedAtMillis = OptionalLong.empty();
+
+  public ControllerClient(NodeConfig config, LoopRpc endpoint, MetadataCache metadataCache) {
+    this.config = config;
+    this.endpoint = endpoint;
+    this.metadataCache = metadataCache;
+    this.sinceMillis = endpoint.loop().nowMillis();
+    this.search = new LeaderClient(endpoint, this::candidates);
+    metadataCache.watch(endpoint.loop(), metadata -> endpoint.peers().meet(metadata.members()));
+  }
+
+  /** Any thread may call. The future completes on the main loop. */
+  public <R> CompletableFuture<R> call(RpcRequest<R> request, long timeoutMillis) {
+    return endpoint.loop().submit(() -> search.call(request, timeoutMillis));
+  }
+
+  public void startHeartbeats(Supplier<NodeReport> nodeReport) {
+    endpoint.loop().execute(() -> beat(nodeReport));
+  }
+
+  /** Whether the last heartbeat was answered. Any thread may call. */
+  public boolean isControllerReachable() {
+    return controllerReachable;
+  }
+
+  /** What an operator should do for a node that is not in touch. Any thread may call. */
+  public String whyControllerUnreachable() {
+    return metadataCache.latest() == null
+        ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
+        : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, see the trust-disk setting.";
+  }
+
+  /**
+   * When, by the main loop's clock, the metadata cache was last known to be the leader's own
+   * metadata.
+   */
+  public OptionalLong briefedAtMillis() {
+    return briefedAtMillis;
+  }
+
+  /**
+   * Whether that metadata is recent enough to delete a replica by. A node that has lost its
+   * metadata file may be given an old metadata version by a peer or a deposed leader, in which a
+   * replica that it has since received is not its own. So once in each run it asks a quorum for the
+   * current version; until the reply has come, the answer is false. Only the main loop may call.
+   */
+  public boolean isConfirmed(ClusterMetadata metadata) {
+    if (confirmedVersion == UNCONFIRMED && !confirming) {
+      confirming = true;
+      endpoint
+          .loop()
+          .when(
+              call(new ControllerMessages.ReadWatermark(), HEARTBEAT_TIMEOUT_MILLIS),
+              present -> confirmedVersion = present.metadataVersion(),
+              _ -> confirming = false);
+    }
+    return metadata.version() >= confirmedVersion;
+  }
+
+  public int leader() {
+    return search.likely();
+  }
+
+  private void beat(Supplier<NodeReport> nodeReport) {
+    var beat = new Heartbeat(config.self(), metadataCache.settledJobs(), nodeReport.get());
+    long sentMillis = endpoint.loop().nowMillis();
+
+    endpoint
+        .loop()
+        .when(
+            search.call(beat, HEARTBEAT_TIMEOUT_MILLIS),
+            heartbeatResponse -> {
+              MetadataUpdate revision = heartbeatResponse.revision();
+              metadataCache.noteReady(heartbeatResponse.ready());
+              Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
+              if (revision == null || !revision.partial()) {
+                controllerReachable = true;
+                briefedAtMillis = OptionalLong.of(sentMillis);
+              }
+              // The next report is made after this loop has taken up the new metadata.
+              endpoint.loop().execute(() -> beat(nodeReport));
+            },
+            _ -> {
+              controllerReachable = false;
+              askAround();
+              tellOfLongSearch();
+              endpoint.loop().after(RETRY_MILLIS, () -> beat(nodeReport));
+            });
+  }
+
+  /** Founders wait for each other, so this need not be trouble; but it may never end by itself. */
+  private void tellOfLongSearch() {
+    if (!toldOfSearch
+        && metadataCache.latest() == null
+        && endpoint.loop().nowMillis() - sinceMillis > USUAL_SEARCH_MILLIS) {
+      toldOfSearch = true;
+      LOG.info(whyControllerUnreachable());
+    }
+  }
+
+  /**
+   * The controller may be on nodes that this one has never heard of. Any member's metadata says
+   * where.
+   */
+  private void askAround() {
+    ClusterMetadata metadata = metadataCache.latest();
+    List<NodeAddress> known =
+        Stream.concat(
+                config.members().stream(),
+                metadata == null ? Stream.empty() : metadata.members().stream())
+            .filter(member -> member.id() != config.id())
+            .toList();
+    if (!known.isEmpty()) {
+      int member = known.get(Math.floorMod(informant++, known.size())).id();
+      var ask =
+          new GetMetadata(metadata == null ? 0 : metadata.version(), metadataCache.settledJobs());
+      endpoint
+          .loop()
+          .when(
+              endpoint.call(member, ask, HEARTBEAT_TIMEOUT_MILLIS),
+              metadataResponse ->
+                  Optional.ofNullable(metadataResponse.revision()).ifPresent(metadataCache::adopt),
+              _ -> {});
+    }
+  }
+
+  /**
+   * The controller may have moved while this node was away, so one other member is always worth
+   * asking.
+   */
+  private List<Integer> candidates() {
+    ClusterMetadata metadata = metadataCache.latest();
+    List<NodeAddress> members = metadata == null ? config.members() : metadata.members();
+    ReplicaPlacement control =
+        metadata == null ? ClusterMetadata.foundingPlacement(members, 0) : metadata.control();
+    int other =
+        members
+            .get(Math.floorMod(outsider++ / (control.holders().size() + 1), members.size()))
+            .id();
+    return Stream.concat(control.holders().stream(), Stream.of(other)).toList();
+  }
+}

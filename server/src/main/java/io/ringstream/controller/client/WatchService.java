@@ -1,0 +1,96 @@
+package io.ringstream.controller.client;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
+import io.ringstream.controller.protocol.WatchMessages;
+import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
+import io.ringstream.controller.protocol.WatchMessages.GetPrefixes;
+import io.ringstream.controller.protocol.WatchMessages.GetWatch;
+import io.ringstream.controller.protocol.WatchMessages.ListWatches;
+import io.ringstream.controller.protocol.WatchMessages.Prefixes;
+import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.controller.protocol.WatchMessages.ReadAlerts;
+import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
+import io.ringstream.controller.protocol.WatchMessages.Watches;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.watch.PackedNameList;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.Webhook;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Puts requests about watches to the controller. Any thread may call.
+ *
+ * @param background sorts and unpacks long lists of names
+ */
+public record WatchService(ControllerClient control, EventLoop background)
+    implements ClusterApi.Watches {
+  private static final long TIMEOUT_MILLIS = 3_500;
+
+  /** A watch travels between nodes as one message. */
+  private static final long MAX_WATCH_BYTES = 12 << 20;
+
+  @Override
+  public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by) {
+    return background.submit(
+        () -> {
+          List<String> b = watch.b();
+          var lists =
+              new WatchLists(PackedNameList.of(watch.a()), b == null ? null : PackedNameList.of(b));
+          if (lists.bytes() > MAX_WATCH_BYTES) {
+            throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
+          }
+          return control.call(
+              new PutWatch(id, lists, watch.webhook(), watch.authorization(), watch.secret(), by),
+              TIMEOUT_MILLIS);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Watch.Definition> definition(String id) {
+    return control
+        .call(new GetWatch(id), TIMEOUT_MILLIS)
+        .thenApplyAsync(WatchService::unpack, background);
+  }
+
+  @Override
+  public CompletableFuture<List<Watch>> list() {
+    return control.call(new ListWatches(), TIMEOUT_MILLIS).thenApply(Watches::watches);
+  }
+
+  @Override
+  public CompletableFuture<List<Watch>> delete(String id, String by) {
+    return control.call(new DeleteWatch(id, by), TIMEOUT_MILLIS).thenApply(Watches::watches);
+  }
+
+  @Override
+  public CompletableFuture<Alert.Page> alerts(long after, int limit) {
+    return control.call(new ReadAlerts(after, limit), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> prefixes() {
+    return control.call(new GetPrefixes(), TIMEOUT_MILLIS).thenApply(Prefixes::prefixes);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by) {
+    return control
+        .call(new SetPrefixes(prefixes, by), TIMEOUT_MILLIS)
+        .thenApply(Prefixes::prefixes);
+  }
+
+  private static Watch.Definition unpack(WatchMessages.Definition stored) {
+    PackedNameList b = stored.lists().b();
+    var plain = Watch.Definition.of(stored.lists().a().toList(), b == null ? null : b.toList());
+    Webhook hook = stored.webhook();
+    return hook == null
+        ? plain
+        : new Watch.Definition(
+            plain.a(), plain.b(), hook.url(), hook.authorization(), hook.secret());
+  }
+}

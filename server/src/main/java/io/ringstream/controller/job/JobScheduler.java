@@ -1,0 +1,397 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobRecord.Cancelled;
+import io.ringstream.metadata.JobRecord.Done;
+import io.ringstream.metadata.JobRecord.Failed;
+import io.ringstream.metadata.JobRecord.Queued;
+import io.ringstream.metadata.JobRecord.Running;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes jobs, and sees them through one at a time: a new generation is built beside the serving
+ * one, and a single committed round switches to it. Until then nothing has happened.
+ */
+public final class JobScheduler {
+  private static final int MAX_WAITING = 64;
+
+  /** Analysts leave the rest of the queue to admins and policies. */
+  private static final int MAX_WAITING_FOR_ANALYSTS = 48;
+
+  private static final int MAX_POLICIES = 16;
+
+  // Taggings are applied at every read until all replicas have written them into their links.
+  // Together they may cost what one cut may.
+  private static final int MAX_TAGGINGS = 500;
+  private static final long MAX_TAGGING_STEPS = 10_000;
+
+  // No order is retired while a member is down. Past this size, only short ones are added.
+  private static final long AMPLE_HISTORY_BYTES = 4 << 20;
+  private static final int SHORT_SPEC_BYTES = 4 << 10;
+
+  private static final long MAX_LIST_BYTES = 4 << 20;
+
+  private static final String NO_ROOM =
+      "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
+
+  private final NodeLiveness liveness;
+  private final RingProgressTracker watch;
+  private final JobRateLimiter quotas;
+  private final JobSizeCache weights = new JobSizeCache();
+  private int purgedEverywhere;
+
+  public JobScheduler(NodeLiveness liveness, RingProgressTracker watch, LongSupplier nowMillis) {
+    this.quotas = new JobRateLimiter(nowMillis);
+    this.liveness = liveness;
+    this.watch = watch;
+  }
+
+  /**
+   * The newest job with that id; for a mute, that may be its lifting. {@code earlier} is what the
+   * asking node has found among the retired jobs.
+   */
+  public static Optional<JobRecord> find(
+      ClusterMetadata metadata, Job.Kind kind, String id, JobAndAuditArchive.Lookup earlier) {
+    Optional<JobRecord> recent =
+        list(metadata, kind).reversed().stream()
+            .filter(job -> job.spec().id().equals(id))
+            .findFirst();
+    if (recent.isEmpty() && earlier.through() < metadata.retiredJobs()) {
+      throw Refusal.unavailable(JobAndAuditArchive.INCOMPLETE);
+    }
+    return recent.or(() -> Optional.ofNullable(earlier.newest()));
+  }
+
+  /** As many of the newest as one reply should hold, oldest first. */
+  public List<JobRecord> newest(ClusterMetadata metadata, Job.Kind kind) {
+    return JobRecord.asManyAsFit(list(metadata, kind).reversed(), MAX_LIST_BYTES, weights::bytes)
+        .reversed();
+  }
+
+  /** How many of the first jobs every member has purged, as far as this leader has seen. */
+  public int purgedEverywhere() {
+    return purgedEverywhere;
+  }
+
+  /** The jobs of that kind that are not retired. */
+  private static List<JobRecord> list(ClusterMetadata metadata, Job.Kind kind) {
+    return metadata.jobs(metadata.retiredJobs(), metadata.placedJobs()).stream()
+        .filter(
+            job -> job.kind() == kind || (kind == Job.Kind.MUTE && job.kind() == Job.Kind.UNMUTE))
+        .toList();
+  }
+
+  public static Refusal unknown(Job.Kind kind, String id) {
+    return new Refusal(
+        Code.NOT_FOUND, "There is no " + kind.name().toLowerCase(Locale.ROOT) + " " + id + ".");
+  }
+
+  public void place(PendingState pendingState, ControllerMessages.SubmitJob request) {
+    JobSpec spec = request.spec();
+    JobRecord known =
+        find(pendingState.metadata(), spec.kind(), spec.id(), request.earlier()).orElse(null);
+    if (known == null || (known.kind() == Job.Kind.UNMUTE && known.state() instanceof Done)) {
+      requireCurrentHolds(pendingState.metadata(), request);
+      enqueueWithinQuota(pendingState, spec);
+    } else if (!known.spec().predicate().equals(spec.predicate())
+        || !Objects.equals(known.spec().tag(), spec.tag())
+        || !Objects.equals(known.spec().maxDropped(), spec.maxDropped())) {
+      throw new Refusal(
+          Code.CONFLICT, "The id " + spec.id() + " is taken by a different job: choose another.");
+    }
+  }
+
+  public void withdraw(PendingState pendingState, ControllerMessages.CancelJob request) {
+    JobRecord job =
+        find(pendingState.metadata(), request.kind(), request.id(), request.earlier())
+            .orElseThrow(() -> unknown(request.kind(), request.id()));
+    JobSpec spec = job.spec();
+    boolean inForce =
+        job.kind() == Job.Kind.UNMUTE ? job.state() instanceof Failed : job.state() instanceof Done;
+    if (inForce && request.kind() == Job.Kind.MUTE) {
+      enqueue(
+          pendingState,
+          new JobSpec(
+              Job.Kind.UNMUTE,
+              spec.id(),
+              spec.predicate(),
+              spec.formula(),
+              null,
+              request.by(),
+              request.atMillis()));
+    } else if (inForce) {
+      throw new Refusal(Code.CONFLICT, "It has taken effect, and is final.");
+    } else if (!job.hasEnded() && job.kind() != Job.Kind.UNMUTE) {
+      end(pendingState, job, new Cancelled());
+    }
+  }
+
+  /** A policy that is set again as it stands keeps its time and its count of failures. */
+  public static void setPolicy(PendingState pendingState, ControllerMessages.SetPolicy request) {
+    var policies = new TreeMap<>(pendingState.metadata().policies());
+    StoredPolicy known =
+        policies.put(
+            request.id(),
+            new StoredPolicy(
+                request.policy(),
+                request.by(),
+                request.atMillis(),
+                pendingState.metadata().placedJobs()));
+    if (policies.size() > MAX_POLICIES) {
+      throw new Refusal(
+          Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
+    }
+    if (known == null || !known.policy().equals(request.policy())) {
+      pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
+    }
+  }
+
+  public static void removePolicy(PendingState pendingState, String id) {
+    var policies = new TreeMap<>(pendingState.metadata().policies());
+    if (policies.remove(id) != null) {
+      pendingState.revise(pendingState.metadata().withPolicies(policies));
+    }
+  }
+
+  /** {@code maySwitch} has the last word, given the scope of an order that is ready. */
+  public void reconcile(PendingState pendingState, LongPredicate maySwitch) {
+    markPurged(pendingState);
+    ClusterMetadata metadata = pendingState.metadata();
+    JobRecord next = metadata.currentJob().orElse(null);
+    if (next != null) {
+      ForestGeneration building = metadata.building();
+      if (building == null) {
+        start(pendingState, next);
+      } else if (metadata.isReplacingForest()) {
+        // A job's own forest is as good a replacement, but a generation that only counts is not.
+        if (!metadata.leavesGroupsAlone(next)) {
+          start(pendingState, next);
+        }
+      } else if (outgrowsTheDisks(pendingState, next, building)) {
+        end(pendingState, next, new Failed(NO_ROOM));
+      } else if (exceedsItsLimit(next, pendingState.checkpoint(building).counts())) {
+        failOverLimit(pendingState, next);
+      } else if (metadata.leavesGroupsAlone(next)) {
+        finishCounting(pendingState, next, pendingState.checkpoint(building));
+      } else if (pendingState.checkpoint(building).hasReached(next.positions())
+          && watch.hasCaughtUp(building, pendingState.watermark())
+          && maySwitch.test(next.scope())) {
+        RingCheckpoint reached = watch.progress(building).orElse(pendingState.checkpoint(building));
+        takeEffect(pendingState, pendingState.checkpoint(building).counts(), reached.links());
+      }
+    }
+  }
+
+  /** The node that took a cut compiled the holds that it knew of, which may have changed since. */
+  private static void requireCurrentHolds(
+      ClusterMetadata metadata, ControllerMessages.SubmitJob request) {
+    if (request.spec().kind() == Job.Kind.CUT
+        && !request.holds().equals(StoredHold.predicates(metadata.holds()))) {
+      throw Refusal.unavailable("The holds have just changed. Send the cut again.");
+    }
+  }
+
+  private void enqueueWithinQuota(PendingState pendingState, JobSpec spec) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (metadata
+        .accessTokens()
+        .named(spec.by())
+        .filter(token -> token.role() == Token.Role.ANALYST)
+        .isEmpty()) {
+      enqueue(pendingState, spec);
+      return;
+    }
+    long waitMillis = quotas.waitMillis(spec.by());
+    if (waitMillis > 0) {
+      throw new Refusal(
+          Code.BACKPRESSURE,
+          "The token %s has placed too many jobs. It may place the next in %d s."
+              .formatted(spec.by(), Math.ceilDiv(waitMillis, 1_000)));
+    }
+    requireFewerWaiting(metadata, MAX_WAITING_FOR_ANALYSTS);
+    enqueue(pendingState, spec);
+    quotas.charge(spec.by(), CborCodec.encode(spec.formula()).length + spec.predicate().length());
+  }
+
+  private static void requireFewerWaiting(ClusterMetadata metadata, int limit) {
+    if (metadata.jobs().stream().filter(job -> !job.hasEnded()).count() >= limit) {
+      throw new Refusal(Code.BACKPRESSURE, limit + " jobs are waiting already.");
+    }
+  }
+
+  private void enqueue(PendingState pendingState, JobSpec spec) {
+    ClusterMetadata metadata = pendingState.metadata();
+    requireFewerWaiting(metadata, MAX_WAITING);
+    requireRoomInHistory(metadata, spec);
+    if (spec.kind() == Job.Kind.TAGGING) {
+      requireRoomForTagging(metadata, spec);
+    } else if (spec.kind() == Job.Kind.MUTE) {
+      MuteBudget.requireRoom(metadata, spec, weights);
+    }
+    // The scope is used up only if the job is taken.
+    pendingState.reviseIfItFits(
+        metadata.with(
+            new JobRecord(
+                metadata.placedJobs() + 1,
+                spec,
+                pendingState.watermark() + 1,
+                pendingState.positions(),
+                new Queued())));
+    pendingState.nextWatermark();
+  }
+
+  /** One may use half of what is left, so that a mistake never leaves nothing for the next. */
+  private void requireRoomForTagging(ClusterMetadata metadata, JobSpec spec) {
+    LongSummaryStatistics steps =
+        list(metadata, Job.Kind.TAGGING).stream()
+            .filter(job -> job.number() > purgedEverywhere)
+            .filter(job -> job.counts() || !job.hasEnded())
+            .mapToLong(weights::stepsPerLink)
+            .summaryStatistics();
+    if (steps.getCount() >= MAX_TAGGINGS
+        || 2 * LinkPredicate.stepsPerLink(spec.formula()) > MAX_TAGGING_STEPS - steps.getSum()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "With this one, the taggings that some node has yet to write into its links would be too many, or cost too much for each link. Wait for them, or use a simpler predicate.");
+    }
+  }
+
+  private void requireRoomInHistory(ClusterMetadata metadata, JobSpec spec) {
+    if (spec.kind() != Job.Kind.UNMUTE
+        && CborCodec.encode(spec).length > SHORT_SPEC_BYTES
+        && JobRecord.asManyAsFit(metadata.jobs(), AMPLE_HISTORY_BYTES, weights::bytes).size()
+            < metadata.jobs().size()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The mutes in force, and the jobs that some node has yet to purge, take so much memory that only short predicates are accepted.");
+    }
+  }
+
+  /** Even a tagging that changes no group gets a generation, which only counts what it matches. */
+  private static void start(PendingState pendingState, JobRecord job) {
+    ClusterMetadata metadata = pendingState.metadata();
+    pendingState.revise(metadata.with(job.in(new Running())).building(job.number()));
+  }
+
+  private static JobRecord running(PendingState pendingState) {
+    return pendingState.metadata().currentJob().orElseThrow();
+  }
+
+  private static void takeEffect(PendingState pendingState, JobCounts counts, long kept) {
+    JobRecord job = running(pendingState);
+    if (exceedsItsLimit(job, counts)) {
+      failOverLimit(pendingState, job);
+      return;
+    }
+    long watermark = pendingState.nextWatermark();
+    long dropped = job.kind() == Job.Kind.CUT ? counts.dropped() : 0;
+    ClusterMetadata metadata = pendingState.metadata();
+    pendingState.revise(
+        metadata
+            .with(job.in(new Done(watermark, dropped, kept, false, counts)))
+            .withGenerations(
+                Objects.requireNonNull(metadata.building()).withFloor(watermark), null));
+  }
+
+  /** Its generation has no links, and is dropped. Tags are added as links are read. */
+  private static void finishCounting(
+      PendingState pendingState, JobRecord tagging, RingCheckpoint counted) {
+    if (counted.hasReached(tagging.positions())) {
+      end(
+          pendingState,
+          tagging,
+          new Done(pendingState.nextWatermark(), 0, 0, false, counted.counts()));
+    }
+  }
+
+  /**
+   * The disks keep room for a second forest as large as the first. A job that brings muted links
+   * back can need far more, and would fill every disk and so stop every node.
+   */
+  private boolean outgrowsTheDisks(
+      PendingState pendingState, JobRecord job, ForestGeneration building) {
+    return (job.kind() == Job.Kind.UNMUTE || job.kind() == Job.Kind.TAGGING)
+        && pendingState.checkpoint(building).totals().blocks()
+            > pendingState.checkpoint(pendingState.metadata().serving()).totals().blocks()
+        && pendingState.metadata().workers().stream()
+            .flatMap(node -> liveness.nodeReport(node).stream())
+            .anyMatch(nodeReport -> nodeReport.disk().hasOnlyItsReserve());
+  }
+
+  private static boolean exceedsItsLimit(JobRecord job, JobCounts counts) {
+    Long limit = job.spec().maxDropped();
+    return counts.untaggable() > 0 || (limit != null && counts.dropped() > limit);
+  }
+
+  private static void failOverLimit(PendingState pendingState, JobRecord job) {
+    String reason =
+        job.kind() == Job.Kind.TAGGING
+            ? "It would give a link more than "
+                + Link.MAX_TAGS_AFTER_TAGGINGS
+                + " tags. Nothing was changed."
+            : String.format(
+                Locale.ROOT,
+                "It would drop more than its max_dropped of %,d links. Nothing was changed.",
+                job.spec().maxDropped());
+    end(pendingState, job, new Failed(reason));
+  }
+
+  public static void end(PendingState pendingState, JobRecord job, JobRecord.State outcome) {
+    ClusterMetadata metadata = pendingState.metadata().with(job.in(outcome));
+    pendingState.revise(
+        job.state() instanceof Running
+            ? metadata.withGenerations(metadata.serving(), null)
+            : metadata);
+  }
+
+  private void markPurged(PendingState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    // A node with an older metadata version may be about to be given a replica that it does not
+    // know of yet.
+    int purgedThrough =
+        metadata.memberIds().stream()
+            .mapToInt(
+                node ->
+                    liveness
+                        .nodeReport(node)
+                        .filter(nodeReport -> liveness.knowsPlacements(nodeReport, metadata))
+                        .map(NodeReport::purgedThrough)
+                        .orElse(0))
+            .min()
+            .orElse(0);
+    purgedEverywhere = Math.max(purgedEverywhere, purgedThrough);
+    weights.forget(metadata.retiredJobs());
+    for (JobRecord job : metadata.jobs(metadata.settledJobs(), purgedThrough)) {
+      if (job.awaitsPurge() && job.state() instanceof Done done) {
+        pendingState.revise(pendingState.metadata().with(job.in(done.asPurged())));
+      }
+    }
+  }
+}

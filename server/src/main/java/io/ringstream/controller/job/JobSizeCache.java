@@ -1,0 +1,37 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Each job's size and cost, worked out once, since the controller's loop has no time to go over all
+ * the past again. It lasts one leadership term, within which a number is never given to a second
+ * order.
+ */
+public final class JobSizeCache {
+  private final Map<Integer, Integer> settledBytes = new HashMap<>();
+  private final Map<Integer, Long> stepsPerLink = new HashMap<>();
+  private int forgotten;
+
+  public int bytes(JobRecord job) {
+    return job.isSettled()
+        ? settledBytes.computeIfAbsent(job.number(), _ -> job.bytes())
+        : job.bytes();
+  }
+
+  /** Retired jobs are not weighed again, except for the few that the metadata keeps. */
+  public void forget(int retired) {
+    if (retired > forgotten) {
+      forgotten = retired;
+      settledBytes.keySet().removeIf(number -> number <= retired);
+      stepsPerLink.keySet().removeIf(number -> number <= retired);
+    }
+  }
+
+  long stepsPerLink(JobRecord job) {
+    return stepsPerLink.computeIfAbsent(
+        job.number(), _ -> LinkPredicate.stepsPerLink(job.spec().formula()));
+  }
+}

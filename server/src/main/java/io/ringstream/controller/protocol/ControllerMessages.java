@@ -1,0 +1,212 @@
+package io.ringstream.controller.protocol;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Roll;
+import io.ringstream.api.Status;
+import io.ringstream.api.Token;
+import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.ArchiveLog;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** All that can be asked of the active controller. Each request is harmless to repeat. */
+public final class ControllerMessages {
+  private ControllerMessages() {}
+
+  /** A user's word. It must not come so late that it undoes the next, such as a revocation. */
+  interface Change<R> extends RpcRequest<R> {
+    @Override
+    default boolean mayRelay() {
+      return false;
+    }
+  }
+
+  /** From every node. The reply waits a moment, unless the metadata is newer than the node's. */
+  public record Heartbeat(NodeAddress node, int settledJobs, NodeReport nodeReport)
+      implements RpcRequest<HeartbeatResponse> {}
+
+  public record HeartbeatResponse(@Nullable MetadataUpdate revision, Set<Integer> ready) {}
+
+  /**
+   * To any node, from one that cannot find the controller: is there a metadata version newer than
+   * that version?
+   */
+  public record GetMetadata(long knownVersion, int settledJobs)
+      implements RpcRequest<MetadataResponse> {}
+
+  /** {@code configured} are the members in the settings of the node that was asked. */
+  public record MetadataResponse(@Nullable MetadataUpdate revision, Set<Integer> configured) {}
+
+  /** Makes a node a working member, at the address in its heartbeats. */
+  public record AddNode(int node, String by) implements Change<Roll> {}
+
+  public record DrainNode(int node, String by) implements Change<Roll> {}
+
+  public record RemoveNode(int node, String by) implements Change<Roll> {}
+
+  public record ListNodes() implements RpcRequest<Roll> {}
+
+  /**
+   * From a shard's leader. The reply comes once a watermark covers {@code end}.
+   *
+   * @param entry a committed entry of its log, at or after those that the other figures come from
+   */
+  public record ReportShardProgress(
+      int node, int shard, long end, long stampedThrough, LogEntryId entry, long waitingLinks)
+      implements RpcRequest<ShardProgressResponse> {}
+
+  /**
+   * The watermarks that a shard has yet to store, and leave to go on.
+   *
+   * @param end how far watermarks cover the shard
+   * @param creditLinks how many more it may take before it reports again
+   */
+  public record ShardProgressResponse(
+      long end, List<WatermarkRange> stamps, long creditLinks, boolean diskFull) {}
+
+  /**
+   * From a head. If {@code fresh}, the reply is at least as new as anything decided before the
+   * request arrived; otherwise it waits a moment for a watermark beyond {@code known}.
+   *
+   * @param progress the last point that has been round, if any has
+   * @param stoodAt the last such point that was a watermark
+   */
+  public record PollWatermark(
+      RingEpochId ringEpoch,
+      @Nullable RingCheckpoint progress,
+      long stoodAt,
+      long known,
+      boolean fresh)
+      implements RpcRequest<WatermarkResponse> {}
+
+  /**
+   * The newest watermark, and what the generation that asked is at that watermark.
+   *
+   * @param leaders for each shard, a node that surely has its links
+   * @param epochs for each shard, the epoch that a replica must have reached to be read at these
+   *     positions
+   */
+  public record WatermarkResponse(
+      long watermark,
+      long[] positions,
+      int[] leaders,
+      int[] epochs,
+      Role role,
+      long floor,
+      long metadataVersion) {}
+
+  public enum Role {
+    SERVING,
+    BUILDING,
+    SUPERSEDED
+  }
+
+  /** From a builder that has sealed: open the stage after it. It is refused until there is room. */
+  public record AddStage(RingEpochId ringEpoch, int stage) implements RpcRequest<Done> {}
+
+  /** A ring message was lost, perhaps by the fault of {@code suspect}. */
+  public record ReportRingFailure(RingEpochId ringEpoch, int suspect) implements RpcRequest<Done> {}
+
+  /** No usable copy of a stage is within reach of its host, so far. */
+  public record ReportJournalLost(RingEpochId ringEpoch) implements RpcRequest<Done> {}
+
+  /** For a cut, {@code holds} are the predicates that were compiled into its terms, by id. */
+  public record SubmitJob(
+      JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier)
+      implements Change<Jobs> {}
+
+  public record CancelJob(
+      Job.Kind kind, String id, String by, long atMillis, JobAndAuditArchive.Lookup earlier)
+      implements Change<Jobs> {}
+
+  /** One order, or without an id those of that kind that are not retired. */
+  public record GetJobs(Job.Kind kind, @Nullable String id, JobAndAuditArchive.Lookup earlier)
+      implements RpcRequest<Jobs> {}
+
+  /** Jobs, with how many are retired and how far the running one has got. */
+  public record Jobs(
+      List<JobRecord> jobs, int retired, double progress, @Nullable Long secondsLeft) {}
+
+  public record SetPolicy(String id, Policy policy, String by, long atMillis)
+      implements Change<Policies> {}
+
+  public record RemovePolicy(String id, String by) implements Change<Policies> {}
+
+  public record ListPolicies() implements RpcRequest<Policies> {}
+
+  public record Policies(Map<String, StoredPolicy> policies) {}
+
+  public record SetHold(String id, String keep, int bytes, String by, long atMillis)
+      implements Change<HoldList> {}
+
+  public record LiftHold(String id, String by) implements Change<HoldList> {}
+
+  public record ListHolds() implements RpcRequest<HoldList> {}
+
+  public record HoldList(Map<String, StoredHold> holds) {}
+
+  /** Creates a token, gives it a new secret or retires its old one. */
+  public record SetToken(Token token) implements Change<AccessTokens> {}
+
+  /** From a node whose settings name a first token that the metadata has never seen. */
+  public record OfferToken(Token token) implements RpcRequest<AccessTokens> {}
+
+  public record RevokeToken(String name, String by) implements Change<AccessTokens> {}
+
+  public record LimitToken(String name, Token.Limits limits, String by)
+      implements Change<AccessTokens> {}
+
+  public record ListTokens() implements RpcRequest<AccessTokens> {}
+
+  public record ReadAudit(long after, int limit) implements RpcRequest<AuditPage> {}
+
+  /** The entries up to {@code archived} are only in the nodes' histories. */
+  public record AuditPage(List<AuditEntry> entries, long archived) {}
+
+  /** Something that changes nothing, but belongs in the audit log. A retry may record it twice. */
+  public record RecordAudit(String by, String action, String subject, String detail)
+      implements RpcRequest<Done> {}
+
+  /**
+   * From every node: it has the first so many jobs and audit entries on disk, and asks for more.
+   */
+  public record PullHistory(int node, long jobs, long audit) implements RpcRequest<HistoryPage> {}
+
+  /** To any node: the records that follow those in its history. */
+  public record CopyHistory(long jobs, long audit) implements RpcRequest<HistoryPage> {}
+
+  /** If {@code needsPeer}, the controller no longer has some of the records that come next. */
+  public record HistoryPage(
+      List<ArchiveLog.Entry> jobs, List<ArchiveLog.Entry> audit, boolean needsPeer) {
+    public boolean isEmpty() {
+      return jobs.isEmpty() && audit.isEmpty();
+    }
+  }
+
+  /** A fresh read of the newest watermark. */
+  public record ReadWatermark() implements RpcRequest<ReadResponse> {}
+
+  public record ReadResponse(long watermark, long[] positions, long metadataVersion) {}
+
+  /**
+   * The status, which is whole only if the controller has heard from this very run of the asking
+   * node.
+   */
+  public record GetStatus(int node, long incarnation) implements RpcRequest<Status> {}
+}

@@ -1,0 +1,93 @@
+package io.ringstream.controller.protocol;
+
+import io.ringstream.api.Status;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.raft.ElectionCandidate;
+import io.ringstream.platform.raft.ReplicatedLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says of itself in each heartbeat.
+ *
+ * @param incarnation differs each time its process starts
+ * @param stageCapacity the blocks that one of its stages holds
+ * @param purgedThrough its disk holds nothing that the first so many jobs dropped
+ */
+public record NodeReport(
+    long incarnation,
+    long metadataVersion,
+    Disk disk,
+    int stageCapacity,
+    int purgedThrough,
+    List<ReplicaStatus> copies,
+    List<JournalStatus> journals,
+    List<Partition> partitions,
+    Status.Delays delays) {
+
+  /**
+   * The room that a cut needs for a second forest counts as used.
+   *
+   * @param full it takes no more links; this comes a little before {@code fill} reaches 1
+   */
+  public record Disk(double fill, boolean full) {
+    public boolean hasOnlyItsReserve() {
+      return fill >= 1;
+    }
+  }
+
+  /**
+   * Its replica of a partition of the directory.
+   *
+   * @param stages it has every file of this many stages, synced
+   * @param paused it fetches nothing for want of room
+   */
+  public record Partition(long generation, int partition, int stages, long bytes, boolean paused) {}
+
+  /**
+   * Its copy of a group's log.
+   *
+   * @param complete it has caught up, and has no gap
+   * @param members the group's members, as its log has them; empty while they change
+   * @param candidacy null while it knows a leader
+   */
+  public record ReplicaStatus(
+      int group,
+      boolean complete,
+      boolean leads,
+      Set<Integer> members,
+      @Nullable ElectionCandidate candidacy) {
+    public static ReplicaStatus of(int group, ReplicatedLog<?> log, boolean hasNoGap) {
+      return new ReplicaStatus(
+          group,
+          log.isCaughtUp() && hasNoGap,
+          log.isLeader(),
+          log.members(),
+          log.candidacy().orElse(null));
+    }
+
+    public static ReplicaStatus closed(int group) {
+      return new ReplicaStatus(group, false, false, Set.of(), null);
+    }
+  }
+
+  /** A journal, of which that many bytes are synced and known to be those of that ring epoch. */
+  public record JournalStatus(RingEpochId ringEpoch, int stage, long bytes) {}
+
+  public Optional<ReplicaStatus> copy(int group) {
+    return copies.stream().filter(copy -> copy.group() == group).findFirst();
+  }
+
+  public boolean keeps(RingEpochId ringEpoch, int stage, JournalOffset extent) {
+    return extent.bytes() == 0
+        || journals.stream()
+            .anyMatch(
+                kept ->
+                    kept.ringEpoch().equals(ringEpoch)
+                        && kept.stage() == stage
+                        && kept.bytes() >= extent.bytes());
+  }
+}

@@ -1,0 +1,53 @@
+package io.ringstream.controller.protocol;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Watch;
+import io.ringstream.controller.protocol.ControllerMessages.Change;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.Webhook;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What can be asked of the active controller about watches. Each request is harmless to repeat. */
+public final class WatchMessages {
+  private WatchMessages() {}
+
+  /** Without a {@code secret}, a webhook keeps its own, or gets a new one if its URL is new. */
+  public record PutWatch(
+      String id,
+      WatchLists lists,
+      @Nullable String url,
+      @Nullable String authorization,
+      @Nullable String secret,
+      String by)
+      implements Change<Watch.Saved> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  public record DeleteWatch(String id, String by) implements Change<Watches> {}
+
+  public record ListWatches() implements RpcRequest<Watches> {}
+
+  public record Watches(List<Watch> watches) {}
+
+  public record GetWatch(String id) implements RpcRequest<Definition> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  public record Definition(WatchLists lists, @Nullable Webhook webhook) {}
+
+  public record SetPrefixes(List<String> prefixes, String by) implements Change<Prefixes> {}
+
+  public record GetPrefixes() implements RpcRequest<Prefixes> {}
+
+  public record Prefixes(List<String> prefixes) {}
+
+  public record ReadAlerts(long after, int limit) implements RpcRequest<Alert.Page> {}
+}

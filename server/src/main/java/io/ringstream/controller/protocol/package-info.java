@@ -1,0 +1,2 @@
+/** The messages between the nodes and the active controller. */
+package io.ringstream.controller.protocol;

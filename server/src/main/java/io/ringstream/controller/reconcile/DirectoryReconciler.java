@@ -1,0 +1,194 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Retires stages, and keeps three replicas of every partition of the directory, spread evenly. It
+ * only names the replicas; each one fetches what it lacks by itself.
+ */
+public final class DirectoryReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryReconciler.class);
+
+  /** A generation keeps its number of partitions, so there are some to give to an added node. */
+  private static final int PARTITIONS_PER_NODE = 2;
+
+  private static final int MIN_PARTITIONS = 4;
+
+  private final NodeLiveness liveness;
+  private final long replaceAfterMillis;
+
+  public DirectoryReconciler(NodeLiveness liveness, Duration replaceAfter) {
+    this.liveness = liveness;
+    this.replaceAfterMillis = replaceAfter.toMillis();
+  }
+
+  /** The directory of a new generation. Some worker must be up. */
+  DirectoryAssignment initial(ClusterMetadata metadata) {
+    List<Integer> up = metadata.workers().stream().filter(liveness::isUp).toList();
+    List<List<Integer>> partitions =
+        IntStream.range(
+                0, Math.max(MIN_PARTITIONS, PARTITIONS_PER_NODE * metadata.workers().size()))
+            .mapToObj(partition -> initialReplicas(up, partition))
+            .toList();
+    return new DirectoryAssignment(partitions, 0, 0);
+  }
+
+  DirectoryAssignment reconcile(ClusterMetadata metadata, ForestGeneration generation) {
+    DirectoryAssignment directory = generation.directory();
+    int retired = directory.sealed();
+    for (int partition = 0; partition < directory.partitions().size(); partition++) {
+      retired = Math.min(retired, storedStages(metadata, generation, partition));
+    }
+    // A replica that is about to leave may be the only one with the stages that retire now.
+    DirectoryAssignment unmoved = directory.withRetired(retired);
+    directory = unmoved;
+    for (int partition = 0; partition < directory.partitions().size(); partition++) {
+      List<Integer> replicas = repaired(metadata, generation.with(directory), partition);
+      if (!replicas.equals(directory.replicas(partition))) {
+        directory = directory.withReplicas(partition, replicas);
+      }
+    }
+    if (directory.equals(unmoved)
+        && metadata.workers().stream().allMatch(liveness::isReady)
+        && liveness.hasAllReplicas(generation)) {
+      directory = balanced(metadata, generation.with(unmoved));
+    }
+    return directory;
+  }
+
+  /** Whether every partition has a living replica with all retired stages. */
+  boolean isAvailable(ForestGeneration generation) {
+    return IntStream.range(0, generation.directory().partitions().size())
+        .allMatch(
+            partition ->
+                generation.directory().replicas(partition).stream()
+                    .anyMatch(node -> liveness.isCurrent(node, generation, partition)));
+  }
+
+  /** A node's partitions have different second replicas, which share its lookups if it fails. */
+  private static List<Integer> initialReplicas(List<Integer> nodes, int partition) {
+    int direction = partition / nodes.size() % 2 == 0 ? 1 : -1;
+    return IntStream.range(0, Math.min(ClusterMetadata.COPIES, nodes.size()))
+        .mapToObj(i -> nodes.get(Math.floorMod(partition + direction * i, nodes.size())))
+        .toList();
+  }
+
+  /**
+   * How many stages the partition may count as retired. It waits for the replicas that keep up, and
+   * not for one that is down, slow or still copying old stages, unless there is no other. It waits
+   * for one that is out of room until the ring can grow no longer: a stage that stays in the ring
+   * keeps its three journals, and a full disk soon stops the links that would need another stage.
+   */
+  private int storedStages(ClusterMetadata metadata, ForestGeneration generation, int partition) {
+    int retired = generation.directory().retired();
+    boolean ringMayGrow = generation.ring().stages().size() < metadata.maxStages();
+    int slowest = Integer.MAX_VALUE;
+    int fastest = retired;
+    for (int node : generation.directory().replicas(partition)) {
+      NodeReport.Partition replica =
+          liveness.partition(node, generation.id(), partition).orElse(null);
+      if (replica != null && replica.stages() >= retired) {
+        fastest = Math.max(fastest, replica.stages());
+        if ((ringMayGrow || !replica.paused()) && !metadata.isSlow(node)) {
+          slowest = Math.min(slowest, replica.stages());
+        }
+      } else if (replica == null && retired == 0 && !liveness.isDown(node)) {
+        // It has yet to hear of the generation, and has nothing to catch up with.
+        slowest = 0;
+      }
+    }
+    return Math.min(slowest, fastest);
+  }
+
+  /** Changes at most one replica. One that must go stays until the others have everything. */
+  private List<Integer> repaired(
+      ClusterMetadata metadata, ForestGeneration generation, int partition) {
+    List<Integer> replicas = generation.directory().replicas(partition);
+    List<Integer> target = generation.directory().target(partition);
+    Optional<Integer> leaver =
+        target.stream()
+            .filter(
+                node ->
+                    !metadata.workers().contains(node)
+                        || liveness.silentMillis(node) >= replaceAfterMillis)
+            .findFirst();
+    if (leaver.isEmpty() && target.size() == ClusterMetadata.COPIES) {
+      return target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))
+          ? target
+          : replicas;
+    }
+    return metadata.workers().stream()
+        .filter(node -> liveness.isUp(node) && !target.contains(node))
+        .min(Comparator.comparingLong(node -> load(generation, node)))
+        .map(
+            joiner ->
+                target.size() < ClusterMetadata.COPIES
+                    ? Stream.concat(replicas.stream(), Stream.of(joiner)).toList()
+                    : moved(generation, partition, leaver.orElseThrow(), joiner))
+        .orElse(replicas);
+  }
+
+  /** Moves one replica from the fullest node to the emptiest. */
+  private DirectoryAssignment balanced(ClusterMetadata metadata, ForestGeneration generation) {
+    DirectoryAssignment directory = generation.directory();
+    Comparator<Integer> byLoad = Comparator.comparingLong(node -> load(generation, node));
+    int fullest = Collections.max(metadata.workers(), byLoad);
+    int emptiest = Collections.min(metadata.workers(), byLoad);
+    if (load(generation, fullest) - load(generation, emptiest) < 2) {
+      return directory;
+    }
+    // The first replica gets the lookups, so the emptiest node takes its share of first places.
+    boolean takesFirstPlace = firstPlaces(directory, emptiest) < firstPlaces(directory, fullest);
+    return IntStream.range(0, directory.partitions().size())
+        .boxed()
+        .filter(
+            partition ->
+                directory.target(partition).contains(fullest)
+                    && !directory.target(partition).contains(emptiest))
+        .min(
+            Comparator.comparing(
+                partition ->
+                    (directory.target(partition).getFirst() == fullest) != takesFirstPlace))
+        .map(
+            partition ->
+                directory.withReplicas(partition, moved(generation, partition, fullest, emptiest)))
+        .orElse(directory);
+  }
+
+  private static List<Integer> moved(ForestGeneration generation, int partition, int from, int to) {
+    LOG.info(
+        "Partition {} of generation {} moves from node {} to node {}",
+        partition,
+        generation.id(),
+        from,
+        to);
+    List<Integer> replicas = generation.directory().replicas(partition);
+    return Stream.concat(replicas.stream().map(node -> node == from ? to : node), Stream.of(from))
+        .distinct()
+        .toList();
+  }
+
+  private static long load(ForestGeneration generation, int node) {
+    DirectoryAssignment directory = generation.directory();
+    return IntStream.range(0, directory.partitions().size())
+        .filter(partition -> directory.target(partition).contains(node))
+        .count();
+  }
+
+  private static long firstPlaces(DirectoryAssignment directory, int node) {
+    return directory.partitions().stream().filter(nodes -> nodes.getFirst() == node).count();
+  }
+}

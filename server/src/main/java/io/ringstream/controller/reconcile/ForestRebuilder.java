@@ -1,0 +1,112 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a forest must be built again from the links, because all replicas of some part of it
+ * are damaged or out of reach. Those replicas may come back. So the serving forest is never given
+ * up before its replacement is ready, and the replacement is dropped if the forest recovers first.
+ */
+public final class ForestRebuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(ForestRebuilder.class);
+  private static final long UNAVAILABLE_MILLIS = 5_000;
+  private static final long MIN_WAIT_MILLIS = 40_000;
+  private static final long REBUILT_LINKS_PER_MILLI = 1_000;
+
+  private final NodeLiveness liveness;
+  private final RingProgressTracker watch;
+  private final DirectoryReconciler directory;
+  private final LongSupplier clock;
+  private final long replaceAfterMillis;
+  private final Map<Long, Long> unavailableSinceMillis = new HashMap<>();
+
+  public ForestRebuilder(
+      NodeLiveness liveness,
+      RingProgressTracker watch,
+      DirectoryReconciler directory,
+      LongSupplier clock,
+      Duration replaceAfter) {
+    this.liveness = liveness;
+    this.watch = watch;
+    this.directory = directory;
+    this.clock = clock;
+    this.replaceAfterMillis = replaceAfter.toMillis();
+  }
+
+  public boolean isLost(ForestGeneration generation) {
+    return unavailableMillis(generation) >= UNAVAILABLE_MILLIS;
+  }
+
+  public void reconcile(PendingState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    observe(metadata);
+    ForestGeneration serving = metadata.serving();
+    ForestGeneration building = metadata.building();
+    if (building == null) {
+      if (isLost(serving)) {
+        LOG.warn("Part of generation {} is missing, so a replacement is built", serving.id());
+        pendingState.revise(metadata.building(serving.jobsThrough()));
+      }
+    } else if (metadata.isReplacingForest() && isAvailable(serving)) {
+      LOG.info("Generation {} is available again, and needs no replacement", serving.id());
+      pendingState.revise(metadata.withGenerations(serving, null));
+    } else if (metadata.isReplacingForest()
+        && watch.hasCaughtUp(building, pendingState.watermark())) {
+      LOG.info("Generation {} replaces generation {}", building.id(), serving.id());
+      pendingState.revise(
+          metadata.withGenerations(building.withFloor(pendingState.watermark()), null));
+    } else if (isLost(building) && !mayComeBack(pendingState, building)) {
+      LOG.warn("Part of generation {} is lost, so its build starts again", building.id());
+      pendingState.revise(metadata.building(building.jobsThrough()));
+    }
+  }
+
+  private void observe(ClusterMetadata metadata) {
+    unavailableSinceMillis.keySet().removeIf(id -> metadata.generation(id).isEmpty());
+    for (ForestGeneration generation : metadata.generations()) {
+      if (isAvailable(generation)) {
+        unavailableSinceMillis.remove(generation.id());
+      } else if (watch.isStuck(generation) || !hasDirectory(generation)) {
+        unavailableSinceMillis.putIfAbsent(generation.id(), clock.getAsLong());
+      } else {
+        // It is only being repaired, which takes as long as it takes.
+        unavailableSinceMillis.remove(generation.id());
+      }
+    }
+  }
+
+  /** A new leader knows this of no generation, so it changes nothing until it has heard more. */
+  private boolean isAvailable(ForestGeneration generation) {
+    return watch.progress(generation).isPresent() && hasDirectory(generation);
+  }
+
+  private boolean hasDirectory(ForestGeneration generation) {
+    return generation.directory().retired() == 0 || directory.isAvailable(generation);
+  }
+
+  /**
+   * A node that is down may have what a build lacks. Waiting for it pays only for about as long as
+   * starting again would take, because the order must also end if that node never returns.
+   */
+  private boolean mayComeBack(PendingState pendingState, ForestGeneration generation) {
+    long restartMillis = pendingState.checkpoint(generation).fed() / REBUILT_LINKS_PER_MILLI;
+    long waitMillis = Math.min(replaceAfterMillis, Math.max(MIN_WAIT_MILLIS, restartMillis));
+    return pendingState.metadata().memberIds().stream().anyMatch(liveness::isDown)
+        && unavailableMillis(generation) < waitMillis;
+  }
+
+  private long unavailableMillis(ForestGeneration generation) {
+    Long since = unavailableSinceMillis.get(generation.id());
+    return since == null ? -1 : clock.getAsLong() - since;
+  }
+}

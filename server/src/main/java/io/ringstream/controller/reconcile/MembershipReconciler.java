@@ -1,0 +1,164 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Roll;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.platform.config.NodeAddress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides who is a member. That is all it takes: the other reconcilers then move copies and stages
+ * off whoever is draining, and onto whoever is new.
+ */
+public final class MembershipReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipReconciler.class);
+
+  private final NodeLiveness liveness;
+
+  public MembershipReconciler(NodeLiveness liveness) {
+    this.liveness = liveness;
+  }
+
+  /** Makes it a worker, at the address that it gives for itself. So no address is typed twice. */
+  public void admit(PendingState pendingState, int id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (metadata.removed().contains(id)) {
+      throw conflict(
+          "Node {} was removed, and an id is never used twice: give it a new id and an empty folder.",
+          id);
+    }
+    NodeAddress member =
+        liveness
+            .announced(id)
+            .or(() -> metadata.member(id))
+            .orElseThrow(
+                () ->
+                    Refusal.unavailable(
+                        "Node %d has not contacted the controller: start it, with some members in its settings."
+                            .formatted(id)));
+    if (metadata.members().contains(member) && !metadata.draining().contains(id)) {
+      return;
+    }
+    LOG.info("Node {} is a member, at {}", id, member.address());
+    List<NodeAddress> members =
+        Stream.concat(without(metadata, id).stream(), Stream.of(member))
+            .sorted(Comparator.comparingInt(NodeAddress::id))
+            .toList();
+    pendingState.revise(metadata.withMembers(members, drainingWithout(metadata, id)));
+  }
+
+  public void drain(PendingState pendingState, int id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    requireMember(metadata, id);
+    if (!metadata.draining().contains(id)) {
+      ClusterMetadata next =
+          metadata.withMembers(
+              metadata.members(),
+              Stream.concat(metadata.draining().stream(), Stream.of(id)).toList());
+      requireRoom(next, id);
+      LOG.info("Node {} is draining", id);
+      pendingState.revise(next);
+    }
+  }
+
+  public void remove(PendingState pendingState, int id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (metadata.removed().contains(id)) {
+      return;
+    }
+    requireMember(metadata, id);
+    if (holds(metadata, id) > 0) {
+      throw conflict(
+          "Node {} still holds replicas: drain it first, and wait until it is empty.", id);
+    }
+    ClusterMetadata next =
+        metadata.withMembers(without(metadata, id), drainingWithout(metadata, id));
+    if (!metadata.draining().contains(id)) {
+      requireRoom(next, id);
+    }
+    LOG.info("Node {} is removed", id);
+    pendingState.revise(next);
+  }
+
+  public Roll roll(ClusterMetadata metadata) {
+    Stream<Roll.Node> members =
+        metadata.members().stream()
+            .map(
+                member ->
+                    new Roll.Node(
+                        member.id(),
+                        member.address(),
+                        metadata.draining().contains(member.id())
+                            ? Roll.State.DRAINING
+                            : Roll.State.WORKING,
+                        // A node that has only just been added has yet to be heard as a member.
+                        liveness.isUp(member.id()) || liveness.announced(member.id()).isPresent(),
+                        holds(metadata, member.id())));
+    Stream<Roll.Node> waiting =
+        liveness.announced().stream()
+            .filter(
+                node ->
+                    metadata.member(node.id()).isEmpty() && !metadata.removed().contains(node.id()))
+            .map(node -> new Roll.Node(node.id(), node.address(), Roll.State.WAITING, true, 0));
+    return new Roll(Stream.concat(members, waiting).toList());
+  }
+
+  private void requireRoom(ClusterMetadata without, int id) {
+    if (without.workers().size() < ClusterMetadata.COPIES) {
+      throw conflict(
+          "Without node {} there would be too few nodes for three replicas: add one first.", id);
+    }
+    for (ForestGeneration generation : without.generations()) {
+      if (generation.ring().stages().size() > without.maxStages()) {
+        throw Refusal.unavailable(
+            "The ring is too long just now to do without node " + id + ": ask again in a moment.");
+      }
+    }
+    if (without.workers().stream()
+        .anyMatch(node -> liveness.nodeReport(node).filter(its -> its.disk().full()).isPresent())) {
+      throw conflict(
+          "A full disk could not take replicas from node {}: free some space or order a cut first.",
+          id);
+    }
+  }
+
+  private static int holds(ClusterMetadata metadata, int id) {
+    Stream<List<Integer>> logs =
+        metadata.groups().stream().map(group -> metadata.placement(group).holders());
+    Stream<List<Integer>> forest =
+        metadata.generations().stream()
+            .flatMap(
+                generation ->
+                    Stream.concat(
+                        generation.ring().assignments().stream().map(StageAssignment::holders),
+                        generation.directory().partitions().stream()));
+    return (int) Stream.concat(logs, forest).filter(holders -> holders.contains(id)).count();
+  }
+
+  private static void requireMember(ClusterMetadata metadata, int id) {
+    if (metadata.member(id).isEmpty()) {
+      throw new Refusal(Code.NOT_FOUND, "Node " + id + " is not a member.");
+    }
+  }
+
+  private static List<NodeAddress> without(ClusterMetadata metadata, int id) {
+    return metadata.members().stream().filter(member -> member.id() != id).toList();
+  }
+
+  private static List<Integer> drainingWithout(ClusterMetadata metadata, int id) {
+    return metadata.draining().stream().filter(node -> node != id).toList();
+  }
+
+  private static Refusal conflict(String sentence, int id) {
+    return new Refusal(Code.CONFLICT, sentence.replace("{}", Integer.toString(id)));
+  }
+}

@@ -1,0 +1,153 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ReplicaPlacement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps three replicas of every shard, spread evenly, and up to five of the controller. It only
+ * names the target; each group's leader moves towards it, and a replica is given up once its
+ * replacement is complete.
+ */
+public final class ReplicaReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
+
+  private final NodeLiveness liveness;
+  private final long replaceAfterMillis;
+
+  public ReplicaReconciler(NodeLiveness liveness, Duration replaceAfter) {
+    this.liveness = liveness;
+    this.replaceAfterMillis = replaceAfter.toMillis();
+  }
+
+  public void reconcile(PendingState pendingState) {
+    for (int group : pendingState.metadata().groups()) {
+      ClusterMetadata metadata = pendingState.metadata();
+      ReplicaPlacement placement = metadata.placement(group);
+      if (!placement.isAtRest() && hasArrived(metadata, group)) {
+        pendingState.revise(metadata.withPlacement(group, placement.arrived()));
+      } else if (liveness.leaderOf(metadata, group).isPresent()) {
+        repaired(metadata, group).ifPresent(target -> move(pendingState, group, target));
+      }
+    }
+    ClusterMetadata metadata = pendingState.metadata();
+    if (metadata.groups().stream().allMatch(group -> metadata.placement(group).isAtRest())
+        && metadata.workers().stream().allMatch(liveness::isReady)) {
+      balance(pendingState);
+    }
+  }
+
+  /**
+   * The others delete their replicas on this word, so it takes every member's, given under the
+   * present placements: a deposed leader may still name the members of long ago, and the target may
+   * be those again.
+   */
+  private boolean hasArrived(ClusterMetadata metadata, int group) {
+    Set<Integer> target = Set.copyOf(metadata.placement(group).target());
+    return target.stream()
+        .allMatch(
+            node ->
+                liveness
+                    .nodeReport(node)
+                    .filter(nodeReport -> liveness.knowsPlacements(nodeReport, metadata))
+                    .flatMap(nodeReport -> nodeReport.copy(group))
+                    .filter(copy -> copy.complete() && copy.members().equals(target))
+                    .isPresent());
+  }
+
+  /** A move that can still finish is let finish, or it might do so after it was called off. */
+  private boolean mustGo(ClusterMetadata metadata, ReplicaPlacement placement, int node) {
+    return liveness.silentMillis(node) >= replaceAfterMillis
+        || (!metadata.workers().contains(node) && (placement.isAtRest() || liveness.isDown(node)));
+  }
+
+  /** A better target, if a member must go or there are too few. It differs by one node. */
+  private Optional<List<Integer>> repaired(ClusterMetadata metadata, int group) {
+    ReplicaPlacement placement = metadata.placement(group);
+    int wanted = metadata.wantedCopies(group);
+    var target = new ArrayList<>(placement.target());
+    int leaver =
+        IntStream.range(0, target.size())
+            .filter(i -> mustGo(metadata, placement, target.get(i)))
+            .findFirst()
+            .orElse(-1);
+    if (leaver < 0 && (target.size() >= wanted || !placement.isAtRest())) {
+      return Optional.empty();
+    }
+    return metadata.workers().stream()
+        .filter(node -> liveness.isUp(node) && !target.contains(node))
+        .min(Comparator.comparingLong(node -> load(metadata, node)))
+        .map(
+            joiner -> {
+              if (leaver < 0) {
+                target.add(joiner);
+              } else {
+                target.set(leaver, joiner);
+              }
+              return List.copyOf(target);
+            })
+        .or(
+            () ->
+                // With nobody to take its place, a member that is gone only raises the quorum.
+                leaver >= 0 && target.size() > ClusterMetadata.COPIES
+                    ? Optional.of(
+                        target.stream().filter(node -> !node.equals(target.get(leaver))).toList())
+                    : Optional.empty());
+  }
+
+  /**
+   * Moves one replica from the fullest node to the emptiest, best one that the fullest also leads.
+   */
+  private void balance(PendingState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    int fullest =
+        Collections.max(metadata.workers(), Comparator.comparingLong(node -> load(metadata, node)));
+    int emptiest =
+        Collections.min(metadata.workers(), Comparator.comparingLong(node -> load(metadata, node)));
+    if (load(metadata, fullest) - load(metadata, emptiest) < 2) {
+      return;
+    }
+    IntStream.range(0, metadata.shards().size())
+        .boxed()
+        .filter(
+            shard ->
+                metadata.placement(shard).target().contains(fullest)
+                    && !metadata.placement(shard).target().contains(emptiest))
+        .min(Comparator.comparingInt(shard -> metadata.placement(shard).target().indexOf(fullest)))
+        .ifPresent(
+            shard ->
+                move(
+                    pendingState,
+                    shard,
+                    metadata.placement(shard).target().stream()
+                        .map(node -> node == fullest ? emptiest : node)
+                        .toList()));
+  }
+
+  private static void move(PendingState pendingState, int group, List<Integer> target) {
+    ReplicaPlacement placement = pendingState.metadata().placement(group);
+    LOG.info(
+        "{} moves from nodes {} to {}",
+        group == ClusterMetadata.CONTROL_GROUP ? "The controller" : "Shard " + group,
+        placement.target(),
+        target);
+    pendingState.revise(pendingState.metadata().withPlacement(group, placement.towards(target)));
+  }
+
+  private static long load(ClusterMetadata metadata, int node) {
+    return metadata.shards().stream()
+        .filter(placement -> placement.target().contains(node))
+        .count();
+  }
+}

@@ -1,0 +1,251 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StageAssignment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each generation's ring in one piece. There is a single remedy for every failure: a new ring
+ * epoch, in which the stages in memory start again from the last checkpoint, and the shards feed
+ * them from there.
+ *
+ * <p>It also takes a stage through its life. The stage is opened when the one before it seals. It
+ * is final when a committed checkpoint has a stage after it, retired when the directory has it, and
+ * freed when no ring message needs it any more.
+ */
+public final class RingReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(RingReconciler.class);
+  private static final long FOLLOWER_AWAY_MILLIS = 10_000;
+
+  private final NodeLiveness liveness;
+  private final RingProgressTracker watch;
+  private final DirectoryReconciler directory;
+
+  public RingReconciler(
+      NodeLiveness liveness, RingProgressTracker watch, DirectoryReconciler directory) {
+    this.liveness = liveness;
+    this.watch = watch;
+    this.directory = directory;
+  }
+
+  public void reconcile(PendingState pendingState) {
+    for (ForestGeneration generation : pendingState.metadata().generations()) {
+      ClusterMetadata metadata = pendingState.metadata();
+      if (!generation.isLaidOut()) {
+        if (liveness.hasHeardFromAll(metadata)
+            && metadata.workers().stream().anyMatch(liveness::isUp)) {
+          RingCheckpoint nothing = RingCheckpoint.empty(metadata.shards().size());
+          layOut(pendingState, generation.with(directory.initial(metadata)), nothing, null);
+        }
+      } else if (!generation.ring().assignments().stream()
+          .allMatch(assignment -> isManned(metadata, assignment))) {
+        layOut(
+            pendingState,
+            generation,
+            pendingState.checkpoint(generation),
+            "a node has left the ring");
+      } else if (hasSlowHost(metadata, generation)) {
+        layOut(
+            pendingState,
+            generation,
+            pendingState.checkpoint(generation),
+            "a node in the ring is slow");
+      } else {
+        advance(pendingState, generation);
+      }
+    }
+  }
+
+  public void extend(PendingState pendingState, RingEpochId ringEpoch, int stage) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration generation =
+        metadata
+            .generation(ringEpoch)
+            .orElseThrow(() -> Refusal.unavailable("that ring epoch has ended"));
+    if (stage == generation.ring().endStage()) {
+      StageAssignment assignment =
+          StagePlacer.host(metadata, liveness, generation, stage)
+              .filter(_ -> generation.ring().stages().size() < metadata.maxStages())
+              .orElseThrow(() -> Refusal.unavailable("a stage must retire before another opens"));
+      pendingState.revise(
+          metadata.with(generation.with(generation.ring().with(stage, assignment))));
+    }
+  }
+
+  public void broken(PendingState pendingState, RingEpochId ringEpoch, int suspect) {
+    ForestGeneration generation = pendingState.metadata().generation(ringEpoch).orElse(null);
+    if (generation != null) {
+      liveness.suspect(suspect);
+      String why = "a ring message was lost on the way to node " + suspect;
+      if (!layOut(pendingState, generation, pendingState.checkpoint(generation), why)) {
+        throw Refusal.unavailable("too few nodes are up to hold the ring");
+      }
+    }
+  }
+
+  private void advance(PendingState pendingState, ForestGeneration generation) {
+    saveCheckpoint(pendingState, generation);
+    int sealed = Math.max(0, pendingState.checkpoint(generation).endStage() - 1);
+    ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
+    next = next.with(directory.reconcile(pendingState.metadata(), next));
+    // Until the ring runs, a follower that is away may have the only copy of a stage.
+    Optional<RingCheckpoint> progress = watch.progress(generation);
+    if (progress.isPresent()) {
+      RingAssignment ring = next.ring();
+      int first = Math.max(ring.firstStage(), progress.get().firstStage());
+      next =
+          next.with(
+              withLivingFollowers(pendingState.metadata(), ring.only(first, ring.endStage())));
+    }
+    if (!next.ring().equals(generation.ring())
+        || !next.directory().equals(generation.directory())) {
+      pendingState.revise(pendingState.metadata().with(next));
+    }
+  }
+
+  /** False, with nothing changed, if too few nodes are up. */
+  private boolean layOut(
+      PendingState pendingState,
+      ForestGeneration old,
+      RingCheckpoint checkpoint,
+      @Nullable String why) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration next = old.restartedFrom(checkpoint).withFloor(pendingState.watermark());
+    int first = next.ring().firstStage();
+    for (int stage = first; stage < Math.max(first + 1, next.ring().endStage()); stage++) {
+      if (!next.ring().has(stage) || !mayStay(metadata, next.ring().assignment(stage))) {
+        Optional<StageAssignment> assignment =
+            StagePlacer.host(metadata.with(next), liveness, next, stage);
+        if (assignment.isEmpty()) {
+          return false;
+        }
+        next = next.with(next.ring().with(stage, assignment.get()));
+      }
+    }
+    if (!mayStay(metadata, next.ring().head())) {
+      Optional<StageAssignment> head = StagePlacer.head(metadata.with(next), liveness, next);
+      if (head.isEmpty()) {
+        return false;
+      }
+      next = next.with(next.ring().withHead(head.get()));
+    }
+    if (why != null) {
+      LOG.info(
+          "Generation {} begins ring epoch {}, with its head on node {} and its stages on nodes {}: {}",
+          next.id(),
+          next.ringEpoch(),
+          next.head(),
+          next.ring().stages().stream().map(StageAssignment::host).toList(),
+          why);
+    }
+    pendingState.revise(metadata.with(next));
+    pendingState.save(next, next.base());
+    return true;
+  }
+
+  private boolean mayStay(ClusterMetadata metadata, StageAssignment assignment) {
+    return isManned(metadata, assignment)
+        && !liveness.isSuspect(assignment.host())
+        && !metadata.isSlow(assignment.host());
+  }
+
+  private boolean isManned(ClusterMetadata metadata, StageAssignment assignment) {
+    return metadata.workers().contains(assignment.host())
+        && !liveness.isDown(assignment.host())
+        && liveness
+            .nodeReport(assignment.host())
+            .map(nodeReport -> nodeReport.incarnation() == assignment.incarnation())
+            .orElse(true);
+  }
+
+  /**
+   * It counts only if the work can go to a node that is not slow, or the ring epochs would not end.
+   */
+  private boolean hasSlowHost(ClusterMetadata metadata, ForestGeneration generation) {
+    RingAssignment ring = generation.ring();
+    Stream<Optional<StageAssignment>> moves =
+        Stream.concat(
+            Stream.of(ring.head())
+                .filter(head -> metadata.isSlow(head.host()))
+                .map(_ -> StagePlacer.head(metadata, liveness, generation)),
+            ring.stageNumbers()
+                .filter(stage -> metadata.isSlow(ring.assignment(stage).host()))
+                .mapToObj(stage -> StagePlacer.host(metadata, liveness, generation, stage)));
+    return moves
+        .flatMap(Optional::stream)
+        .anyMatch(assignment -> !metadata.isSlow(assignment.host()));
+  }
+
+  /** A checkpoint waits for every holder of a journal that is neither down nor slow. */
+  private void saveCheckpoint(PendingState pendingState, ForestGeneration generation) {
+    RingCheckpoint candidate = watch.awaitingCopies(generation).orElse(null);
+    if (candidate == null) {
+      return;
+    }
+    int first = Math.max(candidate.firstStage(), generation.directory().retired());
+    for (int stage = first; stage < candidate.endStage(); stage++) {
+      StageAssignment assignment = generation.ring().assignment(stage);
+      for (int holder : assignment.holders()) {
+        boolean isExcused =
+            liveness.isDown(holder)
+                || (pendingState.metadata().isSlow(holder) && holder != assignment.host());
+        if (!isExcused
+            && !liveness.keeps(holder, generation.ringEpochId(), stage, candidate.extent(stage))) {
+          return;
+        }
+      }
+    }
+    watch.copied(generation);
+    if (candidate.isBeyond(pendingState.checkpoint(generation))) {
+      pendingState.save(generation, candidate.startingAt(first));
+    }
+  }
+
+  private RingAssignment withLivingFollowers(ClusterMetadata metadata, RingAssignment ring) {
+    RingAssignment next = ring;
+    for (int stage = ring.firstStage(); stage < ring.endStage(); stage++) {
+      StageAssignment assignment = ring.assignment(stage);
+      List<Integer> staying =
+          assignment.followers().stream()
+              .filter(
+                  node ->
+                      metadata.workers().contains(node)
+                          && liveness.silentMillis(node) < FOLLOWER_AWAY_MILLIS)
+              .toList();
+      // After a repair there may be more than two. Those that are down go first.
+      if (staying.size() >= ClusterMetadata.COPIES) {
+        staying =
+            staying.stream()
+                .sorted(Comparator.comparing(liveness::isDown))
+                .limit(ClusterMetadata.COPIES - 1)
+                .toList();
+      }
+      StageAssignment repaired =
+          StagePlacer.withAllFollowers(
+              metadata,
+              liveness,
+              new StageAssignment(assignment.host(), assignment.incarnation(), staying),
+              stage);
+      // An absent follower is better than none, for it may come back.
+      boolean worse =
+          repaired.holders().size() < Math.min(ClusterMetadata.COPIES, assignment.holders().size())
+              && metadata.workers().containsAll(assignment.followers());
+      next = next.with(stage, worse ? assignment : repaired);
+    }
+    return next;
+  }
+}

@@ -1,0 +1,188 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.api.Status.Delays;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.SlowNode;
+import io.ringstream.metadata.SlowNode.Cause;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes the metadata lists as slow, from the delays that each node measures on
+ * itself.
+ *
+ * <p>A node is compared with the median of its peers, so a burst that slows them all marks none. If
+ * more than a quarter of the nodes lag, none is marked either, because the rest would be
+ * overloaded. Each judgement counts as one second, so a pause of this leader counts as nothing. A
+ * new leader keeps the metadata's marks and starts counting again.
+ */
+public final class SlowNodeDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+  private static final long JUDGE_EVERY_MILLIS = 1_000;
+
+  /** A node lags if its delay is this many times that of its peers. */
+  private static final int RATIO = 4;
+
+  static final int MARK_AFTER_SECONDS = 5;
+  static final int CLEAR_AFTER_SECONDS = 30;
+
+  /** Each relapse doubles the time for which a node must be well, up to this. */
+  private static final int MAX_CLEAR_AFTER_SECONDS = 32 * CLEAR_AFTER_SECONDS;
+
+  private final NodeLiveness liveness;
+  private final LongSupplier clock;
+  private final Map<Integer, History> histories = new HashMap<>();
+  private long nextJudgementMillis = Long.MIN_VALUE;
+
+  private static final class History {
+    int laggingSeconds;
+    int wellSeconds;
+    int clearAfterSeconds = CLEAR_AFTER_SECONDS;
+  }
+
+  /** One node's delay in one resource, and the median of the other nodes' delays. */
+  private record Comparison(Cause cause, int millis, int peersMillis) {
+    /** Below the floor a difference costs clients too little to be worth moving anything. */
+    int thresholdMillis() {
+      int floorMillis = cause == Cause.CPU ? 200 : 100;
+      return Math.max(floorMillis, RATIO * peersMillis);
+    }
+
+    boolean lags() {
+      return millis >= thresholdMillis();
+    }
+
+    boolean isWell() {
+      return 2 * millis < thresholdMillis();
+    }
+  }
+
+  public SlowNodeDetector(NodeLiveness liveness, LongSupplier clock) {
+    this.liveness = liveness;
+    this.clock = clock;
+  }
+
+  public void reconcile(PendingState pendingState) {
+    if (clock.getAsLong() >= nextJudgementMillis) {
+      nextJudgementMillis = clock.getAsLong() + JUDGE_EVERY_MILLIS;
+      List<SlowNode> slow = judge(pendingState.metadata());
+      if (!slow.equals(pendingState.metadata().slow())) {
+        pendingState.revise(pendingState.metadata().withSlow(slow));
+      }
+    }
+  }
+
+  /**
+   * The slow nodes after one more second. At most one is added, so that few things move at once.
+   */
+  List<SlowNode> judge(ClusterMetadata metadata) {
+    histories.keySet().retainAll(metadata.memberIds());
+    List<Integer> up = metadata.memberIds().stream().filter(liveness::isUp).toList();
+    var lagging = new ArrayList<SlowNode>();
+    for (int node : up) {
+      observe(metadata, node).ifPresent(cause -> lagging.add(new SlowNode(node, cause)));
+    }
+
+    var slow = new ArrayList<>(metadata.slow());
+    slow.removeIf(marked -> metadata.member(marked.node()).isEmpty() || recovers(marked.node()));
+    long affected =
+        Stream.concat(slow.stream(), lagging.stream())
+            .map(SlowNode::node)
+            .filter(up::contains)
+            .distinct()
+            .count();
+    if (up.size() >= ClusterMetadata.COPIES && affected <= Math.max(1, up.size() / 4)) {
+      lagging.stream()
+          .filter(next -> !metadata.isSlow(next.node()))
+          .filter(next -> history(next.node()).laggingSeconds >= MARK_AFTER_SECONDS)
+          .findFirst()
+          .ifPresent(
+              next -> {
+                LOG.warn(describe(metadata, liveness, next));
+                slow.add(next);
+              });
+    }
+    return slow;
+  }
+
+  /** What the status and the log say about a slow node. */
+  public static String describe(ClusterMetadata metadata, NodeLiveness liveness, SlowNode slow) {
+    Comparison seen = compare(metadata, liveness, slow.node(), slow.cause());
+    String symptom =
+        switch (slow.cause()) {
+          case CPU -> ": it is kept from running for %d ms a second, against %d ms on the others";
+          case DISK -> ": a sync takes %d ms, against %d ms on the others";
+          case NETWORK -> ": a round trip takes %d ms, against %d ms on the others";
+        };
+    return "Node %d is slow because of its %s%s. Work is kept away from it until it has been well for a while: check that machine."
+        .formatted(
+            slow.node(),
+            slow.cause().name().toLowerCase(Locale.ROOT),
+            seen.isWell() ? "" : symptom.formatted(seen.millis(), seen.peersMillis()));
+  }
+
+  /** Counts one second for a node that is up, and returns the resource in which it lags. */
+  private Optional<Cause> observe(ClusterMetadata metadata, int node) {
+    // A node that lacks CPU is late in the other probes too, so the CPU is compared first.
+    List<Comparison> all =
+        Stream.of(Cause.values()).map(cause -> compare(metadata, liveness, node, cause)).toList();
+    Optional<Cause> cause =
+        all.stream().filter(Comparison::lags).map(Comparison::cause).findFirst();
+    History history = history(node);
+    history.laggingSeconds = cause.isPresent() ? history.laggingSeconds + 1 : 0;
+    history.wellSeconds = all.stream().allMatch(Comparison::isWell) ? history.wellSeconds + 1 : 0;
+    if (history.wellSeconds > MAX_CLEAR_AFTER_SECONDS) {
+      history.clearAfterSeconds = CLEAR_AFTER_SECONDS;
+    }
+    return cause;
+  }
+
+  private boolean recovers(int node) {
+    History history = history(node);
+    if (history.wellSeconds < history.clearAfterSeconds) {
+      return false;
+    }
+    LOG.info("Node {} is no longer slow, and gets work again", node);
+    history.clearAfterSeconds = Math.min(2 * history.clearAfterSeconds, MAX_CLEAR_AFTER_SECONDS);
+    return true;
+  }
+
+  private History history(int node) {
+    return histories.computeIfAbsent(node, _ -> new History());
+  }
+
+  private static Comparison compare(
+      ClusterMetadata metadata, NodeLiveness liveness, int node, Cause cause) {
+    int[] peers =
+        metadata.memberIds().stream()
+            .filter(peer -> peer != node)
+            .flatMap(peer -> liveness.nodeReport(peer).stream())
+            .mapToInt(nodeReport -> millis(nodeReport.delays(), cause))
+            .sorted()
+            .toArray();
+    int own =
+        liveness
+            .lastNodeReport(node)
+            .map(nodeReport -> millis(nodeReport.delays(), cause))
+            .orElse(0);
+    return new Comparison(cause, own, peers.length == 0 ? own : peers[(peers.length - 1) / 2]);
+  }
+
+  private static int millis(Delays delays, Cause cause) {
+    return switch (cause) {
+      case CPU -> delays.cpuMs();
+      case DISK -> delays.diskMs();
+      case NETWORK -> delays.networkMs();
+    };
+  }
+}

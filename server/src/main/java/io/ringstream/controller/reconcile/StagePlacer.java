@@ -1,0 +1,117 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.platform.config.MemoryBudget;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses nodes for heads, for stages and for the replicas of their journals. Touches nothing. */
+final class StagePlacer {
+  private StagePlacer() {}
+
+  /** A head relays every link that enters the ring, so it avoids nodes with other such work. */
+  static Optional<StageAssignment> head(
+      ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation) {
+    Comparator<Integer> preference =
+        healthyFirst(metadata, liveness)
+            .thenComparingLong(node -> hosted(metadata, node, generation.ring().head()))
+            .thenComparing(node -> isHead(metadata, node))
+            .thenComparing(node -> metadata.control().target().contains(node))
+            // Neighbours share shards, so the two generations begin at opposite ends.
+            .thenComparingInt(node -> generation.id() % 2 == 0 ? -node : node);
+    return metadata.workers().stream()
+        .filter(liveness::isUp)
+        .min(preference)
+        .map(host -> new StageAssignment(host, incarnation(liveness, host), List.of()));
+  }
+
+  /**
+   * A host for one stage of {@code generation}, which must be the metadata's. A node that has the
+   * journal is best. All earlier holders stay, because any of them may have the last sound copy.
+   */
+  static Optional<StageAssignment> host(
+      ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation, int stage) {
+    StageAssignment old = generation.ring().has(stage) ? generation.ring().assignment(stage) : null;
+    List<Integer> holders = old == null ? List.of() : old.holders();
+    Comparator<Integer> preference =
+        healthyFirst(metadata, liveness)
+            .thenComparing(node -> old == null || node != old.host())
+            .thenComparing(node -> !holders.contains(node))
+            .thenComparingLong(
+                node -> hosted(metadata, node, old) + (isHead(metadata, node) ? 1 : 0))
+            .thenComparing(node -> metadata.control().target().contains(node))
+            // The same few nodes take turns. On any other, the builder's code would not be compiled
+            // yet, and a stage is full before the compiler has finished.
+            .thenComparingInt(node -> node);
+    return metadata.workers().stream()
+        .filter(
+            node ->
+                liveness.isUp(node) && hosted(metadata, node, old) < MemoryBudget.STAGES_PER_NODE)
+        .min(preference)
+        .map(
+            host -> {
+              List<Integer> followers =
+                  holders.stream().filter(node -> !node.equals(host)).toList();
+              var assignment = new StageAssignment(host, incarnation(liveness, host), followers);
+              return withAllFollowers(metadata, liveness, assignment, stage);
+            });
+  }
+
+  /** Tops a stage's followers up from the living nodes that hold the fewest journals. */
+  static StageAssignment withAllFollowers(
+      ClusterMetadata metadata, NodeLiveness liveness, StageAssignment assignment, int stage) {
+    if (assignment.holders().size() >= ClusterMetadata.COPIES) {
+      return assignment;
+    }
+    Stream<Integer> more =
+        metadata.workers().stream()
+            .filter(node -> liveness.isUp(node) && !assignment.holders().contains(node))
+            .sorted(
+                healthyFirst(metadata, liveness)
+                    .thenComparingLong(
+                        node ->
+                            stages(metadata).filter(other -> other.holders().contains(node)).count()
+                                + (isHead(metadata, node) ? 1 : 0))
+                    .thenComparingInt(node -> turn(metadata, node, stage)))
+            .limit(ClusterMetadata.COPIES - assignment.holders().size());
+    return new StageAssignment(
+        assignment.host(),
+        assignment.incarnation(),
+        Stream.concat(assignment.followers().stream(), more).toList());
+  }
+
+  private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {
+    return Comparator.<Integer, Boolean>comparing(liveness::isSuspect)
+        .thenComparing(metadata::isSlow);
+  }
+
+  /** Successive journals go to successive nodes, so that all share the work of keeping them. */
+  private static int turn(ClusterMetadata metadata, int node, int stage) {
+    return Math.floorMod(metadata.workers().indexOf(node) - stage, metadata.workers().size());
+  }
+
+  private static long incarnation(NodeLiveness liveness, int node) {
+    return liveness.lastNodeReport(node).orElseThrow().incarnation();
+  }
+
+  private static boolean isHead(ClusterMetadata metadata, int node) {
+    return metadata.generations().stream().anyMatch(generation -> generation.head() == node);
+  }
+
+  private static long hosted(ClusterMetadata metadata, int node, @Nullable StageAssignment except) {
+    return stages(metadata)
+        .filter(assignment -> assignment != except && assignment.host() == node)
+        .count();
+  }
+
+  private static Stream<StageAssignment> stages(ClusterMetadata metadata) {
+    return metadata.generations().stream()
+        .flatMap(generation -> generation.ring().stages().stream());
+  }
+}

@@ -1,0 +1,215 @@
+package io.ringstream.controller.state;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.config.NodeAddress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Works the audit log out from how the metadata changes. So nothing can change without an entry,
+ * the entry is committed with the change, and a request that is repeated is recorded once.
+ */
+public final class AuditEntryBuilder {
+  /** A page of the log ends once it has about this much text. */
+  public static final int PAGE_BYTES = 1 << 20;
+
+  /** The author of what nobody asked for. No token can have this name. */
+  public static final String CLUSTER = "(cluster)";
+
+  private static final int MAX_EVENTS_IN_A_ROUND = 100;
+
+  private final List<AuditEntry> entries = new ArrayList<>();
+  private final long lastNumber;
+  private Instant now = Instant.EPOCH;
+  private String author = CLUSTER;
+
+  AuditEntryBuilder(List<AuditEntry> earlier) {
+    this.lastNumber = earlier.isEmpty() ? 0 : earlier.getLast().number();
+  }
+
+  /** Of the archived entries, the last stays, because the next number follows from it. */
+  static List<AuditEntry> extended(List<AuditEntry> log, List<AuditEntry> more, long archived) {
+    return more.isEmpty() && (log.isEmpty() || log.getFirst().number() >= archived)
+        ? log
+        : Stream.concat(log.stream(), more.stream())
+            .filter(entry -> entry.number() >= archived)
+            .toList();
+  }
+
+  /** The first entries above {@code after}. */
+  public static List<AuditEntry> page(List<AuditEntry> log, long after, int limit) {
+    var page = new ArrayList<AuditEntry>();
+    long chars = 0;
+    for (AuditEntry entry : log) {
+      if (entry.number() > after && page.size() < limit && chars < PAGE_BYTES) {
+        page.add(entry);
+        chars += entry.detail().length();
+      }
+    }
+    return page;
+  }
+
+  List<AuditEntry> entries() {
+    return entries;
+  }
+
+  public void date(Instant time) {
+    now = time;
+  }
+
+  /** What {@code change} does to the metadata is put down to {@code by}. */
+  public void attribute(String by, Runnable change) {
+    author = by;
+    try {
+      change.run();
+    } finally {
+      author = CLUSTER;
+    }
+  }
+
+  /** For a change to what the controller keeps outside the metadata. */
+  public void record(String by, String action, String subject, String detail) {
+    attribute(by, () -> add(action, subject, detail));
+  }
+
+  /** It refuses before such events could fill a log entry. */
+  public void record(RecordAudit event) {
+    if (entries.size() >= MAX_EVENTS_IN_A_ROUND) {
+      throw new Refusal(Code.BACKPRESSURE, "The audit log is busy. Send it again.");
+    }
+    add(event.action(), event.subject(), event.detail());
+  }
+
+  void note(ClusterMetadata before, ClusterMetadata after) {
+    noteHolds(before.holds(), after.holds());
+    noteJobs(before, after);
+    notePolicies(before.policies(), after.policies());
+    noteTokens(before.accessTokens(), after.accessTokens());
+    noteMembers(before, after);
+  }
+
+  private void noteHolds(Map<String, StoredHold> before, Map<String, StoredHold> after) {
+    after.forEach(
+        (id, hold) -> {
+          if (!hold.equals(before.get(id))) {
+            add("hold.set", id, hold.keep());
+          }
+        });
+    before.keySet().stream()
+        .filter(id -> !after.containsKey(id))
+        .forEach(id -> add("hold.lifted", id, ""));
+  }
+
+  private void noteJobs(ClusterMetadata before, ClusterMetadata after) {
+    int settled = before.settledJobs();
+    Iterator<JobRecord> earlier = before.jobs(settled, before.placedJobs()).iterator();
+    for (JobRecord job : after.jobs(settled, after.placedJobs())) {
+      JobSpec spec = job.spec();
+      String kind = word(spec.kind()) + ".";
+      if (!earlier.hasNext()) {
+        add(
+            kind + "ordered",
+            spec.id(),
+            (spec.tag() == null ? "" : spec.tag() + " where ") + spec.predicate());
+      } else if (!job.state().equals(earlier.next().state())) {
+        switch (job.state()) {
+          case JobRecord.Done done when done.purged() -> add(kind + "purged", spec.id(), "");
+          case JobRecord.Done done ->
+              add(
+                  kind + "done",
+                  spec.id(),
+                  "at watermark "
+                      + done.watermark()
+                      + (spec.kind() == Job.Kind.CUT
+                          ? ", dropping "
+                              + done.dropped()
+                              + (done.dropped() == 1 ? " link" : " links")
+                          : ""));
+          case JobRecord.Cancelled _ -> add(kind + "cancelled", spec.id(), "");
+          case JobRecord.Failed failed -> add(kind + "failed", spec.id(), failed.reason());
+          case JobRecord.Queued _, JobRecord.Running _ -> {}
+        }
+      }
+    }
+  }
+
+  private void notePolicies(Map<String, StoredPolicy> before, Map<String, StoredPolicy> after) {
+    after.forEach(
+        (id, standing) -> {
+          if (!standing.equals(before.get(id))) {
+            add("policy.set", id, Json.MAPPER.valueToTree(standing.policy()).toString());
+          }
+        });
+    before.keySet().stream()
+        .filter(id -> !after.containsKey(id))
+        .forEach(id -> add("policy.removed", id, ""));
+  }
+
+  private void noteTokens(AccessTokens before, AccessTokens after) {
+    if (before.equals(after)) {
+      return;
+    }
+    for (Token token : after.tokens()) {
+      Token known = before.named(token.name()).orElse(null);
+      if (known == null) {
+        add("token.created", token.name(), word(token.role()));
+      } else if (!token.limits().equals(known.limits())) {
+        add("token.limited", token.name(), Json.MAPPER.valueToTree(token.limits()).toString());
+      } else if (!token.equals(known)) {
+        add(
+            token.sha256().equals(known.sha256()) ? "token.retired" : "token.rotated",
+            token.name(),
+            word(token.role()));
+      }
+    }
+    before.tokens().stream()
+        .filter(token -> after.named(token.name()).isEmpty())
+        .forEach(token -> add("token.revoked", token.name(), word(token.role())));
+  }
+
+  private void noteMembers(ClusterMetadata before, ClusterMetadata after) {
+    for (NodeAddress member : after.members()) {
+      int id = member.id();
+      boolean drains = after.draining().contains(id);
+      if (!before.members().contains(member)) {
+        add(before.member(id).isEmpty() ? "node.added" : "node.moved", member);
+      }
+      if (drains != before.draining().contains(id)) {
+        add(drains ? "node.draining" : "node.working", member);
+      }
+    }
+    before.members().stream()
+        .filter(member -> after.member(member.id()).isEmpty())
+        .forEach(member -> add("node.removed", member));
+  }
+
+  private void add(String action, NodeAddress member) {
+    add(action, Integer.toString(member.id()), member.address());
+  }
+
+  private void add(String action, String subject, String detail) {
+    entries.add(
+        new AuditEntry(lastNumber + entries.size() + 1, now, author, action, subject, detail));
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

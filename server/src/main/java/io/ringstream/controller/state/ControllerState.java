@@ -1,0 +1,94 @@
+package io.ringstream.controller.state;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.ringstream.api.AuditEntry;
+import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.watch.WatchState;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * All that the controller has committed.
+ *
+ * @param round how many rounds led to it
+ * @param audit the newest entries, oldest first. It is no part of the metadata.
+ * @param auditArchived the nodes have the entries up to this one in their histories
+ * @param watches with their alerts. They are no part of the metadata either.
+ */
+public record ControllerState(
+    long round,
+    @JsonProperty("plan") ClusterMetadata metadata,
+    Ledger ledger,
+    List<AuditEntry> audit,
+    WatchState watches,
+    long auditArchived) {
+  /** A snapshot of version 0.1 has no watches. */
+  public ControllerState {
+    watches = Objects.requireNonNullElse(watches, WatchState.EMPTY);
+  }
+
+  public ControllerState(
+      long round,
+      ClusterMetadata metadata,
+      Ledger ledger,
+      List<AuditEntry> audit,
+      WatchState watches) {
+    this(round, metadata, ledger, audit, watches, 0);
+  }
+
+  /**
+   * The part that changes many times a second.
+   *
+   * @param positions how far each shard had got at the newest watermark
+   * @param stamps for each shard, the watermarks that it has not yet stored itself
+   * @param checkpoints for each generation, the newest point of which all journals are copied
+   * @param acknowledged for each shard, an entry of its log that covers its position and every
+   *     stamp that the controller has let go of
+   */
+  public record Ledger(
+      long watermark,
+      long[] positions,
+      List<List<WatermarkRange>> stamps,
+      Map<Long, RingCheckpoint> checkpoints,
+      List<LogEntryId> acknowledged) {
+    public Ledger {
+      // A ledger may be older than epochs.
+      acknowledged = acknowledged.isEmpty() ? unknownEntries(positions.length) : acknowledged;
+    }
+
+    public static Ledger empty(int shards) {
+      return new Ledger(
+          0,
+          new long[shards],
+          Collections.nCopies(shards, List.of()),
+          Map.of(),
+          unknownEntries(shards));
+    }
+
+    /** Empty if links were acknowledged before an upgrade, and the shard has not reported since. */
+    public Optional<LogEntryId> acknowledgedOf(int shard) {
+      return Optional.of(acknowledged.get(shard))
+          .filter(entry -> positions[shard] == 0 || !entry.equals(LogEntryId.NONE));
+    }
+
+    private static List<LogEntryId> unknownEntries(int shards) {
+      return Collections.nCopies(shards, LogEntryId.NONE);
+    }
+
+    public long saved() {
+      return LongStream.of(positions).sum();
+    }
+  }
+
+  public RingCheckpoint checkpoint(ForestGeneration generation) {
+    return ledger.checkpoints().getOrDefault(generation.id(), generation.base());
+  }
+}

@@ -1,0 +1,92 @@
+package io.ringstream.controller.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.watch.WatchChange;
+import io.ringstream.watch.WatchState;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's replicated state. The leader decides, and an entry is simply the outcome; so
+ * followers decide nothing, and cannot come to differ from it.
+ */
+public final class ControllerStateMachine implements ReplicatedStateMachine<Boolean> {
+  private volatile @Nullable ControllerState state;
+
+  /** It counts only if it follows straight on the state that it was drafted from. */
+  @StoredFormat
+  public record Round(
+      long round,
+      @Nullable MetadataUpdate revision,
+      ControllerState.Ledger ledger,
+      List<AuditEntry> recorded,
+      List<WatchChange> watchChanges,
+      long auditArchived) {
+    /** An entry of version 0.1 has no changes to watches. */
+    public Round {
+      watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
+    }
+  }
+
+  @StoredFormat
+  private record Snapshot(@Nullable ControllerState state) {}
+
+  public @Nullable ControllerState state() {
+    return state;
+  }
+
+  @Override
+  public Boolean apply(byte[] entry) {
+    Round next = CborCodec.decodeStored(entry, Round.class);
+    ControllerState before = state;
+    if (next.round() != (before == null ? 0 : before.round()) + 1) {
+      return false;
+    }
+    ClusterMetadata metadata = before == null ? null : before.metadata();
+    MetadataUpdate revision = next.revision();
+    WatchState watches = before == null ? WatchState.EMPTY : before.watches();
+    for (WatchChange change : next.watchChanges()) {
+      watches = watches.apply(change);
+    }
+    state =
+        new ControllerState(
+            next.round(),
+            revision == null
+                ? requireNonNull(metadata)
+                : revision.applyTo(metadata == null ? List.of() : metadata.jobs()).orElseThrow(),
+            next.ledger(),
+            AuditEntryBuilder.extended(
+                before == null ? List.of() : before.audit(), next.recorded(), next.auditArchived()),
+            watches,
+            next.auditArchived());
+    return true;
+  }
+
+  @Override
+  public boolean canSnapshot() {
+    return true;
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return CborCodec.encode(new Snapshot(state));
+  }
+
+  @Override
+  public void open(byte @Nullable [] snapshot) {
+    state = snapshot == null ? null : CborCodec.decodeStored(snapshot, Snapshot.class).state();
+  }
+
+  @Override
+  public void jumpTo(byte[] snapshot) {
+    open(snapshot);
+  }
+}

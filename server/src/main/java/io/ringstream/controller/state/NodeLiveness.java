@@ -1,0 +1,319 @@
+package io.ringstream.controller.state;
+
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.config.NodeAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the active controller has heard from the nodes. A new leader starts again from nothing. */
+public final class NodeLiveness {
+  public static final long SILENCE_MILLIS = 2_000;
+
+  /** A process that answers but sends no heartbeat for so long is of no use either. */
+  public static final long BUSY_MILLIS = 10_000;
+
+  /** After a power cut, the other nodes may take so much longer to start than this one. */
+  public static final long START_UP_MILLIS = 8_000;
+
+  /**
+   * Any longer time between two ticks is this leader's own stall, in which it could hear nothing.
+   */
+  private static final long MAX_TICK_MILLIS = 300;
+
+  private static final long SUSPICION_MILLIS = 5_000;
+  private static final long LOST_AFTER_MILLIS = 4_000;
+  private static final long SHORT_FOR_MILLIS = 12_000;
+  private static final int MAX_ANNOUNCEMENTS = 4096;
+
+  private final LongSupplier clock;
+  private final long sinceMillis;
+  private final long startUpEndsMillis;
+  private final Map<Integer, Long> answeredAt = new HashMap<>();
+  private final Set<Integer> gone = new HashSet<>();
+  private final Map<Integer, Heard> heard = new HashMap<>();
+  private final Map<Integer, Long> suspectedAt = new HashMap<>();
+
+  private final Map<Integer, Announcement> announcements = new TreeMap<>();
+
+  private final Map<Integer, ShortReports> shortReports = new TreeMap<>();
+
+  /** When a shard's leader first and last reported less than was acknowledged. */
+  private record ShortReports(long firstMillis, long lastMillis) {}
+
+  private long lastTickMillis = Long.MAX_VALUE;
+  private long stalledMillis;
+
+  /** The first metadata that this leader has seen with the present placements. */
+  private @Nullable ClusterMetadata placedBy;
+
+  /** {@code purgedThrough} is the most that this run of the node has claimed. */
+  private record Heard(NodeReport nodeReport, int purgedThrough, long atMillis) {}
+
+  private record Announcement(NodeAddress node, long atMillis) {}
+
+  public NodeLiveness(LongSupplier clock) {
+    this(clock, clock.getAsLong() - START_UP_MILLIS);
+  }
+
+  /** {@code startedMillis} is when this node's process started. */
+  public NodeLiveness(LongSupplier clock, long startedMillis) {
+    this.clock = clock;
+    this.startUpEndsMillis = startedMillis + START_UP_MILLIS;
+    this.sinceMillis = clock.getAsLong();
+  }
+
+  public void heard(int node, NodeReport nodeReport) {
+    // A node claims no purge while it takes up a new metadata version, but only a restart changes
+    // its disk.
+    Heard last = heard.get(node);
+    int purgedThrough =
+        last != null && last.nodeReport().incarnation() == nodeReport.incarnation()
+            ? Math.max(last.purgedThrough(), nodeReport.purgedThrough())
+            : nodeReport.purgedThrough();
+    heard.put(node, new Heard(nodeReport, purgedThrough, listeningMillis()));
+    gone.remove(node);
+  }
+
+  /** From the first call on, it must be called regularly. */
+  public void tick() {
+    stalledMillis = clock.getAsLong() - listeningMillis();
+    lastTickMillis = clock.getAsLong();
+  }
+
+  /** Its process has answered. If that is a new one, the last heartbeat no longer holds. */
+  public void answered(int node, long incarnation) {
+    if (lastNodeReport(node)
+        .filter(nodeReport -> nodeReport.incarnation() != incarnation)
+        .isPresent()) {
+      gone.add(node);
+    } else {
+      answeredAt.put(node, listeningMillis());
+    }
+  }
+
+  /** No process took a connection at its address. */
+  public void refused(int node) {
+    if (!mayBeStarting(node)) {
+      gone.add(node);
+    }
+  }
+
+  /** Any node may say where it listens, member or not. */
+  public void announce(NodeAddress node) {
+    if (announcements.size() >= MAX_ANNOUNCEMENTS) {
+      announcements.clear();
+    }
+    announcements.put(node.id(), new Announcement(node, clock.getAsLong()));
+  }
+
+  /** The nodes that are running, as their own settings describe them. */
+  public List<NodeAddress> announced() {
+    return announcements.keySet().stream().flatMap(node -> announced(node).stream()).toList();
+  }
+
+  public Optional<NodeAddress> announced(int node) {
+    return Optional.ofNullable(announcements.get(node))
+        .filter(last -> clock.getAsLong() - last.atMillis() < SILENCE_MILLIS)
+        .map(Announcement::node);
+  }
+
+  /**
+   * Notes whether a shard's leader has less than was acknowledged, which only lost disks explain.
+   */
+  public void noteShort(int shard, boolean isShort) {
+    if (isShort) {
+      long now = clock.getAsLong();
+      forgetOldShortReports();
+      shortReports.merge(
+          shard, new ShortReports(now, now), (old, _) -> new ShortReports(old.firstMillis(), now));
+    } else {
+      shortReports.remove(shard);
+    }
+  }
+
+  public boolean hasShortShard() {
+    forgetOldShortReports();
+    return !shortReports.isEmpty();
+  }
+
+  /** A deposed leader may say so once, by mistake; a shard that has lost links keeps saying it. */
+  public IntStream shardsThatLostLinks() {
+    forgetOldShortReports();
+    return shortReports.entrySet().stream()
+        .filter(
+            shard ->
+                shard.getValue().lastMillis() - shard.getValue().firstMillis() >= LOST_AFTER_MILLIS)
+        .mapToInt(Map.Entry::getKey);
+  }
+
+  private void forgetOldShortReports() {
+    shortReports
+        .values()
+        .removeIf(reports -> clock.getAsLong() - reports.lastMillis() > SHORT_FOR_MILLIS);
+  }
+
+  /** Another node cannot reach it, though the controller may. */
+  public void suspect(int node) {
+    suspectedAt.put(node, clock.getAsLong());
+  }
+
+  public boolean isSuspect(int node) {
+    Long at = suspectedAt.get(node);
+    return at != null && clock.getAsLong() - at < SUSPICION_MILLIS;
+  }
+
+  public long silentMillis(int node) {
+    Heard last = heard.get(node);
+    return listeningMillis() - (last == null ? sinceMillis : last.atMillis());
+  }
+
+  public boolean isLate(int node, long millis) {
+    return !heard.containsKey(node) || silentMillis(node) >= millis;
+  }
+
+  /** Neither this nor {@link #isUp} holds for a node that a new leader has yet to hear from. */
+  public boolean isDown(int node) {
+    long silentMillis = silentMillis(node);
+    if (silentMillis < SILENCE_MILLIS || mayBeStarting(node)) {
+      return gone.contains(node);
+    }
+    Long answered = answeredAt.get(node);
+    return gone.contains(node)
+        || answered == null
+        || listeningMillis() - answered >= SILENCE_MILLIS
+        || silentMillis >= BUSY_MILLIS;
+  }
+
+  public boolean isUp(int node) {
+    return nodeReport(node).isPresent();
+  }
+
+  /** Up, or it has answered a new leader and has yet to send its first heartbeat there. */
+  public boolean isRunning(int node) {
+    return isUp(node) || (answeredAt.containsKey(node) && !isDown(node));
+  }
+
+  /** Empty unless the node is up. */
+  public Optional<NodeReport> nodeReport(int node) {
+    return isDown(node) ? Optional.empty() : lastNodeReport(node);
+  }
+
+  public Optional<NodeReport> lastNodeReport(int node) {
+    return Optional.ofNullable(heard.get(node)).map(Heard::nodeReport);
+  }
+
+  public Optional<NodeReport.ReplicaStatus> copy(int node, int group) {
+    return nodeReport(node).flatMap(nodeReport -> nodeReport.copy(group));
+  }
+
+  public boolean hasCompleteCopy(int node, int group) {
+    return copy(node, group).filter(NodeReport.ReplicaStatus::complete).isPresent();
+  }
+
+  public Optional<Integer> leaderOf(ClusterMetadata metadata, int group) {
+    return metadata.placement(group).holders().stream()
+        .filter(node -> copy(node, group).filter(NodeReport.ReplicaStatus::leads).isPresent())
+        .findFirst();
+  }
+
+  /** Up, with every replica that it has opened complete. */
+  public boolean isReady(int node) {
+    return nodeReport(node)
+        .filter(
+            nodeReport ->
+                nodeReport.metadataVersion() > 0
+                    && nodeReport.copies().stream().allMatch(NodeReport.ReplicaStatus::complete))
+        .isPresent();
+  }
+
+  /** Whether the disk that it started with has been rid of what so many jobs dropped. */
+  public boolean hasPurged(int node, int jobs) {
+    Heard last = heard.get(node);
+    return last != null && last.purgedThrough() >= jobs;
+  }
+
+  public boolean keeps(int node, RingEpochId ringEpoch, int stage, JournalOffset extent) {
+    return nodeReport(node)
+        .filter(nodeReport -> nodeReport.keeps(ringEpoch, stage, extent))
+        .isPresent();
+  }
+
+  /** Empty unless the node is up and has opened that replica. */
+  public Optional<NodeReport.Partition> partition(int node, long generation, int partition) {
+    return nodeReport(node).stream()
+        .flatMap(nodeReport -> nodeReport.partitions().stream())
+        .filter(replica -> replica.generation() == generation && replica.partition() == partition)
+        .findFirst();
+  }
+
+  /** Whether the node is up and has all retired stages of that partition. */
+  public boolean isCurrent(int node, ForestGeneration generation, int partition) {
+    int retired = generation.directory().retired();
+    return retired == 0
+        ? isUp(node)
+        : partition(node, generation.id(), partition)
+            .filter(replica -> replica.stages() >= retired)
+            .isPresent();
+  }
+
+  /** Whether no partition is moving, and all replicas of all are current. */
+  public boolean hasAllReplicas(ForestGeneration generation) {
+    DirectoryAssignment directory = generation.directory();
+    return IntStream.range(0, directory.partitions().size())
+        .allMatch(
+            partition ->
+                directory.replicas(partition).size() <= ClusterMetadata.COPIES
+                    && directory.replicas(partition).stream()
+                        .allMatch(node -> isCurrent(node, generation, partition)));
+  }
+
+  /** Notes each committed metadata. */
+  public void committed(ClusterMetadata metadata) {
+    if (placedBy == null || !hasSamePlacements(metadata, placedBy)) {
+      placedBy = metadata;
+    }
+  }
+
+  /**
+   * Whether a report was made under the metadata's placements. The metadata itself changes whenever
+   * a stage opens or retires, which during a scan is too often for all nodes to be seen on one
+   * version.
+   */
+  public boolean knowsPlacements(NodeReport nodeReport, ClusterMetadata metadata) {
+    ClusterMetadata first =
+        placedBy != null && hasSamePlacements(metadata, placedBy) ? placedBy : metadata;
+    return nodeReport.metadataVersion() >= first.version();
+  }
+
+  private static boolean hasSamePlacements(ClusterMetadata one, ClusterMetadata other) {
+    return one.control().equals(other.control()) && one.shards().equals(other.shards());
+  }
+
+  public boolean hasHeardFromAll(ClusterMetadata metadata) {
+    return metadata.workers().stream().allMatch(node -> isUp(node) || isDown(node));
+  }
+
+  private boolean mayBeStarting(int node) {
+    return !heard.containsKey(node) && clock.getAsLong() < startUpEndsMillis;
+  }
+
+  /** A clock that stands still while this leader does. */
+  private long listeningMillis() {
+    long now = clock.getAsLong();
+    return (now <= lastTickMillis ? now : Math.min(now, lastTickMillis + MAX_TICK_MILLIS))
+        - stalledMillis;
+  }
+}

@@ -1,0 +1,29 @@
+package io.ringstream.controller.state;
+
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.rpc.RpcException;
+
+/**
+ * The most that a shard's leaders have reported, in the newest epoch that has reported at all.
+ *
+ * @param entry a committed entry of the shard's log that covers {@code end} and {@code
+ *     stampedThrough}
+ * @param leader a node that has the links before {@code end}
+ */
+public record ShardProgress(LogEntryId entry, long end, long stampedThrough, int leader) {
+  public static final ShardProgress NONE =
+      new ShardProgress(LogEntryId.NONE, 0, 0, RpcException.NOBODY);
+
+  public ShardProgress with(ControllerMessages.ReportShardProgress report) {
+    if (report.entry().epoch() < entry.epoch()) {
+      return this;
+    }
+    ShardProgress known = report.entry().epoch() > entry.epoch() ? NONE : this;
+    return new ShardProgress(
+        report.entry().isAtLeast(known.entry) ? report.entry() : known.entry,
+        Math.max(known.end, report.end()),
+        Math.max(known.stampedThrough, report.stampedThrough()),
+        report.end() >= known.end ? report.node() : known.leader);
+  }
+}

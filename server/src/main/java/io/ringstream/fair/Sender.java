@@ -1,9 +1,0 @@
-package io.ringstream.fair;
-
-/**
- * Whom to hold to a fair share. Tokens share first, and each token's part is then shared among its
- * clients; so a client that makes up names takes only from those who have the same token.
- *
- * @param client the producer, or else the address
- */
-public record Sender(String token, String client) {}

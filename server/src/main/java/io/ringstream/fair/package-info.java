@@ -1,2 +1,0 @@
-/** Shares room and turns among tokens, and then among their clients. Nothing here locks. */
-package io.ringstream.fair;

@@ -1,0 +1,113 @@
+package io.ringstream.forest;
+
+import io.ringstream.forest.file.PagedFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the filters of directory runs in a fixed amount of memory. A frame is read when a lookup
+ * first needs it, so a node answers as soon as it starts, and a replica that gets no lookups takes
+ * no memory. If the filters outgrow the cache, lookups become slower and stay correct.
+ *
+ * <p>One thread at a time may use it.
+ */
+public final class BloomFilterCache implements AutoCloseable {
+  private static final int FRAME_BYTES = 4096;
+  private static final int ABSENT = -1;
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private final OffHeapMemory memory;
+  private final MemorySegment frames;
+  private final @Nullable Table[] owners;
+  private final int[] partOfFrame;
+
+  /** Freed frames are reused first, so that no more memory becomes resident than is needed. */
+  private final int[] free;
+
+  private final byte[] scratch = new byte[FRAME_BYTES];
+  private int freeCount;
+  private int hand;
+
+  /** A range of one file, and the frames that hold parts of it. */
+  static final class Table {
+    private final PagedFile file;
+    private final long offset;
+    private final long bytes;
+    private final int[] frameOfPart;
+
+    private Table(PagedFile file, long offset, long bytes) {
+      this.file = file;
+      this.offset = offset;
+      this.bytes = bytes;
+      this.frameOfPart = new int[(int) Math.ceilDiv(bytes, FRAME_BYTES)];
+      Arrays.fill(frameOfPart, ABSENT);
+    }
+  }
+
+  public BloomFilterCache(long bytes) {
+    int count = Math.clamp(bytes / FRAME_BYTES, 1, Integer.MAX_VALUE);
+    this.memory = new OffHeapMemory((long) count * FRAME_BYTES);
+    this.frames = memory.segment();
+    this.owners = new Table[count];
+    this.partOfFrame = new int[count];
+    this.free = new int[count];
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  Table open(PagedFile file, long offset, long bytes) {
+    return new Table(file, offset, bytes);
+  }
+
+  /** Returns where that offset of the table is in the cache, until the next call. */
+  long locate(Table table, long offset) {
+    int part = (int) (offset / FRAME_BYTES);
+    int frame = table.frameOfPart[part];
+    return (long) (frame == ABSENT ? load(table, part) : frame) * FRAME_BYTES
+        + offset % FRAME_BYTES;
+  }
+
+  long word(long location) {
+    return frames.get(WORD, location);
+  }
+
+  void release(Table table) {
+    for (int frame : table.frameOfPart) {
+      if (frame != ABSENT) {
+        owners[frame] = null;
+        free[freeCount++] = frame;
+      }
+    }
+  }
+
+  private int load(Table table, int part) {
+    long start = (long) part * FRAME_BYTES;
+    int bytes = (int) Math.min(FRAME_BYTES, table.bytes - start);
+    table.file.read(table.offset + start, scratch, bytes);
+    int frame = freeCount > 0 ? free[--freeCount] : evict();
+    MemorySegment.copy(
+        scratch, 0, frames, ValueLayout.JAVA_BYTE, (long) frame * FRAME_BYTES, bytes);
+    owners[frame] = table;
+    partOfFrame[frame] = part;
+    table.frameOfPart[part] = frame;
+    return frame;
+  }
+
+  /** Keys are uniform, so no part of a filter is hotter than another, and frames take turns. */
+  private int evict() {
+    int frame = hand;
+    hand = (hand + 1) % owners.length;
+    Table owner = owners[frame];
+    if (owner != null) {
+      owner.frameOfPart[partOfFrame[frame]] = ABSENT;
+    }
+    return frame;
+  }
+}

@@ -1,0 +1,104 @@
+package io.ringstream.forest;
+
+import io.ringstream.model.Chunk;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
+import io.ringstream.model.NameHasher;
+import io.ringstream.model.StringDictionary;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+
+/**
+ * Makes a bundle of stored links. It keeps only a spanning forest of them, which joins exactly what
+ * they all would; repeats and cycles within the bundle never enter the ring. It is costly to make
+ * and cheap to use again, by one thread at a time.
+ */
+public final class BundleBuilder {
+  private final Bundle bundle;
+  private final int[] slots;
+  private final char[] parents;
+  private NameHasher fingerprints = new NameHasher(new Label(0, 0));
+  private int mask;
+
+  /** For bundles of at most that many links. */
+  public BundleBuilder(int maxLinks) {
+    int maxLabels = Objects.checkIndex(2 * maxLinks, Bundle.MAX_LABELS + 1);
+    this.bundle = new Bundle(maxLabels, maxLinks, 0);
+    this.slots = new int[slotsFor(maxLinks)];
+    this.parents = new char[maxLabels];
+  }
+
+  /** Overwrites the last bundle with one for so many links, all near {@code firstAddress}. */
+  public BundleBuilder begin(Label key, long firstAddress, int links) {
+    fingerprints = new NameHasher(key);
+    mask = slotsFor(links) - 1;
+    Arrays.fill(slots, 0, mask + 1, 0);
+    bundle.firstAddress = firstAddress;
+    bundle.labelCount = 0;
+    bundle.linkCount = 0;
+    return this;
+  }
+
+  /** Adds the given rows of a chunk, whose links are stored at {@code positions}. */
+  public void add(Chunk chunk, BitSet rows, long[] positions) {
+    int[] labelOfName = new int[chunk.names().size()];
+    Arrays.fill(labelOfName, -1);
+    long firstPosition = LinkAddress.position(bundle.firstAddress);
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      int labelsBefore = bundle.labelCount;
+      int src = label(chunk.names(), chunk.src()[row], labelOfName);
+      int dst = label(chunk.names(), chunk.dst()[row], labelOfName);
+      int srcRoot = root(src);
+      int dstRoot = root(dst);
+      if (srcRoot != dstRoot || bundle.labelCount > labelsBefore) {
+        parents[Math.max(srcRoot, dstRoot)] = (char) Math.min(srcRoot, dstRoot);
+        bundle.ends[2 * bundle.linkCount] = (char) src;
+        bundle.ends[2 * bundle.linkCount + 1] = (char) dst;
+        bundle.offsets[bundle.linkCount++] = Math.toIntExact(positions[row] - firstPosition);
+      }
+    }
+  }
+
+  public Bundle bundle() {
+    return bundle;
+  }
+
+  private static int slotsFor(int links) {
+    return Integer.highestOneBit(links | 1) * 8;
+  }
+
+  private int label(StringDictionary names, int name, int[] labelOfName) {
+    if (labelOfName[name] < 0) {
+      labelOfName[name] = intern(names, name);
+    }
+    return labelOfName[name];
+  }
+
+  private int intern(StringDictionary names, int name) {
+    int fresh = bundle.labelCount;
+    long[] labels = bundle.labels;
+    fingerprints.write(names.bytes(), names.start(name), names.end(name), labels, 2 * fresh);
+
+    int slot = (int) labels[2 * fresh + 1] & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int known = slots[slot] - 1;
+      if (labels[2 * known] == labels[2 * fresh]
+          && labels[2 * known + 1] == labels[2 * fresh + 1]) {
+        return known;
+      }
+    }
+    parents[fresh] = (char) fresh;
+    slots[slot] = ++bundle.labelCount;
+    return fresh;
+  }
+
+  private int root(int label) {
+    int at = label;
+    while (parents[at] != at) {
+      parents[at] = parents[parents[at]];
+      at = parents[at];
+    }
+    return at;
+  }
+}

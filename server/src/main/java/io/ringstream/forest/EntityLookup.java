@@ -1,0 +1,35 @@
+package io.ringstream.forest;
+
+import io.ringstream.model.Label;
+
+/**
+ * An entity that a question asks about, as far as the stages so far know it.
+ *
+ * @param label the label of its set
+ * @param size the size of its set, or 0 if no stage knows the entity
+ * @param stage the newest stage that has the set
+ * @param block the block by which the entity entered that stage; {@link #NONE} if the directory
+ *     answered, which knows only the set
+ * @param first the block at which the list of the set begins, as the set is at this watermark
+ */
+public record EntityLookup(Label label, long size, int stage, int block, int first) {
+  public static final int NONE = -1;
+
+  public static EntityLookup of(Label entity) {
+    return new EntityLookup(entity, 0, NONE, NONE, NONE);
+  }
+
+  /** For a label whose newest entry in the directory is that of a root. */
+  public static EntityLookup ofRoot(Label root, DirectoryEntries entries, int entry) {
+    return new EntityLookup(
+        root, entries.size(entry), entries.stage(entry), NONE, entries.first(entry));
+  }
+
+  public boolean isKnown() {
+    return size > 0;
+  }
+
+  public boolean isConnectedTo(EntityLookup other) {
+    return isKnown() && label.equals(other.label);
+  }
+}

@@ -1,0 +1,40 @@
+package io.ringstream.forest;
+
+import io.ringstream.api.Link;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
+
+/**
+ * Some of a group's members, while they are being worked out stage by stage, from the last back.
+ */
+public sealed interface MemberRange {
+  long size();
+
+  /** One member, by the end of a link that names it. */
+  record Entity(long address) implements MemberRange {
+    @Override
+    public long size() {
+      return 1;
+    }
+
+    public String nameIn(Link link) {
+      return LinkAddress.isDst(address) ? link.dst() : link.src();
+    }
+  }
+
+  /** No member, but the tree link that joined the list before it to the list after it. */
+  record Seam(long address) implements MemberRange {
+    @Override
+    public long size() {
+      return 0;
+    }
+  }
+
+  /** A whole set, made by the newest stage before {@code before} that has its label. */
+  record Inherited(Label label, long size, int before) implements MemberRange {}
+
+  /**
+   * The {@code size} members in a stage's list from {@code block} on. Later joins never split it.
+   */
+  record Run(int stage, int block, long size) implements MemberRange {}
+}

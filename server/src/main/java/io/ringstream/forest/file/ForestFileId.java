@@ -1,0 +1,64 @@
+package io.ringstream.forest.file;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Identifies an immutable file of the forest on disk. All files with one id have the same meaning,
+ * whichever node wrote them, so any replica can supply one that another lacks.
+ *
+ * @param from the first stage that the file covers
+ * @param to the stage after the last one that it covers
+ */
+public record ForestFileId(long generation, int partition, Kind kind, int from, int to) {
+  private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,9})\\.(run|stage)");
+
+  /** What a file holds. */
+  public enum Kind {
+    /**
+     * One partition's directory entries for a range of stages; see {@link
+     * io.ringstream.forest.DirectoryRun}.
+     */
+    RUN,
+    /** The tree links and sets of one stage; see {@link io.ringstream.forest.StageFile}. */
+    STAGE
+  }
+
+  /** The file that the host of a sealed stage writes for one partition. */
+  public static ForestFileId ofStage(long generation, int partition, Kind kind, int stage) {
+    return new ForestFileId(generation, partition, kind, stage, stage + 1);
+  }
+
+  /** Returns nothing if the name is not that of a finished file. */
+  public static Optional<ForestFileId> parse(long generation, int partition, String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.matches()
+        ? Optional.of(
+            new ForestFileId(
+                generation,
+                partition,
+                parts.group(3).equals("run") ? Kind.RUN : Kind.STAGE,
+                Integer.parseInt(parts.group(1)),
+                Integer.parseInt(parts.group(2))))
+        : Optional.empty();
+  }
+
+  public String name() {
+    return from + "-" + to + (kind == Kind.RUN ? ".run" : ".stage");
+  }
+
+  /** The file's path below the forest's folder. */
+  public String path() {
+    return generation + "/" + partition + "/" + name();
+  }
+
+  /** The file's name in the folder into which a sealed stage is exported. */
+  public String exportName() {
+    return partition + "." + name();
+  }
+
+  public boolean contains(ForestFileId other) {
+    return kind == other.kind && from <= other.from && other.to <= to;
+  }
+}

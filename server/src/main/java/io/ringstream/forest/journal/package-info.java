@@ -1,0 +1,2 @@
+/** The append-only journal from which a stage can be rebuilt. */
+package io.ringstream.forest.journal;

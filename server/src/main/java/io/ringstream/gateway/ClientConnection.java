@@ -1,0 +1,192 @@
+package io.ringstream.gateway;
+
+import static io.netty.handler.codec.ByteToMessageDecoder.MERGE_CUMULATOR;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DuplexChannel;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches one client's socket, and closes it if the client wastes it. It sits in front of the HTTP
+ * decoder, because nothing behind the decoder can see a head that is still unfinished.
+ */
+final class ClientConnection extends ChannelDuplexHandler {
+  private static final int IDLE_TICKS = 120;
+  private static final int HEAD_TICKS = 10;
+  private static final int REPLY_TICKS = 30;
+  private static final int LINGER_TICKS = 2;
+
+  /** A client may pipeline requests, but not without reading the replies. */
+  private static final int MAX_UNWRITTEN_REPLIES = 64;
+
+  private final ConnectionLimiter all;
+  private final Channel channel;
+  private ByteBuf undecoded = Unpooled.EMPTY_BUFFER;
+  private @Nullable HttpExchange arriving;
+  private @Nullable ChannelPromise unflushed;
+  private int stalledFlushes;
+  private int unwrittenReplies;
+  private int ticksLeft = IDLE_TICKS;
+  private long handshakeMillis;
+  private int ticksSinceHandshake;
+  private boolean readWasUnderstood;
+  private boolean closing;
+
+  ClientConnection(ConnectionLimiter all, Channel channel) {
+    this.all = all;
+    this.channel = channel;
+  }
+
+  EventLoop loop() {
+    return channel.eventLoop();
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    readWasUnderstood = arriving != null || all.isShakingHands(this);
+    context.fireChannelRead(bytes);
+    if (!readWasUnderstood && isOpen() && all.markBulkyHead(this) && unwrittenReplies == 0) {
+      allow(HEAD_TICKS);
+    }
+    all.noteRemnant(this, undecoded.isReadable() && isOpen());
+  }
+
+  /**
+   * Gathers the HTTP decoder's input, so as to see what it leaves unread. A slice has positions of
+   * its own, which can still be asked for once the buffer has gone back to its pool.
+   */
+  ByteBuf gather(ByteBufAllocator allocator, ByteBuf earlier, ByteBuf read) {
+    undecoded = MERGE_CUMULATOR.cumulate(allocator, earlier, read).slice();
+    return undecoded;
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object bytes, ChannelPromise written) {
+    unflushed = written.unvoid();
+    context.write(bytes, unflushed);
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    ChannelPromise last = unflushed;
+    unflushed = null;
+    context.flush();
+    if (last != null && !last.isDone()) {
+      stalledFlushes++;
+      last.addListener(_ -> flushEnded());
+      all.noteStalled(this, true);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (arriving != null) {
+      arriving.abandon();
+    }
+    context.fireChannelInactive();
+  }
+
+  void greetedAfter(Duration handshake) {
+    handshakeMillis = handshake.toMillis();
+    ticksSinceHandshake = 0;
+  }
+
+  /** Only the first request has waited for the handshake, and only if it follows at once. */
+  long takeHandshakeMillis() {
+    long millis = ticksSinceHandshake > 1 ? 0 : handshakeMillis;
+    handshakeMillis = 0;
+    return millis;
+  }
+
+  /** Returns false if the request is not to be served. */
+  boolean requestBegan(HttpExchange exchange) {
+    if (closing || !isOpen() || unwrittenReplies == MAX_UNWRITTEN_REPLIES) {
+      close();
+      return false;
+    }
+    arriving = exchange;
+    readWasUnderstood = true;
+    unwrittenReplies++;
+    all.markBusy(this);
+    all.markArriving(this, "");
+    if (exchange.hasLongHead()) {
+      all.markBulkyHead(this);
+    }
+    return true;
+  }
+
+  void requestAdmitted(String token) {
+    all.markArriving(this, token);
+  }
+
+  void requestEnded(HttpExchange exchange) {
+    if (arriving == exchange) {
+      arriving = null;
+      all.unmarkBulkyHead(this);
+      all.unmarkArriving(this);
+      settle();
+    }
+  }
+
+  void replyWritten() {
+    unwrittenReplies--;
+    settle();
+  }
+
+  void tick() {
+    ticksSinceHandshake++;
+    if (arriving != null && !closing) {
+      arriving.tick();
+    } else if (--ticksLeft <= 0) {
+      close();
+    }
+  }
+
+  /** Ends the stream now, but reads on for a moment so that no reset overtakes the last reply. */
+  void closeSoon() {
+    allow(LINGER_TICKS);
+    closing = true;
+    if (isOpen() && channel instanceof DuplexChannel duplex) {
+      duplex.shutdownOutput();
+    }
+  }
+
+  /** Closes from the front of the pipeline, since Vert.x would first wait for unread replies. */
+  void close() {
+    ChannelHandlerContext front = channel.pipeline().context(this);
+    if (front != null) {
+      front.close();
+    }
+  }
+
+  private void flushEnded() {
+    if (--stalledFlushes == 0) {
+      all.noteStalled(this, false);
+    }
+  }
+
+  private void settle() {
+    allow(unwrittenReplies > 0 ? REPLY_TICKS : IDLE_TICKS);
+    if (arriving == null && unwrittenReplies == 0 && isOpen()) {
+      all.markIdle(this);
+    }
+  }
+
+  private void allow(int ticks) {
+    if (!closing) {
+      ticksLeft = ticks;
+    }
+  }
+}

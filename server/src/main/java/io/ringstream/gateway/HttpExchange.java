@@ -1,0 +1,319 @@
+package io.ringstream.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.admission.GatewayLimits;
+import io.ringstream.gateway.admission.MinimumUploadRate;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.Authenticator;
+import io.ringstream.gateway.request.HttpReply;
+import io.ringstream.gateway.request.RequestDeadline;
+import io.ringstream.gateway.request.Route;
+import io.ringstream.platform.rpc.RpcException;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its head to its reply. Only the event loop touches it.
+ *
+ * <p>After a refusal, the rest of the body is read and thrown away: closing on a client that is
+ * still sending would reset the connection and lose the reply.
+ */
+final class HttpExchange {
+  private static final long MAX_DRAINED_BYTES = 8L * GatewayLimits.MAX_BODY_BYTES;
+  private static final int HEADER_OVERHEAD_BYTES = 64;
+  private static final int FREE_REPLY_BYTES = 32 << 10;
+
+  private final HttpServerRequest request;
+  private final ClientConnection connection;
+  private final GatewayLimits limits;
+  private final MonitoringEndpoints watching;
+  private final MinimumUploadRate arrivalRate = new MinimumUploadRate();
+
+  /** Set from admission until the request has all arrived or has been refused. */
+  private @Nullable AdmittedRequest arriving;
+
+  /** Set once there is a reply. There is never a second. */
+  private @Nullable Future<Void> written;
+
+  private final long beganNanos = System.nanoTime();
+  private boolean isBatch;
+  private long receivedBytes;
+
+  /**
+   * For the handshake and at the door. The client counts that too, so it comes off the reply time.
+   */
+  private long waitedMillis;
+
+  HttpExchange(
+      HttpServerRequest request,
+      ClientConnection connection,
+      GatewayLimits limits,
+      MonitoringEndpoints watching) {
+    this.request = request;
+    this.connection = connection;
+    this.limits = limits;
+    this.watching = watching;
+    this.waitedMillis = connection.takeHandshakeMillis();
+  }
+
+  void begin(Routes routes, Authenticator authenticator, AdmissionControl admission) {
+    if (request.decoderResult().isFailure()) {
+      String fault = request.decoderResult().cause().getMessage();
+      refuseAndClose(new Refusal(Code.INVALID_REQUEST, "This is not valid HTTP: " + fault));
+      return;
+    }
+    request.handler(this::receive).endHandler(_ -> end());
+    try {
+      Route route = routes.find(request.method(), request.path());
+      isBatch = route.cost() == AdmissionControl.Cost.BATCH;
+      CompletableFuture<String> token =
+          authenticator.admit(route, request.headers().getAll(HttpHeaders.AUTHORIZATION));
+      if (token.isDone()) {
+        enter(route, token, admission);
+      } else {
+        awaitAuthentication(token, () -> enter(route, token, admission));
+      }
+    } catch (Authenticator.Crowded crowded) {
+      turnAwaySlowly(crowded, System.nanoTime());
+    } catch (RuntimeException e) {
+      turnAway(e);
+    }
+  }
+
+  /** For a request whose head alone decides the reply. */
+  Future<Void> replyAtOnce(HttpReply reply) {
+    request.handler(this::receive).endHandler(_ -> end());
+    return write(reply);
+  }
+
+  /** Whether the head takes more memory than admission allows for a request. */
+  boolean hasLongHead() {
+    long bytes = request.uri().length();
+    for (var header : request.headers()) {
+      bytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes > AdmissionControl.REQUEST_BYTES;
+  }
+
+  /** Called once a tick until the request has all arrived. */
+  void tick() {
+    if (arrivalRate.keepsUp(receivedBytes)) {
+      return;
+    }
+    if (written == null) {
+      refuseAndClose(new Refusal(Code.REQUEST_TIMEOUT, "The body arrived too slowly."));
+    } else {
+      connection.close();
+    }
+  }
+
+  /** Frees a request that will never be complete. */
+  void abandon() {
+    if (arriving != null) {
+      arriving.claim().close();
+      arriving = null;
+    }
+  }
+
+  private void awaitAuthentication(CompletableFuture<String> token, Runnable then) {
+    long sinceNanos = System.nanoTime();
+    request.pause();
+    // The thread that would tell of the controller's silence may itself be far behind.
+    ScheduledFuture<?> deadline =
+        connection
+            .loop()
+            .schedule(
+                () -> token.completeExceptionally(Authenticator.cannotCheck()),
+                Math.max(limits.stallMillis() / 8, limits.stallMillis() - waitedMillis),
+                MILLISECONDS);
+    token.whenCompleteAsync(
+        (_, _) -> {
+          deadline.cancel(false);
+          waitedMillis += Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
+          if (written == null && connection.isOpen()) {
+            then.run();
+          }
+          request.resume();
+        },
+        connection.loop());
+  }
+
+  private void enter(Route route, CompletableFuture<String> token, AdmissionControl admission) {
+    try {
+      arriving = new AdmittedRequest(request, route, token.join(), admission);
+      connection.requestAdmitted(arriving.caller());
+      if (waitsToSend()) {
+        request.response().writeContinue();
+      }
+    } catch (RuntimeException e) {
+      turnAway(e);
+    }
+  }
+
+  /**
+   * Senders that were refused at once would come straight back, and a node that is starting would
+   * spend its core on greeting them. The body is thrown away meanwhile, so the wait costs nothing.
+   */
+  private void turnAwaySlowly(Authenticator.Crowded crowded, long sinceNanos) {
+    long millis = waitedMillis + Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
+    if (millis >= limits.stallMillis() || crowded.hasPassed.getAsBoolean() || hasLongHead()) {
+      turnAway(Authenticator.cannotCheck());
+    } else if (written == null && connection.isOpen()) {
+      connection
+          .loop()
+          .schedule(
+              () -> turnAwaySlowly(crowded, sinceNanos), limits.stallMillis() / 8, MILLISECONDS);
+    }
+  }
+
+  private void turnAway(RuntimeException why) {
+    if (waitsToSend()) {
+      // Nobody can tell whether the next bytes would be this body or another request.
+      refuseAndClose(why);
+    } else {
+      refuseWhenDue(why);
+    }
+  }
+
+  private boolean waitsToSend() {
+    return request.headers().contains(HttpHeaders.EXPECT, "100-continue", true);
+  }
+
+  private void receive(Buffer piece) {
+    receivedBytes += piece.length();
+    if (receivedBytes > MAX_DRAINED_BYTES) {
+      connection.close();
+    } else if (arriving != null && arriving.route().takesBody()) {
+      try {
+        AdmissionControl.requireAllowedLength(receivedBytes);
+        arriving.claim().growTo(receivedBytes);
+        arriving.body().append(piece);
+      } catch (RuntimeException e) {
+        refuseWhenDue(e);
+      }
+    }
+  }
+
+  private void end() {
+    connection.requestEnded(this);
+    AdmittedRequest call = arriving;
+    arriving = null;
+    if (call != null) {
+      call.arrived(RequestDeadline.after(limits.replyMillisAfter(waitedMillis)));
+      awaitOutcome(call, serve(call));
+    }
+  }
+
+  private static CompletableFuture<?> serve(AdmittedRequest call) {
+    try {
+      call.claim().start();
+      return call.route().endpoint().serve(call);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** The claim lasts as long as the work does, even if the client has gone or has been refused. */
+  private void awaitOutcome(AdmittedRequest call, CompletableFuture<?> outcome) {
+    ScheduledFuture<?> deadline =
+        connection.loop().schedule(() -> giveUp(call), call.deadline().leftMillis(), MILLISECONDS);
+    outcome.whenCompleteAsync(
+        (value, failure) -> {
+          deadline.cancel(false);
+          if (failure != null
+              && RpcException.cause(failure) instanceof Refusal refusal
+              && refusal.code() == Code.FORBIDDEN) {
+            watching.forbidden(call.caller(), call.route());
+          }
+          if (failure == null) {
+            write(answer(call, value)).onComplete(_ -> call.claim().close());
+          } else {
+            call.claim().close();
+            refuseWhenDue(failure);
+          }
+        },
+        connection.loop());
+  }
+
+  private void giveUp(AdmittedRequest call) {
+    refuse(Refusal.unavailable("The cluster gave no answer in time. Send it again, to any node."));
+    // Work that never ends must not keep its room for ever.
+    connection.loop().schedule(call.claim()::close, limits.replyMillis(), MILLISECONDS);
+  }
+
+  private HttpReply answer(AdmittedRequest call, Object value) {
+    try {
+      HttpReply reply =
+          value instanceof HttpReply ready ? ready : HttpReply.json(call.route().status(), value);
+      // It is held until it has been read. Only what changed nothing can still be refused.
+      if (reply.body().length > FREE_REPLY_BYTES && request.method().equals(HttpMethod.GET)) {
+        call.claim().growTo(reply.body().length);
+      }
+      watching.served(call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));
+      return reply;
+    } catch (RuntimeException e) {
+      return problem(e);
+    }
+  }
+
+  private HttpReply problem(Throwable failure) {
+    Refusal refusal = HttpReply.refusalFor(failure);
+    if (written == null) {
+      watching.refused(refusal.code());
+    }
+    return HttpReply.problem(refusal);
+  }
+
+  /**
+   * A sender that is refused at once comes straight back, and reading its body again takes the core
+   * from the batches that were admitted. So backpressure on a batch is told only after a delay,
+   * during which the request holds no memory.
+   */
+  private void refuseWhenDue(Throwable why) {
+    long tookMillis = waitedMillis + Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
+    if (isBatch
+        && tookMillis < limits.backpressureDelayMillis()
+        && RpcException.cause(why) instanceof Refusal refusal
+        && refusal.code() == Code.BACKPRESSURE
+        && !hasLongHead()) {
+      abandon();
+      connection
+          .loop()
+          .schedule(() -> refuse(why), limits.backpressureDelayMillis() - tookMillis, MILLISECONDS);
+    } else {
+      refuse(why);
+    }
+  }
+
+  private Future<Void> refuse(Throwable why) {
+    abandon();
+    return write(problem(why));
+  }
+
+  private void refuseAndClose(RuntimeException why) {
+    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    refuse(why).onComplete(_ -> connection.closeSoon());
+  }
+
+  private Future<Void> write(HttpReply reply) {
+    if (written == null) {
+      written =
+          connection.isOpen()
+              ? reply.writeTo(request.response(), connection.loop())
+              : Future.succeededFuture();
+      written.onComplete(_ -> connection.replyWritten());
+    }
+    return written;
+  }
+}

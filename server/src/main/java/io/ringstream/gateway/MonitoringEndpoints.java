@@ -1,0 +1,122 @@
+package io.ringstream.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.request.HttpReply;
+import io.ringstream.gateway.request.Route;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.metrics.Metric;
+import io.ringstream.platform.metrics.MetricsWriter;
+import io.ringstream.service.ClusterApi;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Counts what the gateway does, and serves those who watch the node. */
+final class MonitoringEndpoints {
+  private static final HttpReply YES = HttpReply.json(200, Map.of("ok", true));
+
+  private final ClusterApi cluster;
+  private final Counters counters;
+  private final MetricsWriter scrape;
+
+  MonitoringEndpoints(ClusterApi cluster, Counters counters) {
+    this.cluster = cluster;
+    this.counters = counters;
+    this.scrape = new MetricsWriter(counters);
+    // Prometheus cannot see the first rise of a counter that it has not seen at zero.
+    counters.add(Metric.STALE_ANSWERS_TOTAL, 0);
+    counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, 0);
+    for (Code code : Code.values()) {
+      counters.add(Metric.REFUSALS_TOTAL, 0, code);
+    }
+  }
+
+  /**
+   * Replies if the request is a probe, and says whether it was. Probes pass admission by, since a
+   * node that is merely busy must not be taken for dead.
+   */
+  boolean probe(HttpServerRequest request, HttpExchange exchange) {
+    if (request.decoderResult().isFailure() || !request.method().equals(HttpMethod.GET)) {
+      return false;
+    }
+    switch (request.path()) {
+      case "/healthz" -> exchange.replyAtOnce(YES);
+      case "/readyz" -> exchange.replyAtOnce(readiness());
+      case null, default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  CompletableFuture<HttpReply> metrics() {
+    CompletableFuture<Optional<List<Job>>> cuts =
+        completedFuture(cluster)
+            .thenCompose(it -> it.jobs().list(Job.Kind.CUT))
+            .handle((all, _) -> Optional.ofNullable(all));
+    // Writing the page must not hold up the event loop that delivered the status.
+    return cluster.status().thenCombineAsync(cuts, this::page);
+  }
+
+  void served(Route route, Object value, Duration took) {
+    String name = route.method() + " " + route.path();
+    counters.add(Metric.REQUESTS_TOTAL, 1, name);
+    if (route.cost() == AdmissionControl.Cost.BATCH) {
+      counters.observe(Metric.ACKNOWLEDGEMENT_SECONDS, took);
+    } else if (value instanceof Answer) {
+      counters.observe(Metric.QUESTION_SECONDS, took, name);
+    }
+    if (value instanceof Receipt receipt) {
+      counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, receipt.links());
+      receipt
+          .skipped()
+          .forEach((why, records) -> counters.add(Metric.RECORDS_SKIPPED_TOTAL, records, why));
+    } else if (value instanceof Answer answer && answer.stale()) {
+      counters.add(Metric.STALE_ANSWERS_TOTAL, 1);
+    }
+  }
+
+  void forbidden(String token, Route route) {
+    cluster.auditForbidden(token, route.method() + " " + route.path());
+  }
+
+  void refused(Code code) {
+    counters.add(Metric.REFUSALS_TOTAL, 1, code);
+  }
+
+  /** Tells the client, in the reply to come, if it would be better served by another node. */
+  void warnIfSlow(HttpServerRequest request) {
+    if (cluster.isSlow()) {
+      request.response().putHeader(Status.SLOW_HEADER, "true");
+    }
+  }
+
+  private HttpReply readiness() {
+    if (cluster.isSlow()) {
+      return HttpReply.problem(
+          Refusal.unavailable("This node is slow, so use another: see its status."));
+    }
+    return cluster.isReady()
+        ? YES
+        : HttpReply.problem(Refusal.unavailable("This node is not ready: see its status."));
+  }
+
+  private HttpReply page(Status status, Optional<List<Job>> cuts) {
+    String text = scrape.of(status, cuts, System.nanoTime() / 1e9);
+    return new HttpReply(
+        200, Map.of("content-type", MetricsWriter.MEDIA_TYPE), text.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,100 @@
+package io.ringstream.gateway.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets TLS handshakes begin in turns, the newest first, in at most half of the event loop's time.
+ * In order of arrival, a node that had fallen behind would greet only clients that had given up
+ * already, and never catch up. Only the event loop touches it.
+ */
+public final class TlsHandshakeLimiter {
+  private static final int MAX_HELLO_BYTES = 16 << 10;
+
+  /** Enough for the loop to look at its sockets, and so to learn who has hung up. */
+  private static final long MIN_REST_NANOS = 1_000_000;
+
+  /** A busy loop comes round only a few times a second, so one handshake a round would not do. */
+  static final long TURN_NANOS = 20_000_000;
+
+  static final int CROWD = 8;
+
+  private final LongSupplier nanoTime;
+  private final Runnable onCrowd;
+  private final SequencedSet<Handshake> waiting = new LinkedHashSet<>();
+  private boolean resting;
+
+  public TlsHandshakeLimiter(LongSupplier nanoTime, Runnable onCrowd) {
+    this.nanoTime = nanoTime;
+    this.onCrowd = onCrowd;
+  }
+
+  /** For one connection, in front of its TLS. */
+  public ChannelHandler newHandler() {
+    return new Handshake();
+  }
+
+  private void rest(EventExecutor loop, long nanos) {
+    resting = true;
+    loop.schedule(() -> admitNewest(loop), Math.max(MIN_REST_NANOS, nanos), TimeUnit.NANOSECONDS);
+  }
+
+  private void admitNewest(EventExecutor loop) {
+    resting = false;
+    if (!waiting.isEmpty()) {
+      long startNanos = nanoTime.getAsLong();
+      long spentNanos;
+      do {
+        waiting.removeLast().passOn();
+        spentNanos = nanoTime.getAsLong() - startNanos;
+      } while (!waiting.isEmpty() && spentNanos < TURN_NANOS);
+      rest(loop, spentNanos);
+    }
+  }
+
+  /** Holds a client's first bytes, on the heap, until its turn. */
+  private final class Handshake extends ChannelInboundHandlerAdapter {
+    private final ByteBuf bytes = Unpooled.buffer(0);
+    private @Nullable ChannelHandlerContext place;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var read = (ByteBuf) message;
+      bytes.writeBytes(read);
+      read.release();
+      place = context;
+      waiting.add(this);
+      if (waiting.size() >= CROWD) {
+        onCrowd.run();
+      }
+      if (bytes.readableBytes() > MAX_HELLO_BYTES) {
+        context.close();
+      } else if (!resting) {
+        rest(context.executor(), 0);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      waiting.remove(this);
+      context.fireChannelInactive();
+    }
+
+    void passOn() {
+      ChannelHandlerContext context = requireNonNull(place);
+      context.pipeline().remove(this);
+      context.fireChannelRead(bytes).fireChannelReadComplete();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Admission control: decides which connections, TLS handshakes and requests the node has the memory
+ * and the time for.
+ */
+package io.ringstream.gateway.admission;

@@ -1,0 +1,56 @@
+package io.ringstream.gateway.endpoints;
+
+import io.ringstream.api.Backup;
+import io.ringstream.api.Job;
+import io.ringstream.api.Link;
+import io.ringstream.api.Receipt;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.JsonBody;
+import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.service.ClusterApi;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns requests into the steps of a backup or a restore. */
+public record BackupEndpoints(ClusterApi cluster) {
+  public static final List<String> PAGE_PARAMETERS =
+      List.of("from", "to", "watermark", "plan_version");
+
+  public CompletableFuture<Backup.Page> page(AdmittedRequest call) {
+    long from = whole(call, "from", 0);
+    return cluster
+        .backups()
+        .page(
+            (int) StrictDecoding.whole("id", call.id(), 0, Integer.MAX_VALUE),
+            from,
+            whole(call, "to", from + 1),
+            whole(call, "watermark", 0),
+            whole(call, "plan_version", 0));
+  }
+
+  public CompletableFuture<Receipt> restorePage(AdmittedRequest call) {
+    long sequence = whole(call, "sequence", 0);
+    try (InputStream body = call.body()) {
+      return cluster.backups().restore(call.id(), sequence, body.readAllBytes(), call.caller());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  public CompletableFuture<Job> restoreMute(AdmittedRequest call) {
+    JsonBody body = call.json().only("where", "now_millis");
+    long now = body.whole("now_millis", 0, Link.MAX_TIME_MILLIS);
+    return cluster
+        .backups()
+        .restore(new Backup.Mute(call.id(), body.text("where"), now), call.caller());
+  }
+
+  private static long whole(AdmittedRequest call, String name, long min) {
+    String digits = Objects.requireNonNullElse(call.query().optional(name), "");
+    return StrictDecoding.whole(name, digits, min, StrictDecoding.MAX_WHOLE);
+  }
+}

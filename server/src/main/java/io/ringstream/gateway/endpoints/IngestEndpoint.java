@@ -1,0 +1,267 @@
+package io.ringstream.gateway.endpoints;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.gateway.admission.AdaptiveIngestWindow;
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.QueryParameters;
+import io.ringstream.gateway.request.RawBody;
+import io.ringstream.gateway.request.RequestDeadline;
+import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.ParseOptions;
+import io.ringstream.ingest.format.ParsedBody;
+import io.ringstream.model.Batch;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.fair.FairQueue;
+import io.ringstream.platform.loop.ThreadPriorities;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code POST /v1/links}: queues each body for the parser's thread, and saves its batch.
+ * Senders take turns in the queue. {@link io.ringstream.gateway.admission.AdmissionControl} bounds
+ * its bytes, and each request's {@link io.ringstream.gateway.request.RequestDeadline} bounds its
+ * wait.
+ */
+public final class IngestEndpoint implements AutoCloseable {
+  public static final List<String> PARAMETERS =
+      List.of("format", "on_error", "tag", "sensor", "default_sensor", "extra");
+
+  /** The cluster's verdict must get back to the event loop before that gives up on it. */
+  private static final long REPLY_MARGIN_MILLIS = 500;
+
+  /**
+   * Such a body is parsed even while the window is closed. It costs little and may be a quiet
+   * producer's, so the shard decides whose turn it is.
+   */
+  private static final int NEVER_HELD_BYTES = 32 << 10;
+
+  private static final long REVIEW_EVERY_MILLIS = 50;
+
+  private final ClusterApi cluster;
+  private final FairQueue<ParseTask> queue = new FairQueue<>();
+  private final AdaptiveIngestWindow ingestWindow = new AdaptiveIngestWindow();
+  private final BodyParser reader = new BodyParser();
+
+  /** It holds at most one call to work, and one review. */
+  private final ScheduledExecutorService parser =
+      Executors.newSingleThreadScheduledExecutor(
+          ThreadPriorities.threads(Thread.ofPlatform().name("parser").daemon()));
+
+  private final AtomicBoolean called = new AtomicBoolean();
+  private boolean reviewing;
+
+  public IngestEndpoint(ClusterApi cluster) {
+    this.cluster = cluster;
+  }
+
+  public CompletableFuture<Receipt> save(AdmittedRequest call) {
+    ParseTask job = new ParseTask(call);
+    synchronized (queue) {
+      queue.add(job);
+    }
+    if (!called.getAndSet(true)) {
+      parser.execute(this::answerCall);
+    }
+    return job.receipt;
+  }
+
+  @Override
+  public void close() {
+    parser.shutdownNow();
+  }
+
+  private void answerCall() {
+    called.set(false);
+    work();
+  }
+
+  private void work() {
+    while (ingestWindow.isOpen() && hasWaiting()) {
+      takeNext().start();
+    }
+    if (hasWaiting() && !reviewing) {
+      reviewing = true;
+      parser.schedule(this::review, REVIEW_EVERY_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private boolean hasWaiting() {
+    synchronized (queue) {
+      return !queue.isEmpty();
+    }
+  }
+
+  private ParseTask takeNext() {
+    synchronized (queue) {
+      return queue.takeNext();
+    }
+  }
+
+  private List<ParseTask> takeWhile(Predicate<ParseTask> isDue) {
+    synchronized (queue) {
+      return queue.takeWhile(isDue);
+    }
+  }
+
+  private void review() {
+    reviewing = false;
+    takeWhile(ParseTask::isOverdue).forEach(ParseTask::turnAway);
+    takeWhile(job -> job.rawBytes <= NEVER_HELD_BYTES).forEach(ParseTask::start);
+    work();
+  }
+
+  private ParseOptions reading(AdmittedRequest call) {
+    // A body can arrive slowly. The limits are those of its end, when its token may be gone.
+    Token token =
+        cluster
+            .tokens()
+            .named(call.caller())
+            .orElseThrow(() -> new Refusal(Code.UNAUTHENTICATED, "That token has been revoked."));
+    QueryParameters query = call.query();
+    String format = query.optional("format");
+    return new ParseOptions(
+        format == null ? BodyFormat.LINKS : BodyFormat.named(format),
+        query.isOn("on_error", "skip", "fail"),
+        Objects.requireNonNullElse(
+            query.optional("default_sensor"), Objects.requireNonNullElse(call.producer(), "")),
+        query.optional("sensor"),
+        query.all("tag"),
+        Set.copyOf(query.all("extra")),
+        System.currentTimeMillis(),
+        token.name(),
+        token.limits());
+  }
+
+  /** Zero, and unused, for a batch without a producer. */
+  private static long sequence(AdmittedRequest call) {
+    String digits = call.header(AdmittedRequest.SEQUENCE);
+    if ((digits == null) != (call.producer() == null)) {
+      throw StrictDecoding.invalid(
+          AdmittedRequest.SEQUENCE,
+          "and '" + AdmittedRequest.PRODUCER + "' go together: both or neither");
+    }
+    return digits == null
+        ? 0
+        : StrictDecoding.whole(AdmittedRequest.SEQUENCE, digits, 0, StrictDecoding.MAX_WHOLE);
+  }
+
+  /** All that the parser's thread needs of a request, taken from it on the event loop. */
+  private final class ParseTask implements FairQueue.Item {
+    private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    private final RequestDeadline deadline;
+    private final ClientKey sender;
+    private final @Nullable String producer;
+    private final long sequence;
+    private final @Nullable String encoding;
+    private final ParseOptions reading;
+    private final RawBody raw;
+    private final int rawBytes;
+    private final AdmissionControl.Claim claim;
+    private long packedBytes;
+
+    ParseTask(AdmittedRequest call) {
+      deadline = call.deadline();
+      sender = call.sender();
+      producer = call.producer();
+      sequence = sequence(call);
+      encoding = call.header("Content-Encoding");
+      reading = reading(call);
+      raw = call.body();
+      rawBytes = raw.heldBytes();
+      claim = call.claim();
+    }
+
+    @Override
+    public ClientKey sender() {
+      return sender;
+    }
+
+    @Override
+    public long weight() {
+      return rawBytes;
+    }
+
+    private boolean isOverdue() {
+      return deadline.isTooLateToParse();
+    }
+
+    private void turnAway() {
+      receipt.completeExceptionally(
+          new Refusal(
+              Code.BACKPRESSURE,
+              "Links arrive faster than this node can read them. Send them again."));
+    }
+
+    private void start() {
+      if (isOverdue()) {
+        turnAway();
+      } else {
+        Futures.relay(
+            CompletableFuture.supplyAsync(this::parse, Runnable::run).thenCompose(this::save),
+            receipt);
+      }
+    }
+
+    private ParsedBody parse() {
+      try (raw) {
+        return reader.read(raw, encoding, reading, this::countPacked);
+      } finally {
+        claim.shrinkTo(packedBytes);
+      }
+    }
+
+    /** Chunks move into the room that the raw body leaves, so most parses never ask for more. */
+    private void countPacked(long bytes) {
+      packedBytes += bytes;
+      claim.growTo(raw.heldBytes() + packedBytes);
+    }
+
+    private CompletableFuture<Receipt> save(ParsedBody body) {
+      Batch.Origin origin =
+          producer == null
+              ? null
+              : Batch.Origin.of(sender.token(), producer, sequence, body.hash());
+      CompletableFuture<Long> saved =
+          cluster
+              .links()
+              .save(
+                  new Batch(origin, sender, body.chunks()),
+                  deadline.leftMillis() - REPLY_MARGIN_MILLIS);
+      ingestWindow.sent(rawBytes);
+      return saved
+          .whenComplete(
+              (_, failure) ->
+                  ingestWindow.ended(
+                      rawBytes,
+                      failure != null
+                          && RpcException.cause(failure) instanceof Refusal refusal
+                          && refusal.code() == Code.BACKPRESSURE))
+          .thenApply(
+              watermark ->
+                  new Receipt(
+                      watermark,
+                      body.links(),
+                      body.skipped(),
+                      body.firstProblems(),
+                      body.warnings()));
+    }
+  }
+}

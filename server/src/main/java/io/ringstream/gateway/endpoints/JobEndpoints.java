@@ -1,0 +1,116 @@
+package io.ringstream.gateway.endpoints;
+
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Holds;
+import io.ringstream.api.Job;
+import io.ringstream.api.Job.Kind;
+import io.ringstream.api.Link;
+import io.ringstream.api.Policy;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.JsonBody;
+import io.ringstream.gateway.request.Route;
+import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.service.ClusterApi;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Turns requests into cuts, mutes, taggings, holds and policies. The cluster checks their
+ * predicates.
+ */
+public final class JobEndpoints {
+  private static final long MAX_PERIOD_SECONDS = Duration.ofDays(3650).toSeconds();
+  private static final int MAX_EXCEPT_TAGS = 64;
+
+  /** A record and no plain map, so that each policy is written with its kind. */
+  public record Policies(Map<String, Policy> policies) {}
+
+  private final ClusterApi cluster;
+
+  public JobEndpoints(ClusterApi cluster) {
+    this.cluster = cluster;
+  }
+
+  public CompletableFuture<Job> cut(AdmittedRequest call) {
+    JsonBody body = call.json().only("drop", "max_dropped");
+    String drop = body.text("drop");
+    if (!body.has("max_dropped")) {
+      return cluster.jobs().place(Kind.CUT, call.id(), drop, null, call.caller());
+    }
+    long maxDropped = body.whole("max_dropped", 0, StrictDecoding.MAX_WHOLE);
+    return cluster.jobs().placeLimitedCut(call.id(), drop, maxDropped, call.caller());
+  }
+
+  public CompletableFuture<Job> mute(AdmittedRequest call) {
+    String where = call.json().only("where").text("where");
+    return cluster.jobs().place(Kind.MUTE, call.id(), where, null, call.caller());
+  }
+
+  public CompletableFuture<Job> tag(AdmittedRequest call) {
+    JsonBody body = call.json().only("tag", "where");
+    String tag = StrictDecoding.label("tag", body.text("tag"), 1, Link.MAX_TAG_BYTES);
+    return cluster.jobs().place(Kind.TAGGING, call.id(), body.text("where"), tag, call.caller());
+  }
+
+  public Route.Endpoint finding(Kind kind) {
+    return call -> cluster.jobs().find(kind, call.jobId());
+  }
+
+  public Route.Endpoint withdrawing(Kind kind) {
+    return call -> cluster.jobs().withdraw(kind, call.jobId(), call.caller());
+  }
+
+  public CompletableFuture<Map<String, List<Job>>> list(Kind kind, String field) {
+    return cluster.jobs().list(kind).thenApply(jobs -> Map.of(field, jobs));
+  }
+
+  public CompletableFuture<DryRun> dryRun(AdmittedRequest call) {
+    return cluster.jobs().dryRun(call.json().only("drop").text("drop"));
+  }
+
+  public CompletableFuture<Holds> setHold(AdmittedRequest call) {
+    return cluster.jobs().setHold(call.id(), call.json().only("keep").text("keep"), call.caller());
+  }
+
+  public CompletableFuture<Holds> liftHold(AdmittedRequest call) {
+    return cluster.jobs().liftHold(call.id(), call.caller());
+  }
+
+  public CompletableFuture<Policies> policies() {
+    return cluster.jobs().policies().thenApply(Policies::new);
+  }
+
+  public CompletableFuture<Policies> setPolicy(AdmittedRequest call) {
+    JsonBody body = call.json();
+    Policy policy =
+        switch (body.text("kind")) {
+          case "schedule" -> schedule(body.only("kind", "drop", "every_seconds"));
+          case "aging" ->
+              aging(body.only("kind", "threshold", "keep", "except_tags", "min_age_seconds"));
+          default -> throw StrictDecoding.invalid("kind", "must be schedule or aging");
+        };
+    return cluster.jobs().setPolicy(call.id(), policy, call.caller()).thenApply(Policies::new);
+  }
+
+  public CompletableFuture<Policies> removePolicy(AdmittedRequest call) {
+    return cluster.jobs().setPolicy(call.id(), null, call.caller()).thenApply(Policies::new);
+  }
+
+  private static Policy schedule(JsonBody body) {
+    return new Policy.Schedule(
+        body.text("drop"), body.whole("every_seconds", 1, MAX_PERIOD_SECONDS));
+  }
+
+  private static Policy aging(JsonBody body) {
+    List<String> tags =
+        body.has("except_tags") ? body.texts("except_tags", MAX_EXCEPT_TAGS) : List.of();
+    tags.forEach(tag -> StrictDecoding.label("except_tags", tag, 0, Link.MAX_TAG_BYTES));
+    long minAgeSeconds =
+        body.has("min_age_seconds")
+            ? body.whole("min_age_seconds", 0, MAX_PERIOD_SECONDS)
+            : Policy.Aging.DEFAULT_MIN_AGE_SECONDS;
+    return new Policy.Aging(body.share("threshold"), body.share("keep"), tags, minAgeSeconds);
+  }
+}

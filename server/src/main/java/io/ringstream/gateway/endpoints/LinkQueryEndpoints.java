@@ -1,0 +1,93 @@
+package io.ringstream.gateway.endpoints;
+
+import static io.ringstream.service.ClusterApi.LinkQueries.ANY_DEGREE;
+import static io.ringstream.service.ClusterApi.LinkQueries.MAX_HOPS;
+import static io.ringstream.service.ClusterApi.LinkQueries.MAX_ROWS;
+import static io.ringstream.service.ClusterApi.Questions.MAX_CHAIN;
+import static io.ringstream.service.ClusterApi.Questions.MAX_HUBS;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.LinkFilter;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.QueryParameters;
+import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns requests into questions about the stored links. */
+public record LinkQueryEndpoints(ClusterApi cluster) {
+  private static final int DEFAULT_ROWS = 1000;
+  private static final int DEFAULT_NAMES = 100;
+  private static final int DEFAULT_CHAIN = 100;
+  private static final int DEFAULT_HUBS = 20;
+  private static final int DEFAULT_HOPS = 2;
+
+  public CompletableFuture<Answer.Neighbors> neighbors(AdmittedRequest call) {
+    QueryParameters query = call.query();
+    return cluster
+        .linkQueries()
+        .neighbors(query.entity("entity"), query.cursor(), options(call, DEFAULT_ROWS, MAX_ROWS));
+  }
+
+  public CompletableFuture<Answer.Links> links(AdmittedRequest call) {
+    QueryParameters query = call.query();
+    String entity = optionalEntity(query, "entity");
+    String other = optionalEntity(query, "other");
+    if (entity == null && other != null) {
+      throw StrictDecoding.invalid("other", "needs an entity");
+    }
+    return cluster
+        .linkQueries()
+        .links(entity, other, query.cursor(), options(call, DEFAULT_ROWS, MAX_ROWS));
+  }
+
+  public CompletableFuture<Answer.Reach> reach(AdmittedRequest call) {
+    QueryParameters query = call.query();
+    return cluster
+        .linkQueries()
+        .reach(
+            query.entity("entity"),
+            number(query, "hops", DEFAULT_HOPS, MAX_HOPS),
+            number(query, "max_degree", ANY_DEGREE, ANY_DEGREE),
+            options(call, DEFAULT_ROWS, MAX_ROWS));
+  }
+
+  public CompletableFuture<Answer.Search> search(AdmittedRequest call) {
+    return cluster
+        .linkQueries()
+        .search(call.query().entity("q"), options(call, DEFAULT_NAMES, MAX_ROWS));
+  }
+
+  public CompletableFuture<Answer.Path> path(AdmittedRequest call) {
+    QueryParameters query = call.query();
+    return cluster
+        .linkQueries()
+        .path(query.entity("a"), query.entity("b"), options(call, DEFAULT_CHAIN, MAX_CHAIN));
+  }
+
+  public CompletableFuture<Answer.Hubs> hubs(AdmittedRequest call) {
+    return cluster.linkQueries().hubs(options(call, DEFAULT_HUBS, MAX_HUBS));
+  }
+
+  /** An empty {@code where} is none, as an empty cursor is. */
+  private static Options options(AdmittedRequest call, int defaultLimit, int maxLimit) {
+    QueryParameters query = call.query();
+    String where = query.optional("where");
+    var filter =
+        new LinkFilter(
+            where == null || where.isEmpty() ? null : where, query.isOn("muted", "true", "false"));
+    return new Options(
+        filter, query.limit(defaultLimit, maxLimit), query.freshness(), call.sender());
+  }
+
+  private static @Nullable String optionalEntity(QueryParameters query, String name) {
+    return query.optional(name) == null ? null : query.entity(name);
+  }
+
+  private static int number(QueryParameters query, String name, int byDefault, int max) {
+    String given = query.optional(name);
+    return given == null ? byDefault : (int) StrictDecoding.whole(name, given, 0, max);
+  }
+}

@@ -1,0 +1,89 @@
+package io.ringstream.gateway.endpoints;
+
+import io.ringstream.api.Link;
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.JsonBody;
+import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Lists, sets, limits and revokes tokens. The caller makes the secret, so a retry sets the same
+ * one.
+ */
+public final class TokenEndpoints {
+  /** It is part of each of its producers' names, which shards keep in memory. */
+  private static final int MAX_NAME_CHARS = 32;
+
+  /** Every node is sent all tokens with every metadata version. */
+  private static final int MAX_ALLOWED_TAGS = Link.MAX_TAGS;
+
+  private static final long MAX_LINKS_PER_SECOND = 1_000_000_000;
+
+  public record Listing(List<Token> tokens) {}
+
+  private final ClusterApi cluster;
+
+  public TokenEndpoints(ClusterApi cluster) {
+    this.cluster = cluster;
+  }
+
+  public CompletableFuture<Listing> list() {
+    return cluster.tokens().list().thenApply(Listing::new);
+  }
+
+  public CompletableFuture<Listing> set(AdmittedRequest call) {
+    String name = StrictDecoding.label("id", call.id(), 1, MAX_NAME_CHARS);
+    JsonBody body = call.json().only("role", "sha256", "previous_sha256");
+    String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
+    return cluster
+        .tokens()
+        .set(name, role(body.text("role")), sha256(body, "sha256"), previous, call.caller())
+        .thenApply(Listing::new);
+  }
+
+  public CompletableFuture<Listing> limit(AdmittedRequest call) {
+    JsonBody body = call.json().only("sensor_prefix", "tags", "links_per_second");
+    var limits =
+        new Token.Limits(
+            body.has("sensor_prefix")
+                ? StrictDecoding.label(
+                    "sensor_prefix", body.text("sensor_prefix"), 1, Link.MAX_SENSOR_BYTES)
+                : null,
+            body.has("tags") ? allowedTags(body) : null,
+            body.has("links_per_second")
+                ? body.whole("links_per_second", 1, MAX_LINKS_PER_SECOND)
+                : null);
+    return cluster.tokens().limit(call.id(), limits, call.caller()).thenApply(Listing::new);
+  }
+
+  public CompletableFuture<Listing> revoke(AdmittedRequest call) {
+    return cluster.tokens().revoke(call.id(), call.caller()).thenApply(Listing::new);
+  }
+
+  private static List<String> allowedTags(JsonBody body) {
+    return body.texts("tags", MAX_ALLOWED_TAGS).stream()
+        .map(tag -> StrictDecoding.label("tags", tag, 1, Link.MAX_TAG_BYTES))
+        .toList();
+  }
+
+  private static Token.Role role(String word) {
+    return Stream.of(Token.Role.values())
+        .filter(role -> role.name().toLowerCase(Locale.ROOT).equals(word))
+        .findFirst()
+        .orElseThrow(
+            () -> StrictDecoding.invalid("role", "must be sensor, viewer, analyst or admin"));
+  }
+
+  private static String sha256(JsonBody body, String field) {
+    if (!Secrets.isSha256(body.text(field))) {
+      throw StrictDecoding.invalid(field, "must be 64 lower-case hexadecimal digits");
+    }
+    return body.text(field);
+  }
+}

@@ -1,0 +1,114 @@
+package io.ringstream.gateway.endpoints;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Link;
+import io.ringstream.api.Watch;
+import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.JsonBody;
+import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.watch.Webhook;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Serves watches, their alerts, and the prefixes that webhooks must have. */
+public record WatchEndpoints(ClusterApi cluster) {
+  private static final int MAX_ALERTS = 1_000;
+  private static final int MAX_PREFIXES = 64;
+
+  /** What a name takes as a string and a node of the parsed body, beyond its bytes. */
+  private static final int BYTES_PER_NAME = 64;
+
+  private static final Pattern HEADER_VALUE = Pattern.compile("[!-~]([ -~]{0,2046}[!-~])?");
+  private static final Pattern SECRET =
+      Pattern.compile(
+          Webhook.SECRET_PREFIX
+              + "([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?");
+
+  public record Watches(List<Watch> watches) {}
+
+  record Lists(List<String> a, @Nullable List<String> b) {}
+
+  public record Prefixes(List<String> prefixes) {}
+
+  public CompletableFuture<Watch.Saved> put(AdmittedRequest call) {
+    long bytes = call.body().heldBytes();
+    call.claim().growTo(2 * bytes + Math.min(bytes / 4, Watch.MAX_NAMES) * BYTES_PER_NAME);
+    JsonBody body =
+        JsonBody.readLong(call.body()).only("a", "b", "webhook", "authorization", "secret");
+    var watch =
+        new Watch.Definition(
+            names(body, "a"),
+            body.has("b") ? names(body, "b") : null,
+            body.has("webhook") ? Webhook.requireUrl("webhook", body.text("webhook")) : null,
+            ofWebhook(
+                body, "authorization", HEADER_VALUE, "must be up to 2,048 characters of ASCII"),
+            ofWebhook(body, "secret", SECRET, "must be whsec_ and then 24 to 64 bytes in base 64"));
+    return cluster.watches().put(call.id(), watch, call.caller());
+  }
+
+  public CompletableFuture<Watches> list() {
+    return cluster.watches().list().thenApply(Watches::new);
+  }
+
+  public CompletableFuture<Lists> lists(AdmittedRequest call) {
+    return definition(call).thenApply(watch -> new Lists(watch.a(), watch.b()));
+  }
+
+  public CompletableFuture<Watch.Definition> definition(AdmittedRequest call) {
+    return cluster.watches().definition(call.id());
+  }
+
+  public CompletableFuture<Watches> delete(AdmittedRequest call) {
+    return cluster.watches().delete(call.id(), call.caller()).thenApply(Watches::new);
+  }
+
+  public CompletableFuture<Alert.Page> alerts(AdmittedRequest call) {
+    String after = call.query().optional("after");
+    String limit = call.query().optional("limit");
+    // A page may be short, so a larger limit is no fault.
+    return cluster
+        .watches()
+        .alerts(
+            after == null ? 0 : StrictDecoding.whole("after", after, 0, StrictDecoding.MAX_WHOLE),
+            limit == null
+                ? 100
+                : (int)
+                    Math.min(
+                        MAX_ALERTS,
+                        StrictDecoding.whole("limit", limit, 1, StrictDecoding.MAX_WHOLE)));
+  }
+
+  public CompletableFuture<Prefixes> prefixes() {
+    return cluster.watches().prefixes().thenApply(Prefixes::new);
+  }
+
+  public CompletableFuture<Prefixes> setPrefixes(AdmittedRequest call) {
+    List<String> prefixes = call.json().only("prefixes").texts("prefixes", MAX_PREFIXES);
+    prefixes.forEach(prefix -> Webhook.requireUrl("prefixes", prefix));
+    return cluster.watches().setPrefixes(prefixes, call.caller()).thenApply(Prefixes::new);
+  }
+
+  private static List<String> names(JsonBody body, String field) {
+    List<String> names = body.texts(field, Watch.MAX_NAMES);
+    if (names.isEmpty()) {
+      throw StrictDecoding.invalid(field, "must have at least one name");
+    }
+    names.forEach(name -> StrictDecoding.label(field, name, 1, Link.MAX_NAME_BYTES));
+    return names;
+  }
+
+  private static @Nullable String ofWebhook(
+      JsonBody body, String field, Pattern form, String rule) {
+    if (!body.has(field)) {
+      return null;
+    } else if (!body.has("webhook")) {
+      throw StrictDecoding.invalid(field, "needs a webhook");
+    } else if (!form.matcher(body.text(field)).matches()) {
+      throw StrictDecoding.invalid(field, rule);
+    }
+    return body.text(field);
+  }
+}

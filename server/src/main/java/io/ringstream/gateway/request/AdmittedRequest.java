@@ -1,0 +1,119 @@
+package io.ringstream.gateway.request;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.api.Link;
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.platform.fair.ClientKey;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has been admitted, as its endpoint sees it. */
+public final class AdmittedRequest {
+  public static final String PRODUCER = "Ringstream-Producer";
+  public static final String SEQUENCE = "Ringstream-Sequence";
+  private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  private static final Pattern JOB_ID = Pattern.compile(ID + "(~[0-9]{1,10})?");
+
+  private final HttpServerRequest request;
+  private final Route route;
+  private final String token;
+  private final QueryParameters query;
+  private final @Nullable String producer;
+  private final AdmissionControl.Claim claim;
+  private final RawBody body = new RawBody();
+  private @Nullable RequestDeadline deadline;
+
+  /** Judges a request by its head alone, and throws the refusal if it can go no further. */
+  public AdmittedRequest(
+      HttpServerRequest request, Route route, String token, AdmissionControl admission) {
+    this.token = token;
+    this.request = request;
+    this.route = route;
+    this.query = new QueryParameters(request.query(), route.parameters());
+    String named = header(PRODUCER);
+    // A producer is the default sensor of its links, so it has a sensor's limits.
+    this.producer =
+        named == null ? null : StrictDecoding.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
+    this.claim = admission.admit(sender(), route.cost(), declaredBytes());
+  }
+
+  /** The request has all arrived, and its time begins to run. */
+  public void arrived(RequestDeadline due) {
+    deadline = due;
+  }
+
+  public RequestDeadline deadline() {
+    return requireNonNull(deadline);
+  }
+
+  public Route route() {
+    return route;
+  }
+
+  public QueryParameters query() {
+    return query;
+  }
+
+  public AdmissionControl.Claim claim() {
+    return claim;
+  }
+
+  public RawBody body() {
+    return body;
+  }
+
+  public JsonBody json() {
+    return JsonBody.read(body);
+  }
+
+  public @Nullable String producer() {
+    return producer;
+  }
+
+  /** Whom to hold to a fair share. */
+  public ClientKey sender() {
+    return new ClientKey(
+        token, producer != null ? producer : request.remoteAddress().hostAddress());
+  }
+
+  /** The name of the request's token. */
+  public String caller() {
+    return token;
+  }
+
+  /** The last segment of the path, as the id of a job or a policy. */
+  public String id() {
+    return id(ID);
+  }
+
+  /** The id of a job that exists. Only a policy gives its cuts ids with a tilde. */
+  public String jobId() {
+    return id(JOB_ID);
+  }
+
+  private String id(Pattern pattern) {
+    String path = request.path();
+    String id = StrictDecoding.unescape("id", path.substring(path.lastIndexOf('/') + 1));
+    if (!pattern.matcher(id).matches()) {
+      throw StrictDecoding.invalid("id", "must match " + pattern);
+    }
+    return id;
+  }
+
+  public @Nullable String header(String name) {
+    List<String> values = request.headers().getAll(name);
+    if (values.size() > 1) {
+      throw StrictDecoding.invalid(name, "may be given only once");
+    }
+    return values.isEmpty() ? null : StrictDecoding.header(name, values.getFirst());
+  }
+
+  /** Zero for a chunked body. The HTTP decoder has already checked the number. */
+  private long declaredBytes() {
+    String length = request.getHeader("Content-Length");
+    return length == null ? 0 : Long.parseLong(length);
+  }
+}

@@ -1,0 +1,107 @@
+package io.ringstream.gateway.request;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token;
+import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+
+/** Lets a request in, or not, by its token. Nothing of its body has been read yet. */
+public final class Authenticator {
+  /** Who calls an open route. No token can have this name. */
+  private static final String ANYONE = "(anyone)";
+
+  private static final String SCHEME = "Bearer ";
+
+  /** Anyone can make a request wait here, and each may hold a few read buffers while it does. */
+  static final int MAX_WAITING = 16;
+
+  private final ClusterApi.Tokens tokens;
+  private final BiConsumer<String, Route> forbidden;
+  private final Semaphore places = new Semaphore(MAX_WAITING);
+
+  /** There is no place to wait, though the token was good when the controller was last heard. */
+  public static final class Crowded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** Whether the same request would now be let in. */
+    public final transient BooleanSupplier hasPassed;
+
+    Crowded(BooleanSupplier hasPassed) {
+      super(null, null, false, false);
+      this.hasPassed = hasPassed;
+    }
+  }
+
+  /** {@code forbidden} hears of each token that is refused a route for its role. */
+  public Authenticator(ClusterApi.Tokens tokens, BiConsumer<String, Route> forbidden) {
+    this.forbidden = forbidden;
+    this.tokens = tokens;
+  }
+
+  /**
+   * The token's name. It is there at once, unless the controller must be asked. It may throw a
+   * refusal, or {@link Crowded}.
+   */
+  public CompletableFuture<String> admit(Route route, List<String> authorization) {
+    RoutePermission needed = route.permission();
+    if (needed == RoutePermission.OPEN) {
+      return completedFuture(ANYONE);
+    }
+    String sha256 = Secrets.sha256(secret(authorization));
+    Optional<Token> known = tokens.recognise(sha256, needed.isForHealth());
+    if (known.isPresent()) {
+      return completedFuture(permitted(known.get(), route));
+    }
+    if (!places.tryAcquire()) {
+      throw tokens.recognise(sha256, true).isEmpty()
+          ? cannotCheck()
+          : new Crowded(() -> tokens.recognise(sha256, false).isPresent());
+    }
+    return tokens
+        .confirm(sha256)
+        .whenComplete((_, _) -> places.release())
+        .thenApply(token -> permitted(token.orElseThrow(Authenticator::unknown), route));
+  }
+
+  public static Refusal cannotCheck() {
+    return Refusal.unavailable("This node cannot check that token just now. Send it again.");
+  }
+
+  public static String secret(List<String> authorization) {
+    if (authorization.size() != 1
+        || !authorization.getFirst().regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw new Refusal(
+          Code.UNAUTHENTICATED, "This needs a token, sent as Authorization: Bearer TOKEN.");
+    }
+    String secret = authorization.getFirst().substring(SCHEME.length()).strip();
+    if (!Secrets.isWellFormed(secret)) {
+      throw unknown();
+    }
+    return secret;
+  }
+
+  private String permitted(Token token, Route route) {
+    if (!route.permission().isHeldBy(token.role())) {
+      forbidden.accept(token.name(), route);
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "The token %s has the role %s, which may not do this."
+              .formatted(token.name(), token.role().name().toLowerCase(Locale.ROOT)));
+    }
+    return token.name();
+  }
+
+  private static Refusal unknown() {
+    return new Refusal(Code.UNAUTHENTICATED, "That token is unknown, or has been revoked.");
+  }
+}

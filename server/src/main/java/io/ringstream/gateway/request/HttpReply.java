@@ -1,0 +1,113 @@
+package io.ringstream.gateway.request;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.ringstream.api.Code;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import io.ringstream.platform.rpc.RpcException;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An answer or a problem, ready for the wire. */
+public record HttpReply(int status, Map<String, String> headers, byte[] body) {
+  /** The member of a problem that lists a path's methods. It is sent as a header too. */
+  public static final String ALLOW = "allow";
+
+  private static final Logger LOG = LoggerFactory.getLogger(HttpReply.class);
+  private static final Map<String, String> JSON = Map.of("content-type", "application/json");
+
+  /** What is written goes through direct memory, which is scarce, so long replies go in slices. */
+  private static final int SLICE_BYTES = 64 << 10;
+
+  public static HttpReply json(int status, Object value) {
+    return new HttpReply(status, JSON, toJson(value));
+  }
+
+  /** Anything but a refusal is a bug. It is logged, and the client learns only to try again. */
+  public static Refusal refusalFor(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return refusalFor(failure.getCause());
+    }
+    if (failure instanceof Refusal refusal) {
+      return refusal;
+    }
+    if (failure instanceof RpcException peer) {
+      return Refusal.unavailable(
+          "No sure answer now (" + peer.getMessage() + "). Send it again, to any node.");
+    }
+    LOG.error("A request failed unexpectedly", failure);
+    return Refusal.unavailable("This node failed to serve the request; its log says why.");
+  }
+
+  /** Completes once the last byte has been handed to the kernel. */
+  public Future<Void> writeTo(HttpServerResponse response, Executor loop) {
+    response.setStatusCode(status);
+    headers.forEach(response::putHeader);
+    response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
+    Promise<Void> written = Promise.promise();
+    writeFrom(0, response, loop, written);
+    return written.future();
+  }
+
+  /** A slice a turn of the loop: for a fast reader, one calling the next would use up the stack. */
+  private void writeFrom(
+      int offset, HttpServerResponse response, Executor loop, Promise<Void> written) {
+    int end = Math.min(offset + SLICE_BYTES, body.length);
+    Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(body, offset, end - offset));
+    if (end == body.length) {
+      response.end(slice).onComplete(written);
+    } else {
+      response
+          .write(slice)
+          .onComplete(
+              _ -> loop.execute(() -> writeFrom(end, response, loop, written)), written::fail);
+    }
+  }
+
+  public static HttpReply problem(Refusal refusal) {
+    int status = refusal.code().status();
+    Map<String, Object> problem = new LinkedHashMap<>();
+    problem.put("type", "about:blank");
+    problem.put("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+    problem.put("status", status);
+    problem.put("code", refusal.code().name().toLowerCase(Locale.ROOT));
+    problem.put("detail", refusal.detail());
+    refusal.where().forEach(problem::putIfAbsent);
+
+    Map<String, String> headers = new HashMap<>();
+    headers.put("content-type", "application/problem+json");
+    if (refusal.code() == Code.UNAUTHENTICATED) {
+      headers.put("www-authenticate", "Bearer");
+    }
+    if (refusal.code().isTemporary()) {
+      headers.put("retry-after", "1");
+    }
+    if (refusal.where().get(ALLOW) instanceof String methods) {
+      headers.put(ALLOW, methods);
+    }
+    return new HttpReply(status, headers, toJson(problem));
+  }
+
+  private static byte[] toJson(Object value) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.ringstream.gateway.request;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Code;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
+import io.ringstream.service.ClusterApi;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+
+/** The one JSON object that is the body of a question, a job or a policy. */
+public final class JsonBody {
+  private static final int MAX_STRING_CHARS = 64 << 10;
+
+  private static final JsonFactory PARSERS = parsers(ClusterApi.Questions.MAX_LOOKUP);
+  private static final JsonFactory LONG_PARSERS = parsers(Watch.MAX_NAMES);
+
+  private final JsonNode object;
+
+  private JsonBody(JsonNode object) {
+    this.object = object;
+  }
+
+  static JsonBody read(InputStream body) {
+    return read(body, PARSERS);
+  }
+
+  /** For a body with long lists. The caller must have claimed the memory for them. */
+  public static JsonBody readLong(InputStream body) {
+    return read(body, LONG_PARSERS);
+  }
+
+  /** Without these limits a body of tiny values would take many times its size as a tree. */
+  private static JsonFactory parsers(int maxValues) {
+    return JsonFactory.builder()
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxTokenCount(maxValues + 100L)
+                .maxStringLength(MAX_STRING_CHARS)
+                .maxNestingDepth(8)
+                .build())
+        .build();
+  }
+
+  private static JsonBody read(InputStream body, JsonFactory parsers) {
+    try (JsonParser parser = parsers.createParser(StrictDecoding.reader(body))) {
+      JsonNode tree = Json.MAPPER.readTree(parser);
+      if (tree == null || !tree.isObject() || parser.nextToken() != null) {
+        throw StrictDecoding.invalid("body", "must be one JSON object");
+      }
+      return new JsonBody(tree);
+    } catch (StreamConstraintsException e) {
+      throw StrictDecoding.invalid(
+          "body", "has too many values, or one that is too long or too deep");
+    } catch (JsonProcessingException e) {
+      JsonLocation at = e.getLocation();
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "The body is not valid JSON: " + e.getOriginalMessage(),
+          at == null ? Map.of() : Map.of("line", at.getLineNr(), "column", at.getColumnNr()));
+    } catch (IOException e) {
+      throw StrictDecoding.invalid("body", "is not valid UTF-8");
+    }
+  }
+
+  /** Refuses other fields: a cut sent with {@code "dry_run":true} must not simply go ahead. */
+  public JsonBody only(String... fields) {
+    List<String> known = List.of(fields);
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      if (!known.contains(field.getKey())) {
+        throw StrictDecoding.invalid(field.getKey(), "is not one of this body's fields " + known);
+      }
+    }
+    return this;
+  }
+
+  public boolean has(String field) {
+    return object.hasNonNull(field);
+  }
+
+  public String text(String field) {
+    if (!object.path(field).isTextual()) {
+      throw StrictDecoding.invalid(field, "must be a string");
+    }
+    // JSON can spell half a surrogate pair, which no message or log entry could hold.
+    return StrictDecoding.name(field, object.path(field).textValue(), 0, Integer.MAX_VALUE);
+  }
+
+  public List<String> texts(String field, int maxCount) {
+    JsonNode list = object.path(field);
+    if (!list.isArray()
+        || list.size() > maxCount
+        || !list.valueStream().allMatch(JsonNode::isTextual)) {
+      throw StrictDecoding.invalid(field, "must be a list of at most " + maxCount + " strings");
+    }
+    return list.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  public long whole(String field, long min, long max) {
+    return StrictDecoding.whole(field, object.path(field).toString(), min, max);
+  }
+
+  public double share(String field) {
+    JsonNode number = object.path(field);
+    if (!number.isNumber() || number.doubleValue() <= 0 || number.doubleValue() >= 1) {
+      throw StrictDecoding.invalid(field, "must be a number above 0 and below 1");
+    }
+    return number.doubleValue();
+  }
+}

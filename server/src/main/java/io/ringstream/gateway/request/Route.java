@@ -1,0 +1,33 @@
+package io.ringstream.gateway.request;
+
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One operation of the HTTP interface.
+ *
+ * @param path as the OpenAPI file spells it; only the last segment may be {@code {id}}
+ * @param status of a reply that is no refusal
+ * @param parameters all that the query may hold
+ */
+public record Route(
+    HttpMethod method,
+    String path,
+    RoutePermission permission,
+    int status,
+    AdmissionControl.Cost cost,
+    List<String> parameters,
+    Endpoint endpoint) {
+
+  /** Serves a request that has all arrived, without blocking. It may throw a refusal. */
+  public interface Endpoint {
+    /** The result becomes the reply's JSON, unless it is a {@link HttpReply} already. */
+    CompletableFuture<?> serve(AdmittedRequest call);
+  }
+
+  public boolean takesBody() {
+    return method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
+  }
+}

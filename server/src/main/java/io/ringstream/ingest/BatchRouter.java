@@ -1,0 +1,121 @@
+package io.ringstream.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Batch;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.loop.LeaderClient;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.shard.protocol.BatchCoalescer;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Hands each batch to the leader of its shard. */
+public final class BatchRouter implements ClusterApi.Links {
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
+  private final RandomGenerator random;
+  private final Map<Integer, Route> ways = new HashMap<>();
+
+  /** How batches get to one shard. */
+  private record Route(LeaderClient leader, BatchCoalescer coalescer) {}
+
+  public BatchRouter(LoopRpc endpoint, MetadataCache metadataCache, RandomGenerator random) {
+    this.endpoint = endpoint;
+    this.metadataCache = metadataCache;
+    this.random = random;
+  }
+
+  /**
+   * A retry must find its first try, so this never changes. A producer's sequences go round all the
+   * shards, which spreads a hot one evenly and leaves each shard few of its batches to remember.
+   */
+  static int shardOf(Batch.Origin origin, int shards) {
+    long start = Hashing.komihash5_0().hashCharsToLong(origin.producer()) >>> 2;
+    return (int) ((start + origin.sequence()) % shards);
+  }
+
+  @Override
+  public CompletableFuture<Long> save(Batch batch, long timeoutMillis) {
+    long deadlineMillis = endpoint.loop().nowMillis() + timeoutMillis;
+    return endpoint
+        .loop()
+        .submit(() -> dispatch(batch, deadlineMillis))
+        .thenApply(Saved::watermark);
+  }
+
+  private CompletableFuture<Saved> dispatch(Batch batch, long deadlineMillis) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    Batch.Origin origin = batch.origin();
+    int shard = origin == null ? anyShard(metadata) : shardOf(origin, metadata.shards().size());
+    // Without an origin, a second try could count a second time.
+    return wayTo(shard)
+        .leader()
+        .call(
+            (node, _) ->
+                send(
+                    node,
+                    shard,
+                    batch.sender(),
+                    BatchFragment.split(batch, random.nextLong()),
+                    deadlineMillis),
+            origin != null,
+            leftMillis(deadlineMillis));
+  }
+
+  private long leftMillis(long deadlineMillis) {
+    return Math.max(1, deadlineMillis - endpoint.loop().nowMillis());
+  }
+
+  private Route wayTo(int shard) {
+    return ways.computeIfAbsent(
+        shard,
+        _ ->
+            new Route(
+                new LeaderClient(
+                    endpoint, () -> metadataCache.metadata().placement(shard).holders()),
+                new BatchCoalescer(endpoint)));
+  }
+
+  private int anyShard(ClusterMetadata metadata) {
+    int shards = metadata.shards().size();
+    int first = random.nextInt(shards);
+    return IntStream.range(first, first + shards)
+        .map(shard -> shard % shards)
+        .filter(
+            shard -> metadataCache.ready().contains(metadata.placement(shard).target().getFirst()))
+        .findFirst()
+        .orElse(first);
+  }
+
+  private CompletableFuture<Saved> send(
+      int node, int shard, ClientKey sender, List<BatchFragment> fragments, long deadlineMillis) {
+    CompletableFuture<Saved> reply =
+        wayTo(shard)
+            .coalescer()
+            .send(node, new Save(shard, sender, fragments.getFirst(), leftMillis(deadlineMillis)));
+    if (fragments.size() == 1) {
+      return reply;
+    }
+    // The leader knows a retry by its first fragment. The reply comes on the network's thread, and
+    // the
+    // carpools are the loop's.
+    return reply.thenComposeAsync(
+        saved ->
+            saved.watermark() > 0
+                ? completedFuture(saved)
+                : send(node, shard, sender, fragments.subList(1, fragments.size()), deadlineMillis),
+        endpoint.loop());
+  }
+}

@@ -1,0 +1,122 @@
+package io.ringstream.ingest.format;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.logs.EcsFormat;
+import io.ringstream.ingest.format.logs.LogFieldValues;
+import io.ringstream.ingest.format.logs.LogFormat;
+import io.ringstream.ingest.format.logs.OcsfFormat;
+import io.ringstream.ingest.format.logs.SuricataFormat;
+import io.ringstream.ingest.format.logs.ZeekFormat;
+import io.ringstream.model.ChunkBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads bodies. It is costly to make and cheap to use again, by one thread at a time. */
+public final class BodyParser {
+  /** Hashes are stored and compared between nodes, so neither this nor the function may change. */
+  private static final long HASH_SEED = 0x52696e6773L;
+
+  private final ChunkBuilder builder = new ChunkBuilder();
+  private final byte[] buffer = new byte[RecordBuffer.USUAL_BYTES];
+  private final HashStream64 hash = Hashing.komihash5_0(HASH_SEED).hashStream();
+
+  /**
+   * Reads a body to its end, without ever holding it whole.
+   *
+   * @param contentEncoding the header, if any; gzip and zstd are also known by their first bytes
+   * @param onPacked is told the size in bytes of each chunk before it is kept, and may refuse
+   * @throws Refusal if the body is bad or too large; the reader is then as good as new
+   */
+  public ParsedBody read(
+      InputStream raw,
+      @Nullable String contentEncoding,
+      ParseOptions reading,
+      LongConsumer onPacked) {
+    beginHash(reading);
+    var packer = new ParsedBodyBuilder(builder, reading, onPacked);
+    try (var plain = new DecompressedBody(raw, contentEncoding, hash)) {
+      readAll(new RecordBuffer(plain, buffer), reading, packer);
+      return packer.finish(hash.getAsLong());
+    } catch (IOException e) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "The body is cut short or wrongly compressed: "
+              + Objects.requireNonNullElse(e.getMessage(), "it ends too early"));
+    } finally {
+      if (builder.size() > 0) {
+        builder.take();
+      }
+    }
+  }
+
+  private static void readAll(RecordBuffer window, ParseOptions reading, ParsedBodyBuilder packer)
+      throws IOException {
+    try {
+      window.skipByteOrderMark();
+      readRecords(window, reading, packer);
+    } catch (Refusal refusal) {
+      if (refusal.code() == Code.INVALID_LINK) {
+        // A bomb or a failed checksum explains a bad line, and is the better thing to report.
+        window.skipAll();
+      }
+      throw refusal;
+    }
+  }
+
+  private static void readRecords(
+      RecordBuffer window, ParseOptions reading, ParsedBodyBuilder packer) throws IOException {
+    var lines = new LineSplitter(window, packer);
+    var rules = new EventToLinks(packer, reading.extras());
+    try (var objects = new JsonObjectParser()) {
+      var json = new JsonRecordSplitter(window, packer, objects);
+      switch (reading.format()) {
+        case LINKS ->
+            json.readAll(
+                new JsonLinksFormat(packer, reading.nowMillis()),
+                new FastLinkParser(packer, reading.nowMillis()));
+        case ZEEK -> {
+          window.skipSpace();
+          var table = new ZeekTsvParser(rules);
+          lines.readUntil(first -> (first == '{' || first == '[') && !table.hasBegun(), table);
+          json.readAll(asLog(new ZeekFormat(), rules));
+        }
+        case SURICATA -> json.readAll(asLog(new SuricataFormat(), rules));
+        case OCSF -> json.readAll(asLog(new OcsfFormat(), rules));
+        case ECS -> json.readAll(asLog(new EcsFormat(), rules));
+        case CSV -> lines.readAll(new CsvFormat(packer, reading.nowMillis()));
+        case EDGES -> lines.readAll(new EdgeListFormat(packer, reading.nowMillis()));
+      }
+    }
+  }
+
+  private static JsonObjectParser.Reader asLog(LogFormat log, EventToLinks rules) {
+    LogFieldValues values = log.schema().newValues();
+    return json -> {
+      log.schema().read(json, values);
+      rules.apply(log.event(values));
+    };
+  }
+
+  private void beginHash(ParseOptions reading) {
+    hash.reset()
+        .putString(reading.format().name())
+        .putBoolean(reading.skipErrors())
+        .putBoolean(reading.sensor() != null)
+        .putString(Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()));
+    hashAll(reading.tags());
+    hashAll(new TreeSet<>(reading.extras()));
+  }
+
+  private void hashAll(Collection<String> options) {
+    hash.putInt(options.size());
+    options.forEach(hash::putString);
+  }
+}

@@ -1,0 +1,196 @@
+package io.ringstream.ingest.format;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.ringstream.api.Json;
+import io.ringstream.api.Link;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.LinkFieldBuffer;
+import io.ringstream.ingest.format.field.LinkKinds;
+import io.ringstream.ingest.format.field.TimestampParser;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One link on each line, with the fields of the links format as columns. A quoted cell may not span
+ * lines, so a stray quote costs one row and not all that follow.
+ */
+final class CsvFormat implements LineSplitter.Reader {
+  private static final int MAX_COLUMNS = 1024;
+  private static final List<String> DEFAULT_COLUMNS =
+      List.of("src", "dst", "time", "sensor", "tags");
+  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
+
+  /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
+  private static final Pattern GUARD =
+      Pattern.compile("(^|[;\\t\\r])'(?=[\\p{Z}\\p{C}\"]*+['=+\\-@＝＋－＠])");
+
+  private final ParsedBodyBuilder packer;
+  private final long nowMillis;
+  private final LinkFieldBuffer src = LinkFieldBuffer.name("src");
+  private final LinkFieldBuffer dst = LinkFieldBuffer.name("dst");
+  private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
+  private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
+  private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
+  private @Nullable List<String> header;
+  private @Nullable String headerLine;
+  private boolean isFirstRow = true;
+
+  CsvFormat(ParsedBodyBuilder packer, long nowMillis) {
+    this.packer = packer;
+    this.nowMillis = nowMillis;
+  }
+
+  @Override
+  public void read(String line) throws BadRecordException {
+    List<String> cells = cells(line);
+    // Files that were joined end to end each bring their own.
+    boolean isHeader =
+        isFirstRow
+            ? CsvHeader.columnsOf(cells) != null
+            : header != null && (line.equals(headerLine) || isLaterHeader(line));
+    isFirstRow = false;
+    if (isHeader) {
+      headerLine = line;
+      header = CsvHeader.columnsOf(cells(withoutByteOrderMark(line)));
+      return;
+    }
+    if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
+      throw new BadRecordException(
+          "with no header, a row has at most the columns " + DEFAULT_COLUMNS);
+    }
+    if (header != null && cells.size() != header.size()) {
+      throw new BadRecordException(
+          "the row has " + cells.size() + " columns, and the header names " + header.size());
+    }
+    List<String> exportedTags = asJsonList(unguarded(cell(cells, "tags")));
+    if (exportedTags == null) {
+      link(cells, separated(cell(cells, "tags")));
+    } else {
+      link(cells.stream().map(CsvFormat::unguarded).toList(), exportedTags);
+    }
+  }
+
+  private void link(List<String> cells, List<String> tags) throws BadRecordException {
+    String time = cell(cells, "time");
+    String ownSensor = cell(cells, "sensor");
+    packer.link(
+        src.set(cell(cells, "src")),
+        dst.set(cell(cells, "dst")),
+        time.isEmpty() ? nowMillis : TimestampParser.ofLog(time),
+        ownSensor.isEmpty() ? null : sensor.set(ownSensor),
+        checked(tags),
+        kind.set(kindIn(cells)));
+  }
+
+  private String kindIn(List<String> cells) {
+    String own = cell(cells, "kind");
+    String protocol = cell(cells, CsvHeader.PROTOCOL);
+    return !own.isEmpty() || protocol.isEmpty()
+        ? own
+        : LinkKinds.connection(protocol, cell(cells, CsvHeader.SERVER_PORT));
+  }
+
+  private String cell(List<String> cells, String column) {
+    int at = (header == null ? DEFAULT_COLUMNS : header).indexOf(column);
+    return at >= 0 && at < cells.size() ? cells.get(at) : "";
+  }
+
+  private static List<String> separated(String cell) {
+    return cell.isEmpty() ? List.of() : List.of(cell.split(";", Link.MAX_TAGS + 1));
+  }
+
+  /** An export writes tags so, because a tag may hold any separator. Null for any other cell. */
+  private static @Nullable List<String> asJsonList(String cell) {
+    if (!cell.startsWith("[") || !cell.endsWith("]")) {
+      return null;
+    }
+    try (JsonParser json = Json.MAPPER.createParser(cell)) {
+      var tags = new ArrayList<String>();
+      json.nextToken();
+      while (json.nextToken() == JsonToken.VALUE_STRING) {
+        tags.add(json.getText());
+        if (tags.size() > Link.MAX_TAGS) {
+          return tags;
+        }
+      }
+      return json.hasToken(JsonToken.END_ARRAY) && json.nextToken() == null ? tags : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static String unguarded(String cell) {
+    return cell.indexOf('\'') < 0 ? cell : GUARD.matcher(cell).replaceAll("$1");
+  }
+
+  private List<String> checked(List<String> tags) throws BadRecordException {
+    if (tags.size() > Link.MAX_TAGS) {
+      throw ParsedBodyBuilder.tooManyTags();
+    }
+    for (String one : tags) {
+      tag.set(one);
+    }
+    return tags;
+  }
+
+  /**
+   * Attackers choose names, and could spell "src" and "dst" in a row. So a row with anything like a
+   * time, an address or a port stays a link.
+   */
+  static boolean isLaterHeader(String line) {
+    String lower = line.toLowerCase(Locale.ROOT);
+    if (!lower.contains("src") && !lower.contains("source") && !lower.contains("orig_h")) {
+      return false;
+    }
+    try {
+      List<String> columns = CsvHeader.columnsOf(cells(withoutByteOrderMark(line)));
+      return columns != null
+          && columns.stream().noneMatch(title -> NUMBER.matcher(title).lookingAt());
+    } catch (BadRecordException _) {
+      return false;
+    }
+  }
+
+  private static String withoutByteOrderMark(String line) {
+    return line.startsWith("\ufeff") ? line.substring(1) : line;
+  }
+
+  static List<String> cells(String line) throws BadRecordException {
+    var cells = new ArrayList<String>();
+    int start = 0;
+    while (start <= line.length()) {
+      if (cells.size() == MAX_COLUMNS) {
+        throw new BadRecordException("a row may have " + MAX_COLUMNS + " columns");
+      }
+      boolean isQuoted = line.startsWith("\"", start);
+      int end = isQuoted ? endOfQuoted(line, start) : endOfPlain(line, start);
+      cells.add(
+          isQuoted
+              ? line.substring(start + 1, end - 1).replace("\"\"", "\"")
+              : line.substring(start, end));
+      start = end + 1;
+    }
+    return cells;
+  }
+
+  private static int endOfPlain(String line, int start) {
+    int comma = line.indexOf(',', start);
+    return comma < 0 ? line.length() : comma;
+  }
+
+  private static int endOfQuoted(String line, int start) throws BadRecordException {
+    int quote = line.indexOf('"', start + 1);
+    while (quote >= 0 && line.startsWith("\"\"", quote)) {
+      quote = line.indexOf('"', quote + 2);
+    }
+    if (quote < 0 || endOfPlain(line, quote) != quote + 1) {
+      throw new BadRecordException("a quoted cell must end with a quote, on the same line");
+    }
+    return quote + 1;
+  }
+}

@@ -1,0 +1,60 @@
+package io.ringstream.ingest.format;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a CSV file's header from a link, and works out which field each column holds. */
+final class CsvHeader {
+  static final String PROTOCOL = "protocol";
+  static final String SERVER_PORT = "server port";
+
+  private static final String OF_ADDRESS = "(ip|addr|address|ipaddr|ipaddress|host|hostname|name)?";
+  private static final Pattern PUNCTUATION = Pattern.compile("[ ._@-]");
+
+  /** What other tools call each field, in lower case and without punctuation. */
+  private static final List<Alias> ALIASES =
+      List.of(
+          new Alias("src", "(src|source|orig|client|from)" + OF_ADDRESS + "|idorigh"),
+          new Alias(
+              "dst", "(dst|dest|destination|target|resp|server|to)" + OF_ADDRESS + "|idresph"),
+          new Alias("time", "starttime|flowstart|eventstart"),
+          new Alias("time", "ts|timestamp"),
+          new Alias(PROTOCOL, "proto|transport|networktransport"),
+          new Alias(SERVER_PORT, "(dst|dest|destination|resp|server)port|idrespp"));
+
+  private record Alias(String field, Pattern titles) {
+    Alias(String field, String titles) {
+      this(field, Pattern.compile(titles));
+    }
+  }
+
+  private CsvHeader() {}
+
+  /** The field in each column, or null unless the cells name both ends of a link. */
+  static @Nullable List<String> columnsOf(List<String> cells) {
+    var columns = new ArrayList<>(cells.stream().map(CsvHeader::field).toList());
+    for (Alias alias : ALIASES) {
+      // A column that has the field's own name wins over any alias, and the first alias over
+      // others.
+      for (int at = 0; at < columns.size() && !columns.contains(alias.field()); at++) {
+        if (alias.titles().matcher(PUNCTUATION.matcher(columns.get(at)).replaceAll("")).matches()) {
+          columns.set(at, alias.field());
+        }
+      }
+    }
+    return columns.contains("src") && columns.contains("dst") ? columns : null;
+  }
+
+  private static String field(String title) {
+    String plain = title.strip().toLowerCase(Locale.ROOT);
+    return switch (plain) {
+      case "source" -> "src";
+      case "target", "destination" -> "dst";
+      case "timestamp" -> "time";
+      default -> plain;
+    };
+  }
+}

@@ -1,0 +1,82 @@
+package io.ringstream.ingest.format;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of a body once decompressed, counted and hashed as they pass. */
+final class DecompressedBody implements AutoCloseable {
+  static final int MAX_BYTES = 64 << 20;
+
+  /** 8 MiB, the most that RFC 9659 lets a sender ask for. It lies outside the heap. */
+  private static final int MAX_ZSTD_WINDOW_LOG = 23;
+
+  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+  private static final byte[] ZSTD_MAGIC = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
+
+  private final InputStream plain;
+  private final HashStream64 hash;
+  private int bytesRead;
+
+  DecompressedBody(InputStream raw, @Nullable String contentEncoding, HashStream64 hash)
+      throws IOException {
+    this.plain = decompressed(raw, contentEncoding);
+    this.hash = hash;
+  }
+
+  /** Reads at least one byte, or returns -1 at the end. */
+  int read(byte[] into, int offset, int length) throws IOException {
+    int count = plain.read(into, offset, length);
+    if (count > 0) {
+      bytesRead += count;
+      if (bytesRead > MAX_BYTES) {
+        throw new Refusal(
+            Code.TOO_LARGE, "A body may have 64 MiB once decompressed. Send smaller batches.");
+      }
+      hash.putBytes(into, offset, count);
+    }
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    plain.close();
+  }
+
+  private static InputStream decompressed(InputStream raw, @Nullable String contentEncoding)
+      throws IOException {
+    var in = new PushbackInputStream(raw, ZSTD_MAGIC.length);
+    byte[] head = in.readNBytes(ZSTD_MAGIC.length);
+    in.unread(head);
+    String declared = contentEncoding == null ? "" : contentEncoding.strip();
+    return switch (declared.toLowerCase(Locale.ROOT)) {
+      case "gzip", "x-gzip" -> new StrictGzipStream(in);
+      case "zstd" -> zstd(in);
+      case "", "identity" ->
+          startsWith(head, GZIP_MAGIC)
+              ? new StrictGzipStream(in)
+              : startsWith(head, ZSTD_MAGIC) ? zstd(in) : in;
+      default ->
+          throw new Refusal(
+              Code.INVALID_REQUEST, "Content-Encoding must be gzip, zstd or identity.");
+    };
+  }
+
+  private static InputStream zstd(InputStream in) throws IOException {
+    return new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE)
+        .setLongMax(MAX_ZSTD_WINDOW_LOG);
+  }
+
+  private static boolean startsWith(byte[] head, byte[] magic) {
+    return head.length >= magic.length
+        && Arrays.equals(head, 0, magic.length, magic, 0, magic.length);
+  }
+}

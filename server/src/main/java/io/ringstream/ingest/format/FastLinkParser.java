@@ -1,0 +1,204 @@
+package io.ringstream.ingest.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Link;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.TimestampParser;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads a link as nearly all senders write it, straight from the body's bytes: known keys, plain
+ * ASCII, no escapes, on one line. It judges nothing. At the first surprise it declines, and the
+ * record goes to Jackson and {@link JsonLinksFormat}, which alone say what is valid and why not.
+ */
+final class FastLinkParser {
+  static final int DECLINED = -1;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final long SRC = key("src");
+  private static final long DST = key("dst");
+  private static final long TIME = key("time");
+  private static final long SENSOR = key("sensor");
+  private static final long TAGS = key("tags");
+  private static final long KIND = key("kind");
+  private static final int MAX_TIME_DIGITS = 14;
+
+  private final ParsedBodyBuilder packer;
+  private final long nowMillis;
+  private byte[] bytes = {};
+  private int end;
+  private long timeMillis;
+  private List<String> tags = List.of();
+
+  FastLinkParser(ParsedBodyBuilder packer, long nowMillis) {
+    this.packer = packer;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Takes the object that begins at {@code from}, and returns where it ends; or takes nothing. */
+  int read(byte[] body, int from, int limit) {
+    bytes = body;
+    // Whole words are read, so the last few bytes of a window are left to the slow way.
+    end = limit - Long.BYTES;
+    timeMillis = nowMillis;
+    tags = List.of();
+    int src = 0;
+    int srcEnd = 0;
+    int dst = 0;
+    int dstEnd = 0;
+    int sensor = 0;
+    int sensorEnd = 0;
+    int kind = 0;
+    int kindEnd = 0;
+    boolean hasTime = false;
+    boolean hasTags = false;
+    int at = from;
+    do {
+      at = pastSpace(at + 1);
+      int keyEnd = stringEnd(at, Long.BYTES - 1);
+      if (keyEnd == DECLINED || byteAt(keyEnd + 1) != ':') {
+        return DECLINED;
+      }
+      long key = (long) WORDS.get(body, at + 1) & ~(-1L << (Byte.SIZE * (keyEnd - at - 1)));
+      at = pastSpace(keyEnd + 2);
+      if (key == SRC && src == 0) {
+        src = at + 1;
+        at = srcEnd = stringEnd(at, Link.MAX_NAME_BYTES);
+      } else if (key == DST && dst == 0) {
+        dst = at + 1;
+        at = dstEnd = stringEnd(at, Link.MAX_NAME_BYTES);
+      } else if (key == SENSOR && sensor == 0) {
+        sensor = at + 1;
+        at = sensorEnd = stringEnd(at, Link.MAX_SENSOR_BYTES);
+      } else if (key == KIND && kind == 0) {
+        kind = at + 1;
+        at = kindEnd = stringEnd(at, Link.MAX_KIND_BYTES);
+      } else if (key == TIME && !hasTime) {
+        hasTime = true;
+        at = byteAt(at) == '"' ? timeAsText(at) : timeAsNumber(at);
+      } else if (key == TAGS && !hasTags) {
+        hasTags = true;
+        at = tags(at);
+      } else {
+        return DECLINED;
+      }
+      if (at == DECLINED) {
+        return DECLINED;
+      }
+      at = pastSpace(at + 1);
+    } while (byteAt(at) == ',');
+    if (byteAt(at) != '}' || srcEnd <= src || dstEnd <= dst) {
+      return DECLINED;
+    }
+    try {
+      packer.link(
+          body,
+          src,
+          srcEnd,
+          dst,
+          dstEnd,
+          timeMillis,
+          sensor == 0 ? ParsedBodyBuilder.NO_SENSOR : sensor,
+          sensorEnd,
+          tags,
+          kind,
+          kindEnd);
+      return at + 1;
+    } catch (BadRecordException _) {
+      return DECLINED;
+    }
+  }
+
+  // Each of the following takes the place of a value's first byte, and returns that of its last.
+
+  private int stringEnd(int quote, int maxBytes) {
+    if (byteAt(quote) != '"') {
+      return DECLINED;
+    }
+    for (int at = quote + 1; at <= end && at - quote - 1 <= maxBytes; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      // Sets the high bit of each quote, backslash, control character and byte from 0x7f up. A
+      // borrow or carry can set others too, but only after the first.
+      long special =
+          ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+              | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE)
+              | (word - (' ' * EACH_BYTE))
+              | (word + EACH_BYTE)
+              | word;
+      if ((special & HIGH_BITS) != 0) {
+        int first = at + Long.numberOfTrailingZeros(special & HIGH_BITS) / Byte.SIZE;
+        return bytes[first] == '"' && first - quote - 1 <= maxBytes ? first : DECLINED;
+      }
+    }
+    return DECLINED;
+  }
+
+  private int timeAsNumber(int first) {
+    long number = 0;
+    int at = first;
+    for (int stop = Math.min(end, first + MAX_TIME_DIGITS);
+        at < stop && bytes[at] >= '0' && bytes[at] <= '9';
+        at++) {
+      number = 10 * number + (bytes[at] - '0');
+    }
+    timeMillis = number;
+    return at > first && bytes[first] != '0' ? at - 1 : DECLINED;
+  }
+
+  private int timeAsText(int quote) {
+    int last = stringEnd(quote, Link.MAX_TAG_BYTES);
+    try {
+      timeMillis = last == DECLINED ? 0 : TimestampParser.rfc3339(text(quote, last));
+      return last;
+    } catch (BadRecordException _) {
+      return DECLINED;
+    }
+  }
+
+  private int tags(int bracket) {
+    if (byteAt(bracket) != '[') {
+      return DECLINED;
+    }
+    if (byteAt(bracket + 1) == ']') {
+      return bracket + 1;
+    }
+    var all = new ArrayList<String>();
+    int at = bracket;
+    do {
+      int quote = pastSpace(at + 1);
+      int last = stringEnd(quote, Link.MAX_TAG_BYTES);
+      if (last == DECLINED || all.size() == Link.MAX_TAGS) {
+        return DECLINED;
+      }
+      all.add(text(quote, last));
+      at = last + 1;
+    } while (byteAt(at) == ',');
+    tags = all;
+    return byteAt(at) == ']' ? at : DECLINED;
+  }
+
+  private String text(int quote, int lastQuote) {
+    return new String(bytes, quote + 1, lastQuote - quote - 1, UTF_8);
+  }
+
+  private int pastSpace(int at) {
+    return byteAt(at) == ' ' ? at + 1 : at;
+  }
+
+  private int byteAt(int at) {
+    return at < end ? bytes[at] : DECLINED;
+  }
+
+  private static long key(String name) {
+    return (long) WORDS.get(Arrays.copyOf(name.getBytes(UTF_8), Long.BYTES), 0);
+  }
+}

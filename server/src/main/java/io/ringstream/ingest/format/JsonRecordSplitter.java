@@ -1,0 +1,136 @@
+package io.ringstream.ingest.format;
+
+import io.ringstream.ingest.format.field.BadRecordException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the objects in a body, whether they come as lines, back to back or in arrays. It only
+ * matches braces, and leaves the grammar to Jackson. Knowing where a record ends before parsing it
+ * is what bounds its size, and lets the next be read when this one is broken.
+ */
+final class JsonRecordSplitter {
+  private enum Place {
+    OUTSIDE_ARRAY,
+    ARRAY_START,
+    AFTER_ITEM,
+    AFTER_COMMA
+  }
+
+  private final RecordBuffer window;
+  private final ParsedBodyBuilder packer;
+  private final JsonObjectParser objects;
+  private Place place = Place.OUTSIDE_ARRAY;
+
+  JsonRecordSplitter(RecordBuffer window, ParsedBodyBuilder packer, JsonObjectParser objects) {
+    this.window = window;
+    this.packer = packer;
+    this.objects = objects;
+  }
+
+  void readAll(JsonObjectParser.Reader reader) throws IOException {
+    readAll(reader, null);
+  }
+
+  /** {@code usual}, if there is one, gets the first try at each object outside an array. */
+  void readAll(JsonObjectParser.Reader reader, @Nullable FastLinkParser usual) throws IOException {
+    int line = window.line();
+    for (int next = window.skipSpace(); next != RecordBuffer.END; next = window.skipSpace()) {
+      if (usual != null && place == Place.OUTSIDE_ARRAY && window.offer(usual)) {
+        continue;
+      }
+      line = window.line();
+      try {
+        if (next == '{') {
+          objects.read(item(), reader);
+        } else {
+          punctuation(next);
+        }
+      } catch (BadRecordException e) {
+        packer.unreadable(line, e.detail());
+      }
+    }
+    if (place != Place.OUTSIDE_ARRAY) {
+      packer.unreadable(line, "the array has no closing bracket");
+    }
+  }
+
+  private ByteBuffer item() throws IOException, BadRecordException {
+    if (place == Place.AFTER_ITEM) {
+      place = Place.AFTER_COMMA;
+      throw new BadRecordException("a comma is missing between the objects of an array");
+    }
+    if (place != Place.OUTSIDE_ARRAY) {
+      place = Place.AFTER_ITEM;
+    }
+    window.beginRecord();
+    boolean closed = skipObject();
+    ByteBuffer record = window.endRecord();
+    if (!closed) {
+      throw new BadRecordException("broken JSON: the object is cut short");
+    }
+    return record;
+  }
+
+  private void punctuation(int next) throws IOException, BadRecordException {
+    window.take();
+    if (next == '[' && place == Place.OUTSIDE_ARRAY) {
+      place = Place.ARRAY_START;
+    } else if (next == ',' && place == Place.AFTER_ITEM) {
+      place = Place.AFTER_COMMA;
+    } else if (next == ']' && (place == Place.ARRAY_START || place == Place.AFTER_ITEM)) {
+      place = Place.OUTSIDE_ARRAY;
+    } else {
+      skipStray(next);
+      throw new BadRecordException("expected a JSON object");
+    }
+  }
+
+  private void skipStray(int first) throws IOException {
+    if (place == Place.OUTSIDE_ARRAY) {
+      window.skipToLineEnd();
+    } else {
+      // A line that ends here was no array, but perhaps a message such as "[warn] disk is full".
+      boolean goesOn = first != ']' && window.skipTo('{', '{') == '{';
+      place = goesOn ? Place.AFTER_COMMA : Place.OUTSIDE_ARRAY;
+    }
+  }
+
+  /** False if the object is cut short: by the end, or by a brace that begins a line. */
+  private boolean skipObject() throws IOException {
+    int depth = 0;
+    do {
+      switch (window.take()) {
+        case '{' -> depth++;
+        case '}' -> depth--;
+        case '"' -> {
+          if (!skipString()) {
+            return false;
+          }
+        }
+        case '\n' -> {
+          if (window.peek() == '{') {
+            return false;
+          }
+        }
+        case RecordBuffer.END -> {
+          return false;
+        }
+        default -> {}
+      }
+    } while (depth > 0);
+    return true;
+  }
+
+  /** False if the line ends first. */
+  private boolean skipString() throws IOException {
+    while (window.skipTo('"', '\\') == '\\') {
+      window.take();
+      if (window.peek() != '\n') {
+        window.take();
+      }
+    }
+    return window.take() == '"';
+  }
+}

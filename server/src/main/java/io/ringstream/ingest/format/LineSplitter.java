@@ -1,0 +1,51 @@
+package io.ringstream.ingest.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.ingest.format.field.BadRecordException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
+
+/** Finds the records of a body that has one on each line. Blank lines are none. */
+final class LineSplitter {
+  interface Reader {
+    void read(String line) throws BadRecordException;
+  }
+
+  private final RecordBuffer window;
+  private final ParsedBodyBuilder packer;
+
+  LineSplitter(RecordBuffer window, ParsedBodyBuilder packer) {
+    this.window = window;
+    this.packer = packer;
+  }
+
+  void readAll(Reader reader) throws IOException {
+    readUntil(_ -> false, reader);
+  }
+
+  /** Stops at the end, or before a line whose first byte passes the test. */
+  void readUntil(IntPredicate stop, Reader reader) throws IOException {
+    while (window.peek() != RecordBuffer.END && !stop.test(window.peek())) {
+      ParsedBodyBuilder.requireFewEnough(window.line(), "lines");
+      window.beginRecord();
+      window.skipToLineEnd();
+      try {
+        String line = text(window.endRecord());
+        if (!line.isBlank()) {
+          reader.read(line);
+        }
+      } catch (BadRecordException e) {
+        packer.unreadable(window.line(), e.detail());
+      }
+      window.take();
+    }
+  }
+
+  private static String text(ByteBuffer line) {
+    boolean endsInReturn = line.hasRemaining() && line.get(line.limit() - 1) == '\r';
+    int length = line.remaining() - (endsInReturn ? 1 : 0);
+    return new String(line.array(), line.position(), length, UTF_8);
+  }
+}

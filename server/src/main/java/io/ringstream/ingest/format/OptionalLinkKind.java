@@ -1,0 +1,32 @@
+package io.ringstream.ingest.format;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import java.util.Arrays;
+
+/** The further links that a log can give. Each joins much that is unrelated, so is off at first. */
+enum OptionalLinkKind {
+  /** A name to each address in its DNS answer, or to the server that a TLS or HTTP record shows. */
+  NAME_TO_ADDRESS("name-to-address"),
+  /** The client to the server, in a TLS, HTTP or logon record. */
+  CLIENT_TO_SERVER("client-to-server"),
+  /** The account to the server that it logged on to. */
+  ACCOUNT_TO_SERVER("account-to-server");
+
+  private final String spelling;
+
+  OptionalLinkKind(String spelling) {
+    this.spelling = spelling;
+  }
+
+  static OptionalLinkKind named(String spelling) {
+    for (OptionalLinkKind extra : values()) {
+      if (extra.spelling.equals(spelling)) {
+        return extra;
+      }
+    }
+    throw new Refusal(
+        Code.INVALID_REQUEST,
+        "An extra must be one of " + Arrays.stream(values()).map(e -> e.spelling).toList() + ".");
+  }
+}

@@ -1,0 +1,66 @@
+package io.ringstream.ingest.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read one body. Options that can never work are refused here, before any of it is read.
+ *
+ * @param skipErrors whether the links format skips unreadable records, as the others always do
+ * @param defaultSensor for links that name no sensor
+ * @param sensor for every link, whatever it names
+ * @param tags for every link, after its own
+ * @param extras the further links to take from logs
+ * @param nowMillis when every link is received, and the time of those that have none
+ * @param sender the name of the token that sent the body
+ * @param limits those of that token
+ */
+public record ParseOptions(
+    BodyFormat format,
+    boolean skipErrors,
+    String defaultSensor,
+    @Nullable String sensor,
+    List<String> tags,
+    Set<String> extras,
+    long nowMillis,
+    String sender,
+    Token.Limits limits) {
+
+  public ParseOptions {
+    tags = List.copyOf(new LinkedHashSet<>(tags));
+    extras = Set.copyOf(extras);
+    requireFits("A sensor", sensor == null ? defaultSensor : sensor, Link.MAX_SENSOR_BYTES);
+    if (tags.size() > Link.MAX_TAGS) {
+      throw new Refusal(Code.INVALID_REQUEST, "A link may have " + Link.MAX_TAGS + " tags.");
+    }
+    tags.forEach(tag -> requireFits("A tag", tag, Link.MAX_TAG_BYTES));
+    extras.forEach(OptionalLinkKind::named);
+  }
+
+  /** For a body that is only checked or measured, and so needs no sender. */
+  public ParseOptions(
+      BodyFormat format,
+      boolean skipErrors,
+      String defaultSensor,
+      @Nullable String sensor,
+      List<String> tags,
+      Set<String> extras,
+      long nowMillis) {
+    this(format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, "", Token.Limits.NONE);
+  }
+
+  private static void requireFits(String what, String text, int maxBytes) {
+    if (!UTF_8.newEncoder().canEncode(text) || text.getBytes(UTF_8).length > maxBytes) {
+      throw new Refusal(
+          Code.INVALID_REQUEST, what + " must be at most " + maxBytes + " bytes of UTF-8.");
+    }
+  }
+}

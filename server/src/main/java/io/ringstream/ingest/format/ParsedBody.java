@@ -1,0 +1,23 @@
+package io.ringstream.ingest.format;
+
+import io.ringstream.api.Receipt.Problem;
+import io.ringstream.model.PackedChunk;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a body came to.
+ *
+ * @param hash of the decompressed bytes and of the options, but not of the clock or the sender, so
+ *     that a retry has the same hash on any node
+ * @param skipped how many records gave no link, by reason; the reasons are a small, fixed set
+ * @param firstProblems the first few unreadable records
+ * @param warnings sentences from a small, fixed set
+ */
+public record ParsedBody(
+    List<PackedChunk> chunks,
+    int links,
+    long hash,
+    Map<String, Long> skipped,
+    List<Problem> firstProblems,
+    List<String> warnings) {}

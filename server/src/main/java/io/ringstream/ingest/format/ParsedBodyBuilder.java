@@ -1,0 +1,215 @@
+package io.ringstream.ingest.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Receipt.Problem;
+import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.LinkFieldBuffer;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.ChunkBuilder;
+import io.ringstream.model.PackedChunk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what the records of one body come to: labelled links, skips and problems. */
+final class ParsedBodyBuilder {
+  static final int PROBLEMS_SHOWN = 5;
+  static final int NO_SENSOR = -1;
+
+  /** A broken record costs far more time than a good one, and a body has room for millions. */
+  static final int MAX_UNREADABLE = 50_000;
+
+  /**
+   * Of links, and of rows: as many as fit in a body that is not compressed. Four times as many take
+   * a node longer than it has to reply, so their sender would get 503 and try again for ever.
+   */
+  static final int MAX_COUNT = 4 << 20;
+
+  /** As seconds, these are the years 1973 to 2286. As milliseconds they all lie early in 1970. */
+  private static final long MIN_LIKELY_SECONDS = 100_000_000L;
+
+  private static final long MAX_LIKELY_SECONDS = 10_000_000_000L;
+  private static final String SECONDS_WARNING =
+      "Some times look like seconds, but time is in milliseconds: those links were saved with dates in 1970, so a cut by age will drop them.";
+
+  private static final byte[] NO_KIND = {};
+
+  private final ChunkBuilder builder;
+  private final ParseOptions reading;
+  private final LongConsumer onPacked;
+  private final byte[] requestSensor;
+  private final byte[] sender;
+  private final List<PackedChunk> chunks = new ArrayList<>();
+  private final Map<SkipReason, Long> skipped = new EnumMap<>(SkipReason.class);
+  private final List<Problem> problems = new ArrayList<>();
+  private int links;
+  private boolean sawLikelySeconds;
+
+  ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
+    this.builder = builder;
+    this.reading = reading;
+    this.onPacked = onPacked;
+    this.sender = reading.sender().getBytes(UTF_8);
+    this.requestSensor =
+        Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
+  }
+
+  void link(
+      LinkFieldBuffer src,
+      LinkFieldBuffer dst,
+      long timeMillis,
+      @Nullable LinkFieldBuffer sensor,
+      List<String> ownTags,
+      @Nullable LinkFieldBuffer kind)
+      throws BadRecordException {
+    List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
+    add(
+        builder.name(src.bytes(), 0, src.length()),
+        builder.name(dst.bytes(), 0, dst.length()),
+        timeMillis,
+        sensor == null || reading.sensor() != null
+            ? requestSensor()
+            : builder.sensor(sensor.bytes(), 0, sensor.length()),
+        tags,
+        kind == null ? builder.kind(NO_KIND, 0, 0) : builder.kind(kind.bytes(), 0, kind.length()));
+  }
+
+  /** The same, for fields that lie in one array as valid UTF-8. */
+  void link(
+      byte[] bytes,
+      int src,
+      int srcEnd,
+      int dst,
+      int dstEnd,
+      long timeMillis,
+      int sensor,
+      int sensorEnd,
+      List<String> ownTags,
+      int kind,
+      int kindEnd)
+      throws BadRecordException {
+    List<String> tags = ownTags.isEmpty() ? reading.tags() : withRequestTags(ownTags);
+    add(
+        builder.name(bytes, src, srcEnd - src),
+        builder.name(bytes, dst, dstEnd - dst),
+        timeMillis,
+        sensor == NO_SENSOR || reading.sensor() != null
+            ? requestSensor()
+            : builder.sensor(bytes, sensor, sensorEnd - sensor),
+        tags,
+        builder.kind(bytes, kind, kindEnd - kind));
+  }
+
+  void skip(SkipReason reason) {
+    skipped.merge(reason, 1L, Long::sum);
+  }
+
+  /** Counts a bad record, or refuses the whole body for it. */
+  void unreadable(int line, String detail) {
+    var problem = new Problem(line, detail);
+    if (reading.format() == BodyFormat.LINKS && !reading.skipErrors()) {
+      throw refusal("", problem);
+    }
+    if (problems.size() < PROBLEMS_SHOWN) {
+      problems.add(problem);
+    }
+    if (skipped.merge(SkipReason.UNREADABLE, 1L, Long::sum) > MAX_UNREADABLE) {
+      throw refusal("Over " + MAX_UNREADABLE + " records are unreadable. ", problems.getFirst());
+    }
+  }
+
+  ParsedBody finish(long hash) {
+    if (links == 0 && skipped.size() == 1 && !problems.isEmpty()) {
+      throw refusal("No record is readable. ", problems.getFirst());
+    }
+    if (builder.size() > 0) {
+      pack();
+    }
+    var counts = new LinkedHashMap<String, Long>();
+    skipped.forEach((reason, count) -> counts.put(reason.name().toLowerCase(Locale.ROOT), count));
+    return new ParsedBody(
+        List.copyOf(chunks),
+        links,
+        hash,
+        Collections.unmodifiableMap(counts),
+        List.copyOf(problems),
+        sawLikelySeconds && reading.format() == BodyFormat.LINKS
+            ? List.of(SECONDS_WARNING)
+            : List.of());
+  }
+
+  static void requireFewEnough(int count, String ofWhat) {
+    if (count > MAX_COUNT) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "A body may have " + MAX_COUNT + " " + ofWhat + ". Send smaller batches.");
+    }
+  }
+
+  static BadRecordException tooManyTags() {
+    return new BadRecordException("a link may have " + Link.MAX_TAGS + " tags");
+  }
+
+  static Refusal refusal(String preface, Problem problem) {
+    return new Refusal(
+        Code.INVALID_LINK,
+        preface + "Line " + problem.line() + ": " + problem.detail() + ".",
+        Map.of("line", problem.line()));
+  }
+
+  private void add(int src, int dst, long timeMillis, int sensor, List<String> tags, int kind) {
+    builder.add(
+        src,
+        dst,
+        timeMillis,
+        sensor,
+        builder.tagSet(tags),
+        kind,
+        builder.sender(sender, 0, sender.length),
+        reading.nowMillis());
+    links++;
+    sawLikelySeconds |= timeMillis >= MIN_LIKELY_SECONDS && timeMillis < MAX_LIKELY_SECONDS;
+    if (builder.isFull()) {
+      pack();
+    }
+  }
+
+  private int requestSensor() {
+    return builder.sensor(requestSensor, 0, requestSensor.length);
+  }
+
+  private List<String> withRequestTags(List<String> ownTags) throws BadRecordException {
+    var tags = new ArrayList<String>();
+    for (List<String> some : List.of(ownTags, reading.tags())) {
+      for (String tag : some) {
+        if (!tags.contains(tag)) {
+          tags.add(tag);
+        }
+      }
+    }
+    if (tags.size() > Link.MAX_TAGS) {
+      throw tooManyTags();
+    }
+    return List.copyOf(tags);
+  }
+
+  private void pack() {
+    requireFewEnough(links, "links");
+    Chunk chunk = builder.take();
+    TokenLimitCheck.require(reading, chunk, links);
+    PackedChunk packed = PackedChunk.of(chunk);
+    onPacked.accept(packed.bytes().length);
+    chunks.add(packed);
+  }
+}

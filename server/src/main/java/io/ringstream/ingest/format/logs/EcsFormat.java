@@ -1,0 +1,85 @@
+package io.ringstream.ingest.format.logs;
+
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.LinkKinds;
+import io.ringstream.ingest.format.logs.LogEvent.Ends;
+import io.ringstream.ingest.format.logs.LogSchema.Field;
+
+/** Events of the Elastic Common Schema, which have no one field that says what they are. */
+public final class EcsFormat implements LogFormat {
+  private static final LogSchema SCHEMA = new LogSchema();
+  private static final Field TIME = SCHEMA.field("@timestamp");
+  private static final Field START = SCHEMA.field("event.start");
+  private static final Field SENSOR =
+      SCHEMA.field("observer.name", "observer.hostname", "host.name", "agent.name");
+  private static final Field TRANSPORT = SCHEMA.field("network.transport", "network.iana_number");
+  private static final Field KIND = SCHEMA.field("event.kind");
+  private static final Field CATEGORY = SCHEMA.field("event.category");
+  private static final Field TYPE = SCHEMA.field("event.type");
+  private static final Field OUTCOME = SCHEMA.field("event.outcome");
+  private static final Field PROTOCOL = SCHEMA.field("network.protocol");
+  private static final Field CLIENT = SCHEMA.field("client.ip", "source.ip");
+  private static final Field CLIENT_PORT = SCHEMA.field("client.port", "source.port");
+  private static final Field SERVER = SCHEMA.field("server.ip", "destination.ip");
+  private static final Field SERVER_PORT = SCHEMA.field("server.port", "destination.port");
+  private static final Field OF_DNS = SCHEMA.field("dns.question.name", "dns.type", "dns.id");
+  private static final Field QUERY = SCHEMA.field("dns.question.name");
+  private static final Field ANSWERS = SCHEMA.field("dns.resolved_ip", "dns.answers.data");
+  private static final Field TLS_NAME = SCHEMA.field("tls.client.server_name");
+  private static final Field URL_DOMAIN = SCHEMA.field("url.domain");
+  private static final Field SERVER_DOMAIN = SCHEMA.field("server.domain", "destination.domain");
+  private static final Field TARGET_USER = SCHEMA.field("user.target.name");
+  private static final Field TARGET_REALM = SCHEMA.field("user.target.domain");
+  private static final Field USER = SCHEMA.field("user.name");
+  private static final Field REALM = SCHEMA.field("user.domain");
+
+  @Override
+  public LogSchema schema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public LogEvent event(LogFieldValues record) throws BadRecordException {
+    if (!record.has(TIME)) {
+      throw new BadRecordException("@timestamp is missing, so this is not an ECS event");
+    }
+    var ends =
+        new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER), record.one(SENSOR));
+    if (record.has(KIND, "alert")) {
+      return new LogEvent.Alert(ends);
+    } else if (record.has(CATEGORY, "authentication")) {
+      return record.has(TYPE, "end") ? new LogEvent.Other() : logon(record, ends);
+    }
+    return traffic(record, ends.startedAt(record.one(START)));
+  }
+
+  private static LogEvent traffic(LogFieldValues record, Ends ends) {
+    if (record.has(OF_DNS)) {
+      return new LogEvent.Question(
+          ends.towardResolver(record.one(CLIENT_PORT), record.one(SERVER_PORT)),
+          record.all(QUERY),
+          record.all(ANSWERS));
+    } else if (record.has(TLS_NAME)) {
+      return new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
+    } else if (record.has(URL_DOMAIN)) {
+      return new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(URL_DOMAIN));
+    } else if (record.has(SERVER_DOMAIN) && isWeb(record)) {
+      String kind = record.has(PROTOCOL, "tls") ? LinkKinds.TLS : LinkKinds.HTTP;
+      return new LogEvent.Visit(ends, kind, record.one(SERVER_DOMAIN));
+    } else if (record.has(CATEGORY, "network") || (record.has(CLIENT) && record.has(SERVER))) {
+      return new LogEvent.Connection(ends, record.one(TRANSPORT), record.one(SERVER_PORT));
+    }
+    return new LogEvent.Other();
+  }
+
+  private static boolean isWeb(LogFieldValues record) {
+    return record.has(PROTOCOL, "http") || record.has(PROTOCOL, "tls");
+  }
+
+  private static LogEvent logon(LogFieldValues record, Ends ends) {
+    boolean succeeded = record.has(OUTCOME, "success");
+    return record.has(TARGET_USER)
+        ? new LogEvent.Logon(ends, record.one(TARGET_USER), record.one(TARGET_REALM), succeeded)
+        : new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded);
+  }
+}

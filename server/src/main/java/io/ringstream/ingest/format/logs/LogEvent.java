@@ -1,0 +1,45 @@
+package io.ringstream.ingest.format.logs;
+
+import java.util.List;
+
+/**
+ * What a record of any log says happened, in the log's own spelling. Whatever the record lacks is
+ * the empty string.
+ */
+public sealed interface LogEvent {
+  /** When it happened, and between which addresses, and which sensor saw it. */
+  record Ends(String time, String client, String server, String sensor) {
+    /** A flow is logged when it ends or times out, which can be a day after it began. */
+    Ends startedAt(String start) {
+      return start.isEmpty() || start.equals("0") ? this : new Ends(start, client, server, sensor);
+    }
+
+    Ends swapped() {
+      return new Ends(time, server, client, sensor);
+    }
+
+    /** Some sensors write a DNS response with the resolver first, and only the ports show it. */
+    Ends towardResolver(String firstPort, String secondPort) {
+      return firstPort.equals("53") && !secondPort.equals("53") ? swapped() : this;
+    }
+  }
+
+  /** {@code protocol} is the transport's name or number. */
+  record Connection(Ends ends, String protocol, String serverPort) implements LogEvent {}
+
+  /** An intrusion detector's alert on traffic between two hosts. */
+  record Alert(Ends ends) implements LogEvent {}
+
+  /** A DNS question, with its answers if the record has them. */
+  record Question(Ends ends, List<String> names, List<String> answers) implements LogEvent {}
+
+  /** A DNS answer, from a log that gives the question a record of its own. */
+  record Answer(Ends ends, List<String> names, List<String> answers) implements LogEvent {}
+
+  /** A TLS handshake or an HTTP request, as {@code kind} says. */
+  record Visit(Ends ends, String kind, String serverName) implements LogEvent {}
+
+  record Logon(Ends ends, String user, String realm, boolean succeeded) implements LogEvent {}
+
+  record Other() implements LogEvent {}
+}

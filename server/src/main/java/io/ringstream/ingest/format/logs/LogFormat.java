@@ -1,0 +1,10 @@
+package io.ringstream.ingest.format.logs;
+
+import io.ringstream.ingest.format.field.BadRecordException;
+
+/** One family of logs: which fields matter, and what a record with those values means. */
+public interface LogFormat {
+  LogSchema schema();
+
+  LogEvent event(LogFieldValues record) throws BadRecordException;
+}

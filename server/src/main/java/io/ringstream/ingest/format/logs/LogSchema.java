@@ -1,0 +1,91 @@
+package io.ringstream.ingest.format.logs;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The few fields that matter in one kind of log, and how to pick them out of a record. A path such
+ * as {@code dns.question.name} is found whether it is nested, dotted or some of each, and inside
+ * arrays. All fields are declared while a format's class starts, and then nothing changes.
+ */
+public final class LogSchema {
+  public static final int UNWANTED = -1;
+
+  /** Where the values of one field are kept, the preferred path first. */
+  record Field(int[] slots) {}
+
+  private static final class Step {
+    final Map<String, Step> next = new HashMap<>();
+    int slot = UNWANTED;
+  }
+
+  private final Step root = new Step();
+  private int slots;
+
+  /** Declares a field whose values are those of the first path that a record has. */
+  Field field(String... paths) {
+    return new Field(Arrays.stream(paths).mapToInt(this::declare).toArray());
+  }
+
+  public LogFieldValues newValues() {
+    return new LogFieldValues(slots);
+  }
+
+  public int slotOf(String path) {
+    Step step = root.next.get(path);
+    return step == null ? UNWANTED : step.slot;
+  }
+
+  /** Reads the rest of an object whose opening brace has been read. */
+  public void read(JsonParser json, LogFieldValues into) throws IOException {
+    into.clear();
+    readObject(json, root, into);
+  }
+
+  private static void readObject(JsonParser json, Step step, LogFieldValues into)
+      throws IOException {
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      Step next = step.next.get(key);
+      json.nextToken();
+      if (next == null) {
+        json.skipChildren();
+      } else {
+        readValue(json, next, into);
+      }
+    }
+  }
+
+  private static void readValue(JsonParser json, Step step, LogFieldValues into)
+      throws IOException {
+    if (json.hasToken(JsonToken.START_OBJECT)) {
+      readObject(json, step, into);
+    } else if (json.hasToken(JsonToken.START_ARRAY)) {
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        readValue(json, step, into);
+      }
+    } else if (step.slot != UNWANTED && !json.hasToken(JsonToken.VALUE_NULL)) {
+      into.add(step.slot, json.getText());
+    }
+  }
+
+  private int declare(String path) {
+    String[] keys = path.split("\\.", -1);
+    Step[] steps = new Step[keys.length + 1];
+    steps[0] = root;
+    for (int to = 1; to <= keys.length; to++) {
+      steps[to] = steps[to - 1].next.computeIfAbsent(keys[to - 1], _ -> new Step());
+      for (int from = 0; from < to - 1; from++) {
+        steps[from].next.put(String.join(".", Arrays.copyOfRange(keys, from, to)), steps[to]);
+      }
+    }
+    Step last = steps[keys.length];
+    if (last.slot == UNWANTED) {
+      last.slot = slots++;
+    }
+    return last.slot;
+  }
+}

@@ -1,0 +1,77 @@
+package io.ringstream.ingest.format.logs;
+
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.LinkKinds;
+import io.ringstream.ingest.format.logs.LogEvent.Ends;
+import io.ringstream.ingest.format.logs.LogSchema.Field;
+
+/** Zeek's logs. Its JSON and its TSV have the same fields. */
+public final class ZeekFormat implements LogFormat {
+  private static final LogSchema SCHEMA = new LogSchema();
+  private static final Field PATH = SCHEMA.field("_path", "@stream");
+  private static final Field TIME = SCHEMA.field("ts");
+  private static final Field CLIENT = SCHEMA.field("id.orig_h", "id_orig_h");
+  private static final Field SERVER = SCHEMA.field("id.resp_h", "id_resp_h");
+  private static final Field SERVER_PORT = SCHEMA.field("id.resp_p", "id_resp_p");
+  private static final Field PROTOCOL = SCHEMA.field("proto");
+  private static final Field SENSOR = SCHEMA.field("_system_name", "_node_name");
+  private static final Field QUERY = SCHEMA.field("query");
+  private static final Field ANSWERS = SCHEMA.field("answers");
+  private static final Field TLS_NAME = SCHEMA.field("server_name");
+  private static final Field HTTP_HOST = SCHEMA.field("host");
+  private static final Field PRINCIPAL = SCHEMA.field("client");
+  private static final Field USER = SCHEMA.field("username");
+  private static final Field REALM = SCHEMA.field("domainname");
+  private static final Field SUCCESS = SCHEMA.field("success");
+
+  // Fields that give away the kind of a record which does not state it.
+  private static final Field OF_CONN = SCHEMA.field("conn_state", "orig_pkts");
+  private static final Field OF_DNS = SCHEMA.field("query", "trans_id");
+  private static final Field OF_SSL = SCHEMA.field("server_name", "established");
+  private static final Field OF_SIP = SCHEMA.field("call_id", "request_from", "response_from");
+  private static final Field OF_HTTP = SCHEMA.field("uri", "status_code");
+  private static final Field OF_KERBEROS = SCHEMA.field("request_type");
+  private static final Field OF_NTLM = SCHEMA.field("domainname", "server_nb_computer_name");
+
+  @Override
+  public LogSchema schema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public LogEvent event(LogFieldValues record) throws BadRecordException {
+    // A log that states its kind need have no times: loaded_scripts, which every sensor writes.
+    if (!record.has(TIME) && !record.has(PATH)) {
+      throw new BadRecordException("ts is missing, so this is not a Zeek record");
+    }
+    var ends =
+        new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER), record.one(SENSOR));
+    boolean succeeded = record.has(SUCCESS, "true") || record.has(SUCCESS, "T");
+    return switch (record.has(PATH) ? record.one(PATH) : pathByShape(record)) {
+      case "conn" -> new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(SERVER_PORT));
+      case "dns" -> new LogEvent.Question(ends, record.all(QUERY), record.all(ANSWERS));
+      case "ssl", "quic" -> new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
+      case "http" -> new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
+      case "kerberos" -> new LogEvent.Logon(ends, record.one(PRINCIPAL), "", succeeded);
+      case "ntlm" -> new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded);
+      default -> new LogEvent.Other();
+    };
+  }
+
+  private static String pathByShape(LogFieldValues record) {
+    if (record.has(OF_CONN)) {
+      return "conn";
+    } else if (record.has(OF_DNS)) {
+      return "dns";
+    } else if (record.has(OF_SSL)) {
+      return "ssl";
+    } else if (record.has(OF_HTTP) && !record.has(OF_SIP)) {
+      return "http";
+    } else if (record.has(OF_KERBEROS)) {
+      return "kerberos";
+    } else if (record.has(OF_NTLM) || (record.has(USER) && record.has(SUCCESS))) {
+      return "ntlm";
+    }
+    return "";
+  }
+}

@@ -1,0 +1,382 @@
+package io.ringstream.job;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Holds;
+import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
+import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
+import io.ringstream.controller.protocol.ControllerMessages.HoldList;
+import io.ringstream.controller.protocol.ControllerMessages.Jobs;
+import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
+import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
+import io.ringstream.controller.protocol.ControllerMessages.ListPolicies;
+import io.ringstream.controller.protocol.ControllerMessages.Policies;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.predicate.Formula;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks jobs, and puts them to the controller. Any thread may call. */
+public final class JobService implements ClusterApi.Jobs {
+  private static final long TIMEOUT_MILLIS = 3_000;
+  private static final long COUNT_MATCHES_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 300;
+
+  private final LoopRpc endpoint;
+  private final EventLoop compiler;
+  private final MetadataCache metadataCache;
+  private final ControllerClient control;
+  private final JobArchiveReader history;
+  private final InstantSource calendar;
+
+  /** {@code compiler} is a loop that may be held up: the first predicate takes a second or so. */
+  public JobService(
+      LoopRpc endpoint,
+      EventLoop compiler,
+      MetadataCache metadataCache,
+      ControllerClient control,
+      InstantSource calendar) {
+    this.endpoint = endpoint;
+    this.compiler = compiler;
+    this.metadataCache = metadataCache;
+    this.control = control;
+    this.history = new JobArchiveReader(metadataCache.history(), compiler);
+    this.calendar = calendar;
+  }
+
+  @Override
+  public CompletableFuture<Job> place(
+      Job.Kind kind, String id, String predicate, @Nullable String tag, String by) {
+    return placeAsOf(calendar.millis(), kind, id, predicate, tag, by);
+  }
+
+  /** Places a job that was first given at {@code now}, which its predicate may depend on. */
+  public CompletableFuture<Job> placeAsOf(
+      long now, Job.Kind kind, String id, String predicate, @Nullable String tag, String by) {
+    return compile(predicate, now)
+        .thenCompose(formula -> submit(new JobSpec(kind, id, predicate, formula, tag, by, now)));
+  }
+
+  @Override
+  public CompletableFuture<Job> placeLimitedCut(
+      String id, String drop, long maxDropped, String by) {
+    long now = calendar.millis();
+    return compile(drop, now)
+        .thenCompose(
+            formula ->
+                submit(
+                    new JobSpec(Job.Kind.CUT, id, drop, formula, null, by, now, null, maxDropped)));
+  }
+
+  private CompletableFuture<Job> submit(JobSpec spec) {
+    return onceMoreIfBehind(
+        () -> {
+          Map<String, String> holds =
+              spec.kind() == Job.Kind.CUT
+                  ? StoredHold.predicates(metadataCache.metadata().holds())
+                  : Map.of();
+          return compileHolds(holds, spec.atMillis())
+              .thenCompose(
+                  held ->
+                      one(
+                          spec.kind(),
+                          spec.id(),
+                          earlier ->
+                              new SubmitJob(spec.sparing(held.orElse(null)), holds, earlier)));
+        });
+  }
+
+  /**
+   * The controller refuses what was prepared from an older metadata version, and the new one is a
+   * moment away.
+   */
+  private <T> CompletableFuture<T> onceMoreIfBehind(Supplier<CompletableFuture<T>> request) {
+    return request
+        .get()
+        .exceptionallyCompose(
+            failure ->
+                RpcException.cause(failure) instanceof Refusal refusal
+                        && refusal.code() == Code.UNAVAILABLE
+                    ? endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> request.get())
+                    : failedFuture(failure));
+  }
+
+  /** What the holds spare from a cut that is ordered at that time, if there are any. */
+  private CompletableFuture<Optional<Formula>> compileHolds(
+      Map<String, String> holds, long nowMillis) {
+    CompletableFuture<List<Formula>> all = completedFuture(List.of());
+    for (String keep : holds.values()) {
+      all =
+          all.thenCompose(
+              earlier ->
+                  compileHold(keep, nowMillis)
+                      .thenApply(
+                          next -> Stream.concat(earlier.stream(), Stream.of(next)).toList()));
+    }
+    return all.thenApply(
+        each -> each.isEmpty() ? Optional.empty() : Optional.of(new Formula.Or(each)));
+  }
+
+  /** A hold that compiled when it was set may fail at another time. It then keeps every link. */
+  private CompletableFuture<Formula> compileHold(String keep, long nowMillis) {
+    return compile(keep, nowMillis)
+        .exceptionallyCompose(
+            failure ->
+                RpcException.cause(failure) instanceof Refusal refusal
+                        && refusal.code() == Code.INVALID_PREDICATE
+                    ? completedFuture(new Formula.Constant(true))
+                    : failedFuture(failure));
+  }
+
+  @Override
+  public CompletableFuture<Holds> holds() {
+    return control
+        .call(new ListHolds(), TIMEOUT_MILLIS)
+        .thenApply(list -> describe(list, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Holds> setHold(String id, String keep, String by) {
+    long now = calendar.millis();
+    return compile(keep, now)
+        .thenApply(
+            formula -> Math.max(CborCodec.encode(formula).length, CborCodec.encode(keep).length))
+        .thenCompose(bytes -> control.call(new SetHold(id, keep, bytes, by, now), TIMEOUT_MILLIS))
+        .thenApply(
+            list ->
+                describe(
+                    list,
+                    Optional.ofNullable(list.holds().get(id))
+                        .map(StoredHold::cancelled)
+                        .orElse(List.of())));
+  }
+
+  @Override
+  public CompletableFuture<Holds> liftHold(String id, String by) {
+    return control
+        .call(new LiftHold(id, by), TIMEOUT_MILLIS)
+        .thenApply(list -> describe(list, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Job> find(Job.Kind kind, String id) {
+    return onceMoreIfBehind(() -> one(kind, id, earlier -> new GetJobs(kind, id, earlier)));
+  }
+
+  @Override
+  public CompletableFuture<List<Job>> list(Job.Kind kind) {
+    return control
+        .call(new GetJobs(kind, null, JobAndAuditArchive.Lookup.NOTHING), TIMEOUT_MILLIS)
+        .thenCompose(
+            reply ->
+                history
+                    .withRetired(kind, reply)
+                    .thenApply(all -> all.stream().map(job -> describe(job, reply)).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Job> withdraw(Job.Kind kind, String id, String by) {
+    return one(kind, id, earlier -> new CancelJob(kind, id, by, calendar.millis(), earlier));
+  }
+
+  @Override
+  public CompletableFuture<DryRun> dryRun(String predicate) {
+    return countMatches(predicate)
+        .thenApply(
+            countMatches ->
+                new DryRun(
+                    countMatches.watermark(),
+                    countMatches.shards().stream().mapToLong(CountedMatches::matching).sum(),
+                    countMatches.shards().stream().mapToLong(CountedMatches::others).sum(),
+                    countMatches.shards().stream().mapToLong(CountedMatches::held).sum(),
+                    countMatches.shards().stream().allMatch(CountedMatches::exact)));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Policy>> policies() {
+    return policies(new ListPolicies());
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Policy>> setPolicy(
+      String id, @Nullable Policy policy, String by) {
+    long now = calendar.millis();
+    if (policy == null) {
+      return policies(new RemovePolicy(id, by));
+    }
+    return compiler
+        .submitReadOnly(() -> compile(PolicyRunner.validate(policy), now))
+        .thenCompose(_ -> policies(new SetPolicy(id, policy, by, now)));
+  }
+
+  /** What each shard makes of a predicate, at one watermark. */
+  record Findings(long watermark, List<CountedMatches> shards) {}
+
+  CompletableFuture<Findings> countMatches(String predicate) {
+    long now = calendar.millis();
+    return compile(predicate, now)
+        .thenCompose(
+            formula ->
+                control
+                    .call(new ReadWatermark(), TIMEOUT_MILLIS)
+                    .thenCompose(
+                        present ->
+                            holdsAt(present)
+                                .thenCompose(holds -> compileHolds(holds, now))
+                                .thenCompose(
+                                    held -> countMatchesAll(formula, held.orElse(null), present))));
+  }
+
+  private CompletableFuture<Map<String, String>> holdsAt(ReadResponse present) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    return metadata.version() >= present.metadataVersion()
+        ? completedFuture(StoredHold.predicates(metadata.holds()))
+        : control
+            .call(new ListHolds(), TIMEOUT_MILLIS)
+            .thenApply(list -> StoredHold.predicates(list.holds()));
+  }
+
+  private CompletableFuture<Findings> countMatchesAll(
+      Formula formula, @Nullable Formula held, ReadResponse present) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    var shards = new ArrayList<CompletableFuture<CountedMatches>>();
+    for (int shard = 0; shard < metadata.shards().size(); shard++) {
+      long end = present.positions()[shard];
+      var request =
+          new CountMatches(
+              shard,
+              end,
+              present.watermark(),
+              present.metadataVersion(),
+              formula,
+              held,
+              COUNT_MATCHES_MILLIS);
+      shards.add(
+          askCopies(metadata, request).exceptionallyCompose(_ -> askAgain(metadata, request)));
+    }
+    return Futures.all(shards)
+        .thenApply(countedMatches -> new Findings(present.watermark(), countedMatches));
+  }
+
+  private CompletableFuture<CountedMatches> askCopies(
+      ClusterMetadata metadata, CountMatches request) {
+    List<Integer> copies = metadata.placement(request.shard()).holders();
+    return endpoint.callAny(copies, request, COUNT_MATCHES_MILLIS + 1_000);
+  }
+
+  /** A copy may be a moment behind the controller, so it is worth one more try. */
+  private CompletableFuture<CountedMatches> askAgain(
+      ClusterMetadata metadata, CountMatches request) {
+    return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askCopies(metadata, request));
+  }
+
+  private CompletableFuture<Formula> compile(String predicate, long nowMillis) {
+    return new PredicateCompileQueue(compiler).compile(predicate, nowMillis);
+  }
+
+  private CompletableFuture<Map<String, Policy>> policies(RpcRequest<Policies> request) {
+    return control
+        .call(request, TIMEOUT_MILLIS)
+        .thenApply(
+            reply -> {
+              var policies = new TreeMap<String, Policy>();
+              reply.policies().forEach((id, standing) -> policies.put(id, standing.policy()));
+              return policies;
+            });
+  }
+
+  private CompletableFuture<Job> one(
+      Job.Kind kind, String id, Function<JobAndAuditArchive.Lookup, RpcRequest<Jobs>> request) {
+    return history
+        .lookUp(kind, id)
+        .thenCompose(earlier -> control.call(request.apply(earlier), TIMEOUT_MILLIS))
+        .thenApply(reply -> describe(reply.jobs().getFirst(), reply));
+  }
+
+  private static Holds describe(HoldList list, List<String> cancelled) {
+    var holds = new TreeMap<String, Holds.Hold>();
+    list.holds()
+        .forEach(
+            (id, hold) ->
+                holds.put(
+                    id,
+                    new Holds.Hold(
+                        hold.keep(), hold.by(), Instant.ofEpochMilli(hold.sinceMillis()))));
+    return new Holds(holds, cancelled);
+  }
+
+  private static Job describe(JobRecord job, Jobs running) {
+    JobSpec spec = job.spec();
+    Job.State state =
+        switch (job.state()) {
+          case JobRecord.Queued _ -> Job.State.QUEUED;
+          case JobRecord.Running _ -> Job.State.RUNNING;
+          case JobRecord.Done _ -> Job.State.DONE;
+          case JobRecord.Cancelled _ -> Job.State.CANCELLED;
+          case JobRecord.Failed _ -> Job.State.FAILED;
+        };
+    JobRecord.Done done = job.state() instanceof JobRecord.Done it ? it : null;
+    JobRecord.Done cut = spec.kind() == Job.Kind.CUT ? done : null;
+    JobCounts counts = done == null ? null : done.counts();
+    boolean selects = spec.kind() == Job.Kind.TAGGING || spec.kind() == Job.Kind.MUTE;
+    boolean runs = state == Job.State.RUNNING;
+    return new Job(
+        spec.kind(),
+        spec.id(),
+        state,
+        spec.predicate(),
+        spec.tag(),
+        spec.maxDropped(),
+        spec.by(),
+        Instant.ofEpochMilli(spec.atMillis()),
+        job.scope(),
+        done == null ? null : done.watermark(),
+        cut == null ? null : cut.dropped(),
+        cut == null ? null : Objects.requireNonNullElse(counts, JobCounts.NONE).held(),
+        selects && counts != null ? counts.matched() : null,
+        cut == null ? null : cut.kept(),
+        cut != null && cut.purged(),
+        runs ? running.progress() : null,
+        runs ? running.secondsLeft() : null,
+        job.state() instanceof JobRecord.Failed failed ? failed.reason() : null);
+  }
+}

@@ -1,0 +1,129 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Every token that is in force.
+ *
+ * @param configured the hashes that nodes' settings have ever offered for {@link #FIRST}. Each is
+ *     taken up once only, so a secret that is revoked stays revoked although a file still names it.
+ * @param revoked the hashes last revoked. A node that was paused may wake with the request that
+ *     made one of them, which its client has long since sent elsewhere.
+ */
+public record AccessTokens(List<Token> tokens, List<String> configured, List<String> revoked) {
+  public static final AccessTokens EMPTY = new AccessTokens(List.of(), List.of(), List.of());
+
+  /** The name of the token that comes from the nodes' settings. */
+  public static final String FIRST = "admin";
+
+  /**
+   * Every node is sent all of them with every metadata version. Any number of clients may share
+   * one.
+   */
+  static final int MAX_TOKENS = 256;
+
+  private static final int MAX_REVOKED = 256;
+
+  public AccessTokens {
+    // Metadata versions from before there was such a list have none.
+    revoked = Objects.requireNonNullElse(revoked, List.of());
+  }
+
+  public Optional<Token> accepting(String sha256) {
+    return tokens.stream().filter(token -> token.accepts(sha256)).findFirst();
+  }
+
+  /** Creates a token, gives it a new secret or retires its old one. Repeats change nothing. */
+  public AccessTokens with(Token wanted) {
+    Token known = named(wanted.name()).orElse(null);
+    if (accepting(wanted.sha256()).filter(holder -> !holder.equals(known)).isPresent()) {
+      throw conflict("Another token has that secret: make a new one.");
+    }
+    if (known == null) {
+      if (revoked.contains(wanted.sha256())) {
+        throw conflict("That secret has been revoked: make a new one.");
+      }
+      if (tokens.size() >= MAX_TOKENS) {
+        throw conflict("There are " + MAX_TOKENS + " tokens already: revoke one.");
+      }
+      return put(wanted.withoutPrevious());
+    }
+    if (known.role() == wanted.role() && known.sha256().equals(wanted.sha256())) {
+      return wanted.previousSha256() == null ? put(known.withoutPrevious()) : this;
+    }
+    if (known.role() == wanted.role() && known.sha256().equals(wanted.previousSha256())) {
+      return put(wanted.withLimits(known.limits()));
+    }
+    throw conflict(
+        "There is a token named " + known.name() + " already: rotate it, or revoke it first.");
+  }
+
+  /** Replaces the limits of a sensor token. They outlast its secrets. */
+  public AccessTokens withLimits(String name, Token.Limits limits) {
+    Token known =
+        named(name)
+            .orElseThrow(
+                () -> new Refusal(Code.NOT_FOUND, "There is no token named " + name + "."));
+    if (known.role() != Token.Role.SENSOR) {
+      throw conflict("Only a token with the role sensor can have limits.");
+    }
+    return put(known.withLimits(limits));
+  }
+
+  /** A name that is not there changes nothing, so that a retry succeeds. */
+  public AccessTokens without(String name) {
+    List<Token> left = others(name).toList();
+    if (left.stream().noneMatch(token -> token.role() == Token.Role.ADMIN)) {
+      throw conflict("That is the last admin token: create another first, or rotate it.");
+    }
+    return holding(left);
+  }
+
+  /** Makes {@code first} the token of its name, unless its hash has been offered before. */
+  public AccessTokens withConfigured(Token first) {
+    return configured.contains(first.sha256())
+        ? this
+        : new AccessTokens(
+            put(first).tokens(),
+            Stream.concat(configured.stream(), Stream.of(first.sha256())).toList(),
+            revoked);
+  }
+
+  public Optional<Token> named(String name) {
+    return tokens.stream().filter(token -> token.name().equals(name)).findFirst();
+  }
+
+  private AccessTokens put(Token token) {
+    return holding(
+        Stream.concat(others(token.name()), Stream.of(token))
+            .sorted(Comparator.comparing(Token::name))
+            .toList());
+  }
+
+  /** Whatever secret those tokens no longer accept is revoked. */
+  private AccessTokens holding(List<Token> next) {
+    Stream<String> ended =
+        tokens.stream()
+            .flatMap(token -> Stream.of(token.sha256(), token.previousSha256()))
+            .filter(
+                sha256 ->
+                    sha256 != null && next.stream().noneMatch(token -> token.accepts(sha256)));
+    return new AccessTokens(
+        next, configured, Stream.concat(ended, revoked.stream()).limit(MAX_REVOKED).toList());
+  }
+
+  private Stream<Token> others(String name) {
+    return tokens.stream().filter(token -> !token.name().equals(name));
+  }
+
+  private static Refusal conflict(String why) {
+    return new Refusal(Code.CONFLICT, why);
+  }
+}

@@ -1,0 +1,569 @@
+package io.ringstream.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.ringstream.api.Job;
+import io.ringstream.model.Label;
+import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.platform.config.MemoryBudget;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the cluster's arrangement.
+ *
+ * @param key the secret under which names are fingerprinted
+ * @param draining members that are to hold nothing, so that they can be removed
+ * @param removed former members, whose ids are never given again, for they might come back
+ * @param serving the generation that answers
+ * @param building the generation that the running job needs, or that replaces a lost forest
+ * @param lastGenerationId the highest id that a generation has had
+ * @param jobs by number: all after the retired ones, and the few of those that still matter
+ * @param retiredJobs how many of the first jobs every member has purged and has in its history
+ * @param holds by id
+ * @param slow members that lag behind their peers, from which work is kept away
+ * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
+ *     as received then; 0 until the controller has set it, in its first round
+ */
+@StoredFormat
+public record ClusterMetadata(
+    long version,
+    Label key,
+    List<NodeAddress> members,
+    List<Integer> draining,
+    List<Integer> removed,
+    ReplicaPlacement control,
+    List<ReplicaPlacement> shards,
+    ForestGeneration serving,
+    @Nullable ForestGeneration building,
+    long lastGenerationId,
+    @JsonProperty("orders") List<JobRecord> jobs,
+    @JsonProperty("retiredOrders") int retiredJobs,
+    Map<String, StoredHold> holds,
+    Map<String, StoredPolicy> policies,
+    @JsonProperty("keyring") AccessTokens accessTokens,
+    List<SlowNode> slow,
+    long upgradedMillis) {
+
+  /** The number of the controller's group; each shard's group has the shard's number. */
+  public static final int CONTROL_GROUP = -1;
+
+  public static final int COPIES = 3;
+
+  /**
+   * The controller is founded with three members, and grows to so many if there are nodes enough.
+   * Any four of five can start again after a power cut, even if one of their disks is an old copy.
+   */
+  private static final int CONTROL_COPIES = 5;
+
+  private static final int MAX_STAGES_IN_MEMORY = 16;
+
+  public ClusterMetadata {
+    // Metadata versions saved by version 0.1 lack this field.
+    slow = slow == null ? List.of() : slow;
+  }
+
+  /** A new cluster: one shard a founder, led by it and copied to the next two. */
+  public static ClusterMetadata founding(List<NodeAddress> founders, Label key) {
+    List<ReplicaPlacement> shards =
+        IntStream.range(0, founders.size())
+            .mapToObj(first -> foundingPlacement(founders, first))
+            .toList();
+    return new ClusterMetadata(
+        1,
+        key,
+        founders,
+        List.of(),
+        List.of(),
+        foundingPlacement(founders, 0),
+        shards,
+        ForestGeneration.empty(1, 0, shards.size()),
+        null,
+        1,
+        List.of(),
+        0,
+        Map.of(),
+        Map.of(),
+        AccessTokens.EMPTY,
+        List.of(),
+        0);
+  }
+
+  public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
+    List<Integer> ids = founders.stream().map(NodeAddress::id).sorted().toList();
+    return ReplicaPlacement.at(
+        IntStream.range(0, Math.min(COPIES, ids.size()))
+            .mapToObj(i -> ids.get((first + i) % ids.size()))
+            .toList());
+  }
+
+  public ReplicaPlacement placement(int group) {
+    return group == CONTROL_GROUP ? control : shards.get(group);
+  }
+
+  /** The controller's group, and then every shard's. */
+  public List<Integer> groups() {
+    return IntStream.range(CONTROL_GROUP, shards.size()).boxed().toList();
+  }
+
+  public Optional<NodeAddress> member(int id) {
+    return members.stream().filter(member -> member.id() == id).findFirst();
+  }
+
+  /** What to tell an operator of a node that is no member. */
+  public String whyOutside(int id) {
+    return removed.contains(id)
+        ? "Node %d has been removed from the cluster, and serves nothing: stop it for good."
+            .formatted(id)
+        : "Node %d is not a member yet, and serves nothing: run \"ringstream nodes add %d\"."
+            .formatted(id, id);
+  }
+
+  public List<Integer> memberIds() {
+    return members.stream().map(NodeAddress::id).toList();
+  }
+
+  /**
+   * How many members a group grows to. Four would stop in an even split, so the controller skips
+   * it.
+   */
+  public int wantedCopies(int group) {
+    int workers = workers().size();
+    return group == CONTROL_GROUP && workers >= CONTROL_COPIES
+        ? CONTROL_COPIES
+        : Math.min(COPIES, workers);
+  }
+
+  /** The members that may be given copies and stages. */
+  public List<Integer> workers() {
+    return memberIds().stream().filter(id -> !draining.contains(id)).toList();
+  }
+
+  public boolean isSlow(int node) {
+    return slow.stream().anyMatch(lagging -> lagging.node() == node);
+  }
+
+  /** The same nodes in the same order, except that the slow ones come last. */
+  public List<Integer> slowLast(List<Integer> nodes) {
+    return slow.isEmpty()
+        ? nodes
+        : nodes.stream().sorted(Comparator.comparing(this::isSlow)).toList();
+  }
+
+  /**
+   * The most stages that one generation may have in memory. Both generations fit even when a node
+   * is lost. A ring gets this long only while stages seal faster than they retire.
+   */
+  public int maxStages() {
+    int each = MemoryBudget.STAGES_PER_NODE / 2;
+    return Math.clamp((long) each * (workers().size() - 1), each, MAX_STAGES_IN_MEMORY);
+  }
+
+  /** Whether the generation being built is to replace a lost forest, and belongs to no order. */
+  public boolean isReplacingForest() {
+    return building != null && building.jobsThrough() == serving.jobsThrough();
+  }
+
+  /** Starts a new generation in place of any that is being built. No id is ever used twice. */
+  public ClusterMetadata building(int jobsThrough) {
+    long id = withGenerations(serving, building).lastGenerationId + 1;
+    return withGenerations(serving, ForestGeneration.empty(id, jobsThrough, shards.size()));
+  }
+
+  public List<ForestGeneration> generations() {
+    return building == null ? List.of(serving) : List.of(serving, building);
+  }
+
+  public Optional<ForestGeneration> generation(long id) {
+    return generations().stream().filter(generation -> generation.id() == id).findFirst();
+  }
+
+  /** The generation, if that is still its ring epoch. */
+  public Optional<ForestGeneration> generation(RingEpochId ringEpoch) {
+    return generation(ringEpoch.generation())
+        .filter(generation -> generation.ringEpoch() == ringEpoch.ringEpoch());
+  }
+
+  /** How many jobs have ever been placed, which is the number of the last. */
+  public int placedJobs() {
+    return jobs.isEmpty() ? retiredJobs : Math.max(retiredJobs, jobs.getLast().number());
+  }
+
+  /** The jobs numbered above {@code after}, up to {@code through}, that the metadata still has. */
+  public List<JobRecord> jobs(int after, int through) {
+    return jobs.stream().filter(job -> job.number() > after && job.number() <= through).toList();
+  }
+
+  /** The order that is running, or is the next to run. */
+  public Optional<JobRecord> currentJob() {
+    return jobs.stream().filter(job -> !job.hasEnded()).findFirst();
+  }
+
+  /** How many of the first jobs have ended, one way or another. */
+  public int endedJobs() {
+    return jobsBefore(job -> !job.hasEnded());
+  }
+
+  /**
+   * How many of the first jobs had ended by that watermark, which this metadata must have seen.
+   *
+   * @throws RpcException if a retired job took effect after that watermark; see {@link #cutAfter}
+   */
+  public int jobsInEffectAt(long watermark) {
+    int count =
+        jobsBefore(
+            job ->
+                !job.hasEnded()
+                    || (job.state() instanceof JobRecord.Done done
+                        && done.watermark() > watermark));
+    if (count < retiredJobs) {
+      throw RpcException.declined("too many jobs have taken effect since watermark " + watermark);
+    }
+    return count;
+  }
+
+  private int jobsBefore(Predicate<JobRecord> first) {
+    return jobs.stream()
+        .filter(first)
+        .mapToInt(job -> job.number() - 1)
+        .findFirst()
+        .orElseGet(this::placedJobs);
+  }
+
+  /**
+   * The first cut that took effect after that watermark. A replica purges only cuts that its
+   * metadata has as done, so whoever has read links for that watermark asks this afterwards. A
+   * retired order of any kind counts as a cut, because links can no longer be read as they were
+   * before it.
+   */
+  public Optional<JobRecord> cutAfter(long watermark) {
+    return jobs.stream()
+        .filter(
+            job ->
+                (job.kind() == Job.Kind.CUT || job.number() <= retiredJobs)
+                    && job.state() instanceof JobRecord.Done done
+                    && done.watermark() > watermark)
+        .findFirst();
+  }
+
+  /** The number of the last cut that has been declared purged, or else 0. */
+  public int lastPurgedCut() {
+    return jobs.reversed().stream()
+        .filter(job -> job.state() instanceof JobRecord.Done done && done.purged())
+        .mapToInt(JobRecord::number)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** How many of the first jobs will never change again. */
+  public int settledJobs() {
+    return jobsBefore(job -> !job.isSettled());
+  }
+
+  /** The mutes in force in a generation that is built for the first {@code jobsThrough} orders. */
+  public List<JobRecord> mutes(int jobsThrough) {
+    var inForce = new LinkedHashMap<String, JobRecord>();
+    for (JobRecord job : jobs(0, jobsThrough)) {
+      if (job.counts() && job.kind() == Job.Kind.MUTE) {
+        inForce.put(job.spec().id(), job);
+      } else if (job.counts() && job.kind() == Job.Kind.UNMUTE) {
+        inForce.remove(job.spec().id());
+      }
+    }
+    return List.copyOf(inForce.values());
+  }
+
+  /** How far the shard had got at the scope of the last retired job that took effect. */
+  public long retiredEnd(int shard) {
+    return lastDone(retiredJobs).map(job -> job.positions()[shard]).orElse(0L);
+  }
+
+  /**
+   * Without the first so many jobs, except those that are still needed: the mutes in force, the
+   * last order that took effect, the last purged cut, and each policy's latest cuts.
+   */
+  public ClusterMetadata retiring(int through) {
+    var needed = new HashSet<Integer>(Set.of(lastPurgedCut()));
+    mutes(through).forEach(mute -> needed.add(mute.number()));
+    lastDone(through).ifPresent(job -> needed.add(job.number()));
+    for (String name : policies.keySet()) {
+      cutsOfPolicy(name).reversed().stream()
+          .limit(StoredPolicy.REMEMBERED_CUTS)
+          .forEach(cut -> needed.add(cut.number()));
+    }
+    return withJobs(
+        jobs.stream()
+            .filter(job -> job.number() > through || needed.contains(job.number()))
+            .toList(),
+        through);
+  }
+
+  private Optional<JobRecord> lastDone(int through) {
+    return jobs(0, through).reversed().stream().filter(JobRecord::counts).findFirst();
+  }
+
+  /** Whether the job leaves the groups as they are: a tagging, unless a mute depends on tags. */
+  public boolean leavesGroupsAlone(JobRecord job) {
+    return job.kind() == Job.Kind.TAGGING
+        && mutes(job.number() - 1).stream()
+            .noneMatch(mute -> LinkPredicate.of(mute.spec().formula()).readsTags());
+  }
+
+  public ClusterMetadata withVersion(long next) {
+    return new ClusterMetadata(
+        next,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public ClusterMetadata withMembers(List<NodeAddress> all, List<Integer> leaving) {
+    Stream<Integer> leftOut =
+        memberIds().stream().filter(id -> all.stream().noneMatch(member -> member.id() == id));
+    List<Integer> gone = Stream.concat(removed.stream(), leftOut).toList();
+    return new ClusterMetadata(
+        version,
+        key,
+        all,
+        leaving,
+        gone,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public ClusterMetadata withPlacement(int group, ReplicaPlacement placement) {
+    var changed = new ArrayList<>(shards);
+    if (group != CONTROL_GROUP) {
+      changed.set(group, placement);
+    }
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        group == CONTROL_GROUP ? placement : control,
+        List.copyOf(changed),
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public ClusterMetadata withGenerations(
+      ForestGeneration answering, @Nullable ForestGeneration next) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        answering,
+        next,
+        Math.max(lastGenerationId, next == null ? answering.id() : next.id()),
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  /** Replaces the generation that has the same id. */
+  public ClusterMetadata with(ForestGeneration changed) {
+    return changed.id() == serving.id()
+        ? withGenerations(changed, building)
+        : withGenerations(serving, changed);
+  }
+
+  public ClusterMetadata withJobs(List<JobRecord> all) {
+    return withJobs(all, retiredJobs);
+  }
+
+  private ClusterMetadata withJobs(List<JobRecord> all, int retired) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        List.copyOf(all),
+        retired,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  /** Replaces the job that has the same number, or adds the next one. */
+  public ClusterMetadata with(JobRecord job) {
+    var all = new ArrayList<>(jobs);
+    if (job.number() > placedJobs()) {
+      all.add(job);
+    } else {
+      all.replaceAll(known -> known.number() == job.number() ? job : known);
+    }
+    return withJobs(all);
+  }
+
+  /** The latest cuts that the policy of that name, or an earlier one, has ordered. */
+  public List<JobRecord> cutsOfPolicy(String name) {
+    String author = StoredPolicy.author(name);
+    return jobs.stream().filter(job -> job.spec().by().equals(author)).toList();
+  }
+
+  public ClusterMetadata withPolicies(Map<String, StoredPolicy> all) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        all,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public ClusterMetadata withUpgradedMillis(long millis) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        millis);
+  }
+
+  public ClusterMetadata withAccessTokens(AccessTokens tokens) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        tokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public ClusterMetadata withHolds(Map<String, StoredHold> all) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        all,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+
+  public ClusterMetadata withSlow(List<SlowNode> lagging) {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        List.copyOf(lagging),
+        upgradedMillis);
+  }
+}

@@ -1,0 +1,87 @@
+package io.ringstream.metadata;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.ringstream.platform.rpc.RpcException;
+
+/**
+ * One forest: its newest stages in a ring, and the retired ones in a directory on disk. A
+ * generation that version 0.1 stored reads as one that has yet to be laid out, and is rebuilt.
+ *
+ * @param jobsThrough it is the graph after that many jobs
+ * @param ringEpoch grows whenever the ring has to start again from {@code base}
+ * @param floor it answers at no watermark below this, since earlier rings may have answered there
+ */
+@JsonIgnoreProperties({"posts", "fullAt"})
+public record ForestGeneration(
+    long id,
+    @JsonProperty("ordersThrough") int jobsThrough,
+    @JsonProperty("layout") long ringEpoch,
+    RingAssignment ring,
+    DirectoryAssignment directory,
+    RingCheckpoint base,
+    long floor) {
+
+  public ForestGeneration {
+    ring = requireNonNullElse(ring, RingAssignment.NONE);
+    directory = requireNonNullElse(directory, DirectoryAssignment.NONE);
+  }
+
+  /** One that has yet to be laid out. */
+  public static ForestGeneration empty(long id, int jobsThrough, int shards) {
+    return new ForestGeneration(
+        id,
+        jobsThrough,
+        0,
+        RingAssignment.NONE,
+        DirectoryAssignment.NONE,
+        RingCheckpoint.empty(shards),
+        0);
+  }
+
+  public RingEpochId ringEpochId() {
+    return new RingEpochId(id, ringEpoch);
+  }
+
+  public boolean isLaidOut() {
+    return !ring.stages().isEmpty();
+  }
+
+  /**
+   * Whether a stage may keep what it did after the base, in that earlier ring epoch. The builder
+   * may: all of that is below the floor and came through the same sealed stages, so the same links
+   * will only find their work done.
+   */
+  public boolean mayBeAhead(int stage, long earlierRingEpoch) {
+    return stage == base.endStage() - 1 && ringEpoch == earlierRingEpoch + 1;
+  }
+
+  public int head() {
+    return ring.head().host();
+  }
+
+  public int builder() {
+    return isLaidOut() ? ring.stages().getLast().host() : RpcException.NOBODY;
+  }
+
+  public ForestGeneration with(RingAssignment next) {
+    return new ForestGeneration(id, jobsThrough, ringEpoch, next, directory, base, floor);
+  }
+
+  public ForestGeneration with(DirectoryAssignment next) {
+    return new ForestGeneration(id, jobsThrough, ringEpoch, ring, next, base, floor);
+  }
+
+  public ForestGeneration withFloor(long watermark) {
+    return new ForestGeneration(id, jobsThrough, ringEpoch, ring, directory, base, watermark);
+  }
+
+  /** The next ring epoch. It has the stages of the checkpoint that are not yet retired. */
+  public ForestGeneration restartedFrom(RingCheckpoint checkpoint) {
+    RingCheckpoint start = checkpoint.startingAt(directory.retired());
+    RingAssignment open = ring.only(start.firstStage(), Math.max(1, start.endStage()));
+    return new ForestGeneration(id, jobsThrough, ringEpoch + 1, open, directory, start, floor);
+  }
+}

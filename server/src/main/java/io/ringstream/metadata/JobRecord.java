@@ -1,0 +1,81 @@
+package io.ringstream.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.ringstream.api.Job;
+import io.ringstream.platform.codec.CborCodec;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job as the controller keeps it. Jobs run one at a time, by their numbers.
+ *
+ * @param positions how far each shard had got at its scope; it touches only links before them
+ */
+public record JobRecord(
+    int number, @JsonProperty("terms") JobSpec spec, long scope, long[] positions, State state) {
+
+  /** How far a job has got. */
+  public sealed interface State {}
+
+  public record Queued() implements State {}
+
+  public record Running() implements State {}
+
+  /** {@code counts} is null for a job that version 0.1 carried out. */
+  public record Done(
+      long watermark, long dropped, long kept, boolean purged, @Nullable JobCounts counts)
+      implements State {
+    public Done(long watermark, long dropped, long kept, boolean purged) {
+      this(watermark, dropped, kept, purged, null);
+    }
+
+    public Done asPurged() {
+      return new Done(watermark, dropped, kept, true, counts);
+    }
+  }
+
+  public record Cancelled() implements State {}
+
+  public record Failed(String reason) implements State {}
+
+  /** The first of those jobs, and as many more as a message of about that size holds. */
+  public static List<JobRecord> asManyAsFit(
+      List<JobRecord> jobs, long bytes, ToIntFunction<JobRecord> size) {
+    int count = 0;
+    for (long left = bytes; count < jobs.size() && left > 0; count++) {
+      left -= size.applyAsInt(jobs.get(count));
+    }
+    return List.copyOf(jobs.subList(0, count));
+  }
+
+  /** Its size in a message, which takes as long to find as the message takes to make. */
+  public int bytes() {
+    return CborCodec.encode(this).length;
+  }
+
+  public JobRecord in(State next) {
+    return new JobRecord(number, spec, scope, positions, next);
+  }
+
+  public Job.Kind kind() {
+    return spec.kind();
+  }
+
+  /** Whether a generation that is built for this order, or a later one, applies it. */
+  public boolean counts() {
+    return state instanceof Running || state instanceof Done;
+  }
+
+  public boolean hasEnded() {
+    return !(state instanceof Queued || state instanceof Running);
+  }
+
+  public boolean awaitsPurge() {
+    return kind() == Job.Kind.CUT && state instanceof Done done && !done.purged();
+  }
+
+  public boolean isSettled() {
+    return hasEnded() && !awaitsPurge();
+  }
+}

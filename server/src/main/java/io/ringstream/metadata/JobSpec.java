@@ -1,0 +1,41 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.Job;
+import io.ringstream.predicate.Formula;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was ordered, by whom and when.
+ *
+ * @param predicate as it was written
+ * @param formula the predicate once checked, with {@code now} fixed
+ * @param held for a cut, the holds that were in force at its scope, with the same {@code now}
+ * @param maxDropped a cut that would drop more links than this fails
+ */
+public record JobSpec(
+    Job.Kind kind,
+    String id,
+    String predicate,
+    Formula formula,
+    @Nullable String tag,
+    String by,
+    long atMillis,
+    @Nullable Formula held,
+    @Nullable Long maxDropped) {
+
+  /** A job without holds or a limit. */
+  public JobSpec(
+      Job.Kind kind,
+      String id,
+      String predicate,
+      Formula formula,
+      @Nullable String tag,
+      String by,
+      long atMillis) {
+    this(kind, id, predicate, formula, tag, by, atMillis, null, null);
+  }
+
+  public JobSpec sparing(@Nullable Formula holds) {
+    return new JobSpec(kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped);
+  }
+}

@@ -1,0 +1,157 @@
+package io.ringstream.metadata;
+
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest metadata that this node knows. It is on disk before anyone acts on it, so the node's
+ * files are never ahead of the metadata that it starts with. Any thread may read it.
+ */
+public final class MetadataCache {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
+  public static final int MAGIC = 0x5253504c; // RSPL
+
+  private final Path file;
+  private final JobAndAuditArchive history;
+  private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable ClusterMetadata metadata;
+  private volatile Set<Integer> ready = Set.of();
+
+  /** The jobs that will never change. Instalments bring them ahead of the metadata. */
+  private volatile List<JobRecord> settled = List.of();
+
+  public MetadataCache(Path file) {
+    this.file = file;
+    this.history = new JobAndAuditArchive(file.resolveSibling("history"));
+    if (Files.exists(file)) {
+      try {
+        ClusterMetadata saved =
+            CborCodec.decodeStored(ChecksummedFile.read(file, MAGIC), ClusterMetadata.class);
+        settled = settledIn(saved);
+        metadata = saved;
+      } catch (CorruptFileException damage) {
+        LOG.warn("{}; the controller will send the metadata again", damage.getMessage());
+      }
+    }
+  }
+
+  /** Null until a new or wiped node has heard from the cluster. */
+  public @Nullable ClusterMetadata latest() {
+    return metadata;
+  }
+
+  /** The metadata, or a refusal if this node has none as new as {@code version} yet. */
+  public ClusterMetadata atLeast(long version) {
+    ClusterMetadata known = metadata;
+    if (known == null || known.version() < version) {
+      throw RpcException.declined("this node has yet to hear from the controller");
+    }
+    return known;
+  }
+
+  /** The metadata, or a refusal if this node has yet to hear of that epoch of the shard. */
+  public ClusterMetadata inEpoch(int shard, int epoch) {
+    ClusterMetadata known = metadata();
+    if (known.placement(shard).epoch().number() < epoch) {
+      throw RpcException.declined("this node has yet to hear of the shard's new epoch");
+    }
+    return known;
+  }
+
+  public ClusterMetadata metadata() {
+    return atLeast(0);
+  }
+
+  /** The settled jobs, among them those that the metadata no longer has, and the audit log. */
+  public JobAndAuditArchive history() {
+    return history;
+  }
+
+  /** How many jobs an update for this node may leave out. */
+  public int settledJobs() {
+    List<JobRecord> known = settled;
+    return known.isEmpty() ? 0 : known.getLast().number();
+  }
+
+  /** The members that were up and caught up, when the controller last said. */
+  public Set<Integer> ready() {
+    return ready;
+  }
+
+  /** The members of that group that should be given its lead: those that are ready and not slow. */
+  public List<Integer> fitToLead(int group) {
+    ClusterMetadata known = metadata();
+    return known.placement(group).target().stream()
+        .filter(node -> ready.contains(node) && !known.isSlow(node))
+        .toList();
+  }
+
+  /**
+   * Gives {@code listener} the metadata, on {@code loop}: now if there is one, and after each
+   * change.
+   */
+  public void watch(EventLoop loop, Consumer<ClusterMetadata> listener) {
+    listeners.add(_ -> loop.execute(() -> listener.accept(metadata())));
+    if (metadata != null) {
+      loop.execute(() -> listener.accept(metadata()));
+    }
+  }
+
+  /** Only one thread may call this. */
+  public void adopt(MetadataUpdate revision) {
+    ClusterMetadata known = metadata;
+    if (known != null && revision.metadata().version() <= known.version()) {
+      return;
+    }
+    ClusterMetadata next = revision.applyTo(settled).orElse(null);
+    if (next == null) {
+      // Instalments of a newer metadata version have come between. The next request starts from
+      // this node's
+      // own.
+      settled = known == null ? List.of() : settledIn(known);
+    } else if (revision.partial()) {
+      settled = next.jobs().getLast().number() > settledJobs() ? next.jobs() : settled;
+    } else {
+      settled = settledIn(next);
+      ChecksummedFile.write(file, MAGIC, CborCodec.encode(next));
+      metadata = next;
+      listeners.forEach(listener -> listener.accept(next));
+    }
+  }
+
+  /**
+   * Writes the metadata's file again if it is damaged. Only the thread that adopts may call this.
+   */
+  public void scrub() {
+    ClusterMetadata known = metadata;
+    if (known != null) {
+      try {
+        ChecksummedFile.read(file, MAGIC);
+      } catch (CorruptFileException | UncheckedIOException damage) {
+        LOG.warn("{}; it is written again", damage.getMessage());
+        ChecksummedFile.write(file, MAGIC, CborCodec.encode(known));
+      }
+    }
+  }
+
+  public void noteReady(Set<Integer> members) {
+    ready = members;
+  }
+
+  private static List<JobRecord> settledIn(ClusterMetadata metadata) {
+    return metadata.jobs(0, metadata.settledJobs());
+  }
+}

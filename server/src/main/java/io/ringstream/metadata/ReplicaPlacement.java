@@ -1,0 +1,46 @@
+package io.ringstream.metadata;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes keep a group's log. The two lists differ while a replica moves.
+ *
+ * @param members those that must keep their copy for now
+ * @param target those that are to have one in the end; the first should lead
+ * @param epoch always the first for the controller, which has no witness
+ */
+public record ReplicaPlacement(List<Integer> members, List<Integer> target, ShardEpoch epoch) {
+  public ReplicaPlacement {
+    // A metadata may be older than epochs.
+    epoch = Objects.requireNonNullElse(epoch, ShardEpoch.FIRST);
+  }
+
+  public static ReplicaPlacement at(List<Integer> members) {
+    return new ReplicaPlacement(members, members, ShardEpoch.FIRST);
+  }
+
+  public boolean isAtRest() {
+    return members.equals(target);
+  }
+
+  public List<Integer> holders() {
+    return isAtRest()
+        ? members
+        : Stream.concat(target.stream(), members.stream()).distinct().toList();
+  }
+
+  /** A node that is moved off and back has deleted its votes, so it is vouched for no longer. */
+  public ReplicaPlacement towards(List<Integer> nextTarget) {
+    return new ReplicaPlacement(holders(), nextTarget, epoch.withoutVouching());
+  }
+
+  public ReplicaPlacement arrived() {
+    return new ReplicaPlacement(target, target, epoch.withoutVouching());
+  }
+
+  public ReplicaPlacement in(ShardEpoch next) {
+    return new ReplicaPlacement(members, target, next);
+  }
+}

@@ -1,0 +1,64 @@
+package io.ringstream.metadata;
+
+import io.ringstream.platform.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of a ring.
+ *
+ * @param head it holds no stage and keeps nothing on disk, so it has no followers
+ * @param firstStage the number of the first of {@code stages}; all before it have been retired
+ * @param stages the stages that are in memory
+ */
+public record RingAssignment(StageAssignment head, int firstStage, List<StageAssignment> stages) {
+  public static final RingAssignment NONE =
+      new RingAssignment(new StageAssignment(RpcException.NOBODY, 0, List.of()), 0, List.of());
+
+  /** The number of the next stage to be opened. */
+  public int endStage() {
+    return firstStage + stages.size();
+  }
+
+  public IntStream stageNumbers() {
+    return IntStream.range(firstStage, endStage());
+  }
+
+  public boolean has(int stage) {
+    return stage >= firstStage && stage < endStage();
+  }
+
+  public StageAssignment assignment(int stage) {
+    return stages.get(stage - firstStage);
+  }
+
+  /** The head, and then the stages. */
+  public List<StageAssignment> assignments() {
+    return Stream.concat(Stream.of(head), stages.stream()).toList();
+  }
+
+  public RingAssignment withHead(StageAssignment assignment) {
+    return new RingAssignment(assignment, firstStage, stages);
+  }
+
+  /** Replaces a stage's post, or adds that of the next stage. */
+  public RingAssignment with(int stage, StageAssignment assignment) {
+    var all = new ArrayList<>(stages);
+    if (stage == endStage()) {
+      all.add(assignment);
+    } else {
+      all.set(stage - firstStage, assignment);
+    }
+    return new RingAssignment(head, firstStage, List.copyOf(all));
+  }
+
+  /** Keeps only the stages from {@code from} to before {@code to}. */
+  public RingAssignment only(int from, int to) {
+    return new RingAssignment(
+        head,
+        from,
+        IntStream.range(from, to).filter(this::has).mapToObj(this::assignment).toList());
+  }
+}

@@ -1,0 +1,102 @@
+package io.ringstream.metadata;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.forest.StageStats;
+import io.ringstream.forest.journal.JournalOffset;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A point to which every stage can be set back together. The stages hold all links before its
+ * positions, and may hold some later ones.
+ *
+ * @param watermark the watermark at exactly this point, or {@link #BETWEEN_WATERMARKS}
+ * @param positions for each shard, how far its links have been fed
+ * @param links those of them that survive the generation's cuts
+ * @param counts what the generation's last order found in them
+ * @param retired the totals of the stages before the first of {@code stages}
+ * @param stages for each stage in memory; all but the last are sealed
+ */
+public record RingCheckpoint(
+    long watermark,
+    long[] positions,
+    long links,
+    @JsonAlias("dropped") JobCounts counts,
+    ForestTotals retired,
+    List<StageStats> stages) {
+  public static final long BETWEEN_WATERMARKS = -1;
+
+  public RingCheckpoint {
+    retired = requireNonNullElse(retired, ForestTotals.EMPTY);
+  }
+
+  public static RingCheckpoint empty(int shards) {
+    return new RingCheckpoint(
+        BETWEEN_WATERMARKS, new long[shards], 0, JobCounts.NONE, ForestTotals.EMPTY, List.of());
+  }
+
+  public int firstStage() {
+    return retired.stages();
+  }
+
+  /** The number of all its stages, the retired ones included. */
+  public int endStage() {
+    return firstStage() + stages.size();
+  }
+
+  public boolean isSealed(int stage) {
+    return stage + 1 < endStage();
+  }
+
+  public JournalOffset extent(int stage) {
+    return stage < endStage() ? stages.get(stage - firstStage()).extent() : JournalOffset.EMPTY;
+  }
+
+  public int blocks(int stage) {
+    return stage < endStage() ? (int) stages.get(stage - firstStage()).blocks() : 0;
+  }
+
+  /** The same point, with the stages before that one counted as retired. */
+  public RingCheckpoint startingAt(int stage) {
+    int count = Math.max(0, stage - firstStage());
+    return startingAfter(retired.plus(stages.subList(0, count)))
+        .withAllStats(List.copyOf(stages.subList(count, stages.size())));
+  }
+
+  /** The same positions, before any stage in memory has been passed. */
+  public RingCheckpoint startingAfter(ForestTotals totals) {
+    return new RingCheckpoint(watermark, positions, links, counts, totals, List.of());
+  }
+
+  public RingCheckpoint withAllStats(List<StageStats> allStats) {
+    return new RingCheckpoint(watermark, positions, links, counts, retired, allStats);
+  }
+
+  public RingCheckpoint withStagesOf(RingCheckpoint other) {
+    return startingAfter(other.retired).withAllStats(other.stages);
+  }
+
+  /** Whether it is further on than another point of its generation, and behind it in nothing. */
+  public boolean isBeyond(RingCheckpoint other) {
+    return fed() >= other.fed()
+        && endStage() >= other.endStage()
+        && (fed() > other.fed() || endStage() > other.endStage() || watermark > other.watermark);
+  }
+
+  public long fed() {
+    return LongStream.of(positions).sum();
+  }
+
+  public boolean hasReached(long[] others) {
+    return IntStream.range(0, positions.length)
+        .allMatch(shard -> positions[shard] >= others[shard]);
+  }
+
+  public ForestTotals totals() {
+    return retired.plus(stages);
+  }
+}

@@ -1,0 +1,14 @@
+package io.ringstream.metadata;
+
+/**
+ * A member that is up but lags behind its peers. It keeps its replicas and its votes, but it should
+ * lead no group, host no stage, and serve no read that another node can serve.
+ */
+public record SlowNode(int node, Cause cause) {
+  /** The resource in which the node lags. */
+  public enum Cause {
+    CPU,
+    DISK,
+    NETWORK
+  }
+}

@@ -1,0 +1,23 @@
+package io.ringstream.metadata;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A hold, and who set it when.
+ *
+ * @param keep the predicate as it was written. It is compiled for each cut, with that cut's time.
+ * @param bytes about how much it adds to each cut
+ * @param cancelled the ids of the cuts that setting it cancelled, for the reply to a retry
+ */
+public record StoredHold(
+    String keep, int bytes, String by, long sinceMillis, List<String> cancelled) {
+
+  /** The predicate of each hold, by id. */
+  public static Map<String, String> predicates(Map<String, StoredHold> holds) {
+    var predicates = new TreeMap<String, String>();
+    holds.forEach((id, hold) -> predicates.put(id, hold.keep()));
+    return predicates;
+  }
+}

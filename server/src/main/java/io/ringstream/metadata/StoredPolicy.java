@@ -1,0 +1,47 @@
+package io.ringstream.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.ringstream.api.Policy;
+import java.util.List;
+
+/**
+ * A policy, and who set it when.
+ *
+ * @param jobsBefore how many jobs had been placed by then, which no wrong clock can blur
+ */
+public record StoredPolicy(
+    Policy policy, String by, long sinceMillis, @JsonProperty("ordersBefore") int jobsBefore) {
+  /** Each try of aging keeps less than the last, so it gives up before it has eaten everything. */
+  private static final int MAX_FAILURES = 4;
+
+  /** The metadata keeps so many of its latest cuts. */
+  static final int REMEMBERED_CUTS = 4;
+
+  /** In whose name the policy of that name orders its cuts. */
+  public static String author(String name) {
+    return "policy " + name;
+  }
+
+  /**
+   * The id of its next cut. No user may choose an id with a tilde. The number exceeds that of any
+   * earlier id, and other jobs do not change it, so two nodes that both think they lead agree.
+   */
+  public String nextCutId(String name, List<JobRecord> itsCuts) {
+    return name
+        + "~"
+        + (Math.max(jobsBefore, itsCuts.isEmpty() ? 0 : itsCuts.getLast().number()) + 1);
+  }
+
+  /** A policy that is set anew starts afresh: the old one may have failed for what it spared. */
+  public int failuresInARow(List<JobRecord> itsCuts) {
+    return (int)
+        itsCuts.reversed().stream()
+            .takeWhile(cut -> cut.state() instanceof JobRecord.Failed)
+            .filter(cut -> cut.number() > jobsBefore)
+            .count();
+  }
+
+  public boolean hasGivenUp(List<JobRecord> itsCuts) {
+    return policy instanceof Policy.Aging && failuresInARow(itsCuts) >= MAX_FAILURES;
+  }
+}

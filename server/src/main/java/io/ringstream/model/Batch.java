@@ -1,0 +1,31 @@
+package io.ringstream.model;
+
+import io.ringstream.platform.fair.ClientKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links of one request, checked and packed. It is saved whole or not at all.
+ *
+ * @param origin absent if the sender gave no producer and sequence
+ */
+public record Batch(@Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks) {
+
+  /** What tells a retry from a new batch. {@code bodyHash} is of the body once decompressed. */
+  public record Origin(String producer, long sequence, long bodyHash) {
+    /**
+     * Each token has producers of its own. It goes by the token's name, which outlasts its secrets.
+     */
+    public static Origin of(String token, String producer, long sequence, long bodyHash) {
+      return new Origin(token + "/" + producer, sequence, bodyHash);
+    }
+
+    public static String tokenOf(String producer) {
+      return producer.substring(0, Math.max(0, producer.indexOf('/')));
+    }
+  }
+
+  public int links() {
+    return chunks.stream().mapToInt(PackedChunk::links).sum();
+  }
+}

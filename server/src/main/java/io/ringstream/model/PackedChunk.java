@@ -1,0 +1,338 @@
+package io.ringstream.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.google.common.primitives.Chars;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A chunk as it is sent and stored. The gateway packs it once, and the three copies keep its bytes.
+ *
+ * <pre>
+ * links u16 | earliest i64 | latest i64 | version u8 | plain length u24
+ * | the columns, compressed if that is shorter
+ *
+ * columns    = dictionary of names | dictionary of sensors | tag sets | src | dst | sensor | tag set | time
+ *              | dictionary of kinds | dictionary of senders | kind | sender | first second i64 | received
+ * dictionary = count u16 | numbers: lengths | text
+ * tag sets   = count u16 | for each: count u8 (or 255, and count u16), then each tag as length u16 and text
+ * numbers    = width u8 | the lowest byte of every number | the next byte of every number | ...
+ * </pre>
+ *
+ * Version 0 ends after the times. Times are counted in milliseconds from the earliest, and {@code
+ * received} in seconds from the first second. A column whose numbers are all 0 has width 0, so a
+ * batch's sender and arrival cost nothing per link. Numbers are split into planes because their
+ * high bytes barely vary, and so compress to almost nothing.
+ */
+public record PackedChunk(byte[] bytes) {
+  public static final int HEADER_BYTES = 22;
+  private static final int MAX_PLAIN_BYTES = 512 * 1024;
+  private static final int VERSION = 1;
+  private static final int VERSION_AT = 18;
+  private static final int PLAIN_LENGTH_BITS = 24;
+  private static final StringDictionary ONLY_EMPTY = new StringDictionary(new byte[0], new int[1]);
+  private static final int MANY_TAGS = 255;
+
+  /**
+   * A smaller chunk is soon packed again with others, and zstd takes 10 µs however little it gets.
+   */
+  private static final int WORTH_COMPRESSING_BYTES = 2048;
+
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ThreadLocal<ByteBuffer> SCRATCH =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_PLAIN_BYTES));
+
+  private static final ThreadLocal<ChunkBuilder> BUILDER =
+      ThreadLocal.withInitial(ChunkBuilder::new);
+
+  public int links() {
+    return ByteBuffer.wrap(bytes).getChar(0);
+  }
+
+  public long earliestMillis() {
+    return ByteBuffer.wrap(bytes).getLong(2);
+  }
+
+  public long latestMillis() {
+    return ByteBuffer.wrap(bytes).getLong(10);
+  }
+
+  /** Its columns before they were compressed, and so a bound on its text. */
+  public int plainBytes() {
+    return ByteBuffer.wrap(bytes).getInt(VERSION_AT) & ((1 << PLAIN_LENGTH_BITS) - 1);
+  }
+
+  /** Packs a chunk of at least one link. */
+  public static PackedChunk of(Chunk chunk) {
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    for (long time : chunk.timeMillis()) {
+      earliest = Math.min(earliest, time);
+      latest = Math.max(latest, time);
+    }
+    ByteBuffer plain = SCRATCH.get().clear();
+    putDictionary(plain, chunk.names());
+    putDictionary(plain, chunk.sensors());
+    putTagSets(plain, chunk.tagSets());
+    putNumbers(plain, chunk.src());
+    putNumbers(plain, chunk.dst());
+    putNumbers(plain, chunk.sensor());
+    putNumbers(plain, chunk.tagSet());
+    putTimes(plain, chunk.timeMillis(), earliest, latest);
+    putDictionary(plain, chunk.kinds());
+    putDictionary(plain, chunk.senders());
+    putNumbers(plain, chunk.kind());
+    putNumbers(plain, chunk.sender());
+    putReceived(plain, chunk.receivedMillis());
+
+    int plainLength = plain.position();
+    byte[] body = plain.array();
+    int bodyLength = plainLength;
+    if (plainLength >= WORTH_COMPRESSING_BYTES) {
+      byte[] compressed = new byte[plainLength + plainLength / 128 + 512];
+      int length =
+          COMPRESSOR
+              .get()
+              .compressByteArray(compressed, 0, compressed.length, body, 0, plainLength);
+      if (length < plainLength) {
+        body = compressed;
+        bodyLength = length;
+      }
+    }
+    return new PackedChunk(
+        ByteBuffer.allocate(HEADER_BYTES + bodyLength)
+            .putChar((char) chunk.size())
+            .putLong(earliest)
+            .putLong(latest)
+            .putInt(VERSION << PLAIN_LENGTH_BITS | plainLength)
+            .put(body, 0, bodyLength)
+            .array());
+  }
+
+  /** Throws {@link IllegalArgumentException} if the bytes are no chunk. */
+  public Chunk unpack() {
+    try {
+      return read();
+    } catch (IndexOutOfBoundsException
+        | BufferUnderflowException
+        | NegativeArraySizeException
+        | ZstdException malformed) {
+      throw new IllegalArgumentException("no chunk", malformed);
+    }
+  }
+
+  /** Only those rows, of which there must be one, and only the names and tags that they use. */
+  public PackedChunk keeping(BitSet rows) {
+    if (rows.cardinality() == links()) {
+      return this;
+    }
+    Chunk all = unpack();
+    ChunkBuilder builder = BUILDER.get();
+    rows.stream().forEach(row -> builder.add(all, row));
+    return of(builder.take());
+  }
+
+  private Chunk read() {
+    int version = Byte.toUnsignedInt(bytes[VERSION_AT]);
+    if (version > VERSION) {
+      throw new IllegalArgumentException("a chunk of the unknown version " + version);
+    }
+    int plainLength = plainBytes();
+    int bodyLength = bytes.length - HEADER_BYTES;
+    ByteBuffer plain = ByteBuffer.wrap(bytes, HEADER_BYTES, bodyLength);
+    if (bodyLength != plainLength) {
+      plain = SCRATCH.get().clear().limit(plainLength);
+      // Beyond what comes out, the scratch still holds some other chunk.
+      plain.limit(
+          DECOMPRESSOR
+              .get()
+              .decompressByteArray(plain.array(), 0, plainLength, bytes, HEADER_BYTES, bodyLength));
+    }
+    int links = links();
+    StringDictionary names = getDictionary(plain);
+    StringDictionary sensors = getDictionary(plain);
+    List<List<String>> tagSets = getTagSets(plain);
+    int[] src = getColumn(plain, links, names.size());
+    int[] dst = getColumn(plain, links, names.size());
+    int[] sensor = getColumn(plain, links, sensors.size());
+    int[] tagSet = getColumn(plain, links, tagSets.size());
+    long[] times = getTimes(plain, links, earliestMillis());
+    boolean isOld = version == 0;
+    StringDictionary kinds = isOld ? ONLY_EMPTY : getDictionary(plain);
+    StringDictionary senders = isOld ? ONLY_EMPTY : getDictionary(plain);
+    int[] kind = isOld ? new int[links] : getColumn(plain, links, kinds.size());
+    int[] sender = isOld ? new int[links] : getColumn(plain, links, senders.size());
+    long[] received = isOld ? new long[links] : getReceived(plain, links);
+    return new Chunk(
+        names, src, dst, times, sensors, sensor, tagSets, tagSet, kinds, kind, senders, sender,
+        received);
+  }
+
+  private static void putReceived(ByteBuffer out, long[] millis) {
+    long first = millis.length == 0 ? 0 : millis[0];
+    long last = first;
+    for (long time : millis) {
+      first = Math.min(first, time);
+      last = Math.max(last, time);
+    }
+    long[] seconds =
+        first == last ? new long[0] : Arrays.stream(millis).map(time -> time / 1000).toArray();
+    out.putLong(first / 1000);
+    putTimes(out, seconds, first / 1000, last / 1000);
+  }
+
+  private static long[] getReceived(ByteBuffer in, int links) {
+    long[] times = getTimes(in, links, in.getLong());
+    for (int row = 0; row < links; row++) {
+      times[row] *= 1000;
+    }
+    return times;
+  }
+
+  private static void putDictionary(ByteBuffer out, StringDictionary dictionary) {
+    int[] lengths = new int[dictionary.size()];
+    Arrays.setAll(lengths, dictionary::length);
+    out.putChar((char) lengths.length);
+    putNumbers(out, lengths);
+    out.put(dictionary.bytes());
+  }
+
+  private static StringDictionary getDictionary(ByteBuffer in) {
+    int[] ends = getNumbers(in, in.getChar());
+    int total = 0;
+    for (int word = 0; word < ends.length; word++) {
+      total += Objects.checkIndex(ends[word], in.remaining() - total + 1);
+      ends[word] = total;
+    }
+    if (total > in.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    byte[] text = new byte[total];
+    in.get(text);
+    return new StringDictionary(text, ends);
+  }
+
+  private static void putTagSets(ByteBuffer out, List<List<String>> tagSets) {
+    out.putChar((char) tagSets.size());
+    for (List<String> tags : tagSets) {
+      putTagCount(out, tags.size());
+      for (String tag : tags) {
+        byte[] utf8 = tag.getBytes(UTF_8);
+        out.putChar((char) utf8.length).put(utf8);
+      }
+    }
+  }
+
+  private static List<List<String>> getTagSets(ByteBuffer in) {
+    var tagSets = new ArrayList<List<String>>();
+    for (int left = in.getChar(); left > 0; left--) {
+      var tags = new String[getTagCount(in)];
+      for (int i = 0; i < tags.length; i++) {
+        byte[] utf8 = new byte[in.getChar()];
+        in.get(utf8);
+        tags[i] = new String(utf8, UTF_8);
+      }
+      tagSets.add(List.of(tags));
+    }
+    return tagSets;
+  }
+
+  /** A sender gives a link few tags, but taggings may have added any number to one in a backup. */
+  private static void putTagCount(ByteBuffer out, int count) {
+    out.put((byte) Math.min(count, MANY_TAGS));
+    if (count >= MANY_TAGS) {
+      out.putChar(Chars.checkedCast(count));
+    }
+  }
+
+  private static int getTagCount(ByteBuffer in) {
+    int count = Byte.toUnsignedInt(in.get());
+    return count < MANY_TAGS ? count : in.getChar();
+  }
+
+  private static void putNumbers(ByteBuffer out, int[] numbers) {
+    int allBits = 0;
+    for (int number : numbers) {
+      allBits |= number;
+    }
+    int width = widthOf(allBits);
+    out.put((byte) width);
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(out, numbers.length);
+      byte[] array = out.array();
+      for (int i = 0; i < numbers.length; i++) {
+        array[at + i] = (byte) (numbers[i] >>> (Byte.SIZE * plane));
+      }
+    }
+  }
+
+  private static int[] getColumn(ByteBuffer in, int links, int words) {
+    int[] column = getNumbers(in, links);
+    for (int word : column) {
+      Objects.checkIndex(word, words);
+    }
+    return column;
+  }
+
+  private static int[] getNumbers(ByteBuffer in, int count) {
+    int[] numbers = new int[count];
+    int width = in.get();
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(in, count);
+      byte[] array = in.array();
+      for (int i = 0; i < count; i++) {
+        numbers[i] |= (array[at + i] & 0xff) << (Byte.SIZE * plane);
+      }
+    }
+    return numbers;
+  }
+
+  private static void putTimes(ByteBuffer out, long[] times, long earliest, long latest) {
+    int width = widthOf(latest - earliest);
+    out.put((byte) width);
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(out, times.length);
+      byte[] array = out.array();
+      for (int i = 0; i < times.length; i++) {
+        array[at + i] = (byte) ((times[i] - earliest) >>> (Byte.SIZE * plane));
+      }
+    }
+  }
+
+  private static long[] getTimes(ByteBuffer in, int count, long earliest) {
+    long[] times = new long[count];
+    Arrays.fill(times, earliest);
+    int width = in.get();
+    for (int plane = 0; plane < width; plane++) {
+      int at = claim(in, count);
+      byte[] array = in.array();
+      for (int i = 0; i < count; i++) {
+        times[i] += (array[at + i] & 0xffL) << (Byte.SIZE * plane);
+      }
+    }
+    return times;
+  }
+
+  private static int widthOf(long number) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number), Byte.SIZE);
+  }
+
+  /** Steps over {@code length} bytes, and returns where they start. */
+  private static int claim(ByteBuffer buffer, int length) {
+    int at = buffer.position();
+    buffer.position(at + length);
+    return at;
+  }
+}

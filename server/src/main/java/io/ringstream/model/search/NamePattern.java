@@ -1,0 +1,109 @@
+package io.ringstream.model.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an analyst searches for, as ranges of {@link SearchKeys}: the beginning of a name, with or
+ * without its kind; {@code *.example.com}; or a network such as {@code 10.1.2.0/24}.
+ */
+public final class NamePattern {
+  private static final List<String> KINDS = List.of("", "account:", "domain:", "host:");
+  private static final Pattern DOMAIN = Pattern.compile("(?:domain:)?\\*(\\..*)");
+  private static final Pattern NETWORK = Pattern.compile("(?:host:)?([0-9A-Fa-f.:]+)/(\\d{1,3})");
+
+  private final List<Range> ranges = new ArrayList<>();
+
+  /** The keys from {@code low} up to, but not including, {@code high}. */
+  public record Range(byte[] low, byte[] high) {
+    static Range between(byte[] firstPrefix, byte[] lastPrefix) {
+      // Every key begins with a byte below 0xff, so some byte can be incremented.
+      int last = lastPrefix.length - 1;
+      while (lastPrefix[last] == (byte) 0xff) {
+        last--;
+      }
+      byte[] high = Arrays.copyOf(lastPrefix, last + 1);
+      high[last]++;
+      return new Range(firstPrefix, high);
+    }
+
+    boolean contains(byte[] bytes, int from, int to) {
+      return Arrays.compareUnsigned(bytes, from, to, low, 0, low.length) >= 0
+          && Arrays.compareUnsigned(bytes, from, to, high, 0, high.length) < 0;
+    }
+  }
+
+  /** {@code text} must not be empty, or hold a control character. */
+  public NamePattern(String text) {
+    for (String kind : KINDS) {
+      byte[] prefix = (kind + text).getBytes(UTF_8);
+      ranges.add(Range.between(prefix, prefix));
+    }
+    Matcher domain = DOMAIN.matcher(text);
+    if (domain.matches()) {
+      byte[] suffix = domain.group(1).getBytes(UTF_8);
+      byte[] prefix = requireNonNull(SearchKeys.suffixKey(suffix, 0, suffix.length));
+      ranges.add(Range.between(prefix, prefix));
+    }
+    Matcher network = NETWORK.matcher(text);
+    if (network.matches()) {
+      addNetwork(SearchKeys.address(network.group(1)), Integer.parseInt(network.group(2)));
+    }
+    ranges.sort(Comparator.comparing(Range::low, Arrays::compareUnsigned));
+  }
+
+  /** In the order of their low ends. One may contain another. */
+  public List<Range> ranges() {
+    return ranges;
+  }
+
+  /** The lowest key by which the name in {@code bytes[from..to)} matches, or null if none does. */
+  public byte @Nullable [] match(byte[] bytes, int from, int to) {
+    if (ranges.size() > KINDS.size()) {
+      byte[] second = SearchKeys.secondKey(bytes, from, to);
+      if (second != null && ranges.getFirst().contains(second, 0, second.length)) {
+        return second;
+      }
+    }
+    for (Range range : ranges) {
+      if (range.contains(bytes, from, to)) {
+        return Arrays.copyOfRange(bytes, from, to);
+      }
+    }
+    return null;
+  }
+
+  /** The order in which matching names are listed. */
+  public Comparator<String> order() {
+    return Comparator.comparing(
+        name -> {
+          byte[] bytes = name.getBytes(UTF_8);
+          return requireNonNull(match(bytes, 0, bytes.length));
+        },
+        Arrays::compareUnsigned);
+  }
+
+  private void addNetwork(byte @Nullable [] address, int bits) {
+    if (address == null || bits > Byte.SIZE * address.length) {
+      return;
+    }
+    byte[] first = address.clone();
+    byte[] last = address.clone();
+    for (int i = 0; i < address.length; i++) {
+      int hostBits = 0xff >>> Math.clamp(bits - (long) Byte.SIZE * i, 0, Byte.SIZE);
+      first[i] = (byte) (first[i] & ~hostBits);
+      last[i] = (byte) (last[i] | hostBits);
+    }
+    byte[] family = {address.length == 4 ? SearchKeys.IPV4 : SearchKeys.IPV6};
+    ranges.add(Range.between(Bytes.concat(family, first), Bytes.concat(family, last)));
+  }
+}

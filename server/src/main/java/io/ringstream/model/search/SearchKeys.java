@@ -1,0 +1,140 @@
+package io.ringstream.model.search;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys under which a name is indexed. Its first key is the name itself. A host or a domain has
+ * a second one, which sorts it next to the others of its network or parent domain.
+ *
+ * <pre>
+ * domain = 1 | the name, last byte first
+ * IPv4   = 2 | address (4)  | what precedes the address in the name, such as "host:"
+ * IPv6   = 3 | address (16) | the name
+ * </pre>
+ *
+ * No name begins with a control character, so second keys sort before all names.
+ */
+public final class SearchKeys {
+  static final byte SUFFIX = 1;
+  static final byte IPV4 = 2;
+  static final byte IPV6 = 3;
+
+  private static final byte[] HOST = "host:".getBytes(US_ASCII);
+  private static final byte[] DOMAIN = "domain:".getBytes(US_ASCII);
+  private static final byte[] ACCOUNT = "account:".getBytes(US_ASCII);
+
+  private SearchKeys() {}
+
+  /** The second key of the name in {@code bytes[from..to)}, or null if it has none. */
+  public static byte @Nullable [] secondKey(byte[] bytes, int from, int to) {
+    if (startsWith(bytes, from, to, ACCOUNT)) {
+      return null;
+    }
+    byte[] address = null;
+    if (!startsWith(bytes, from, to, DOMAIN)) {
+      address = ipv4Key(bytes, from, to);
+      address = address != null ? address : ipv6Key(bytes, from, to);
+    }
+    return address != null ? address : suffixKey(bytes, from, to);
+  }
+
+  /** The name that has this key. */
+  public static byte[] nameOf(byte[] key) {
+    return switch (key[0]) {
+      case SUFFIX -> {
+        byte[] name = Arrays.copyOfRange(key, 1, key.length);
+        Bytes.reverse(name);
+        yield name;
+      }
+      case IPV4 -> {
+        String address =
+            (key[1] & 0xff) + "." + (key[2] & 0xff) + "." + (key[3] & 0xff) + "." + (key[4] & 0xff);
+        yield Bytes.concat(Arrays.copyOfRange(key, 5, key.length), address.getBytes(US_ASCII));
+      }
+      case IPV6 -> Arrays.copyOfRange(key, 17, key.length);
+      default -> key;
+    };
+  }
+
+  /** Null for a name without a dot, which is in no domain. */
+  static byte @Nullable [] suffixKey(byte[] bytes, int from, int to) {
+    byte[] key = new byte[1 + to - from];
+    key[0] = SUFFIX;
+    boolean hasDot = false;
+    for (int i = 1; i < key.length; i++) {
+      key[i] = bytes[to - i];
+      hasDot |= key[i] == '.';
+    }
+    return hasDot ? key : null;
+  }
+
+  /** The 4 or 16 bytes of an address, or null if the text is none. */
+  static byte @Nullable [] address(String text) {
+    // Guava would look a zone up among this machine's interfaces.
+    return text.indexOf('%') < 0 && InetAddresses.isInetAddress(text)
+        ? InetAddresses.forString(text).getAddress()
+        : null;
+  }
+
+  /** The address must end the name, follow a colon or a slash, and have no leading zeros. */
+  private static byte @Nullable [] ipv4Key(byte[] bytes, int from, int to) {
+    int address = 0;
+    int at = to;
+    for (int octet = 0; octet < 4; octet++) {
+      if (octet > 0 && (at == from || bytes[--at] != '.')) {
+        return null;
+      }
+      int end = at;
+      int value = 0;
+      for (int scale = 1; at > from && end - at < 3 && isDigit(bytes[at - 1]); scale *= 10) {
+        value += scale * (bytes[--at] - '0');
+      }
+      if (at == end || value > 255 || (bytes[at] == '0' && end - at > 1)) {
+        return null;
+      }
+      address |= value << (Byte.SIZE * octet);
+    }
+    if (at > from && bytes[at - 1] != ':' && bytes[at - 1] != '/') {
+      return null;
+    }
+    byte[] key = new byte[5 + at - from];
+    key[0] = IPV4;
+    for (int i = 0; i < 4; i++) {
+      key[4 - i] = (byte) (address >>> (Byte.SIZE * i));
+    }
+    System.arraycopy(bytes, from, key, 5, at - from);
+    return key;
+  }
+
+  private static byte @Nullable [] ipv6Key(byte[] bytes, int from, int to) {
+    int start = startsWith(bytes, from, to, HOST) ? from + HOST.length : from;
+    int colons = 0;
+    for (int at = start; at < to; at++) {
+      if (bytes[at] == '/') {
+        start = at + 1;
+        colons = 0;
+      } else if (bytes[at] == ':') {
+        colons++;
+      }
+    }
+    byte[] address = colons < 2 ? null : address(new String(bytes, start, to - start, UTF_8));
+    return address == null || address.length != 16
+        ? null
+        : Bytes.concat(new byte[] {IPV6}, address, Arrays.copyOfRange(bytes, from, to));
+  }
+
+  private static boolean isDigit(byte letter) {
+    return letter >= '0' && letter <= '9';
+  }
+
+  private static boolean startsWith(byte[] bytes, int from, int to, byte[] prefix) {
+    return to - from >= prefix.length
+        && Arrays.equals(bytes, from, from + prefix.length, prefix, 0, prefix.length);
+  }
+}

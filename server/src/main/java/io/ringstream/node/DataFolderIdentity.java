@@ -1,0 +1,21 @@
+package io.ringstream.node;
+
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
+import java.nio.file.Path;
+
+/** Whose a data folder is. Read before all else, its version also stands for the folder's. */
+@StoredFormat
+public record DataFolderIdentity(String cluster, int node) {
+  private static final int MAGIC = 0x52534944; // RSID
+
+  public static DataFolderIdentity read(Path file) throws CorruptFileException {
+    return CborCodec.decodeStored(ChecksummedFile.read(file, MAGIC), DataFolderIdentity.class);
+  }
+
+  void write(Path file) {
+    ChecksummedFile.write(file, MAGIC, CborCodec.encode(this));
+  }
+}

@@ -1,0 +1,155 @@
+package io.ringstream.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Status.Delays;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Measures how long this node's machine makes it wait for the CPU, the disk and the network. Every
+ * node runs the same small probes, whatever its load or its roles, so that the controller can
+ * compare the results. Each figure is the median of the last five seconds, which a single pause
+ * does not move; that of the network is their least.
+ */
+public final class LatencyProbes {
+  private static final long TICK_MILLIS = 50;
+  private static final long SAMPLE_MILLIS = 1_000;
+  private static final int SAMPLES = 5;
+  private static final int PINGED_PEERS = 3;
+  private static final long PING_TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * What the probes need of the machine.
+   *
+   * @param loop a loop that does no other work
+   * @param cpuMillis the CPU time that the process has used
+   * @param syncDisk starts a small write to the data folder, and completes once that is synced
+   */
+  public record Machine(
+      EventLoop loop, LongSupplier cpuMillis, Supplier<CompletableFuture<?>> syncDisk) {}
+
+  /** The network's thread answers it, so the round trip includes none of the peer's work. */
+  record Ping() implements RpcRequest<RpcRequest.Done> {
+    @Override
+    public boolean mayRelay() {
+      return false;
+    }
+  }
+
+  private final Machine machine;
+  private final EventLoop loop;
+  private final Rpc peers;
+  private final MetadataCache metadataCache;
+  private final Window cpu = new Window(SAMPLES / 2);
+  private final Window disk = new Window(SAMPLES / 2);
+
+  /** A ping also waits for this node's own network thread, which is often busy after a start. */
+  private final Window network = new Window(0);
+
+  private long sampledAtMillis;
+  private long withheldMillis;
+  private boolean syncing;
+  private long syncStartMillis;
+  private int nextPeer;
+
+  LatencyProbes(Machine machine, Rpc peers, MetadataCache metadataCache) {
+    this.machine = machine;
+    this.loop = machine.loop();
+    this.peers = peers;
+    this.metadataCache = metadataCache;
+    this.sampledAtMillis = loop.nowMillis();
+    peers.serve(Ping.class, _ -> completedFuture(RpcRequest.Done.DONE));
+    loop.execute(this::tick);
+  }
+
+  /** Any thread may call. */
+  Delays delays() {
+    return new Delays(cpu.value, disk.value, network.value);
+  }
+
+  /**
+   * A timer is also late when the node's own threads or its garbage collector have the core. That
+   * is load and not a fault, so the CPU time that the process used meanwhile is subtracted.
+   */
+  private void tick() {
+    long dueMillis = loop.nowMillis() + TICK_MILLIS;
+    long usedBefore = machine.cpuMillis().getAsLong();
+    loop.after(
+        TICK_MILLIS,
+        () -> {
+          long now = loop.nowMillis();
+          long usedMillis = machine.cpuMillis().getAsLong() - usedBefore;
+          withheldMillis += Math.max(0, now - dueMillis - usedMillis);
+          if (now - sampledAtMillis >= SAMPLE_MILLIS) {
+            cpu.add(withheldMillis * SAMPLE_MILLIS / (now - sampledAtMillis));
+            withheldMillis = 0;
+            sampledAtMillis = now;
+            probeDisk();
+            probeNetwork();
+          }
+          tick();
+        });
+  }
+
+  private void probeDisk() {
+    if (syncing) {
+      disk.add(loop.nowMillis() - syncStartMillis);
+      return;
+    }
+    syncing = true;
+    syncStartMillis = loop.nowMillis();
+    loop.when(machine.syncDisk().get(), _ -> synced(), _ -> synced());
+  }
+
+  private void synced() {
+    syncing = false;
+    disk.add(loop.nowMillis() - syncStartMillis);
+  }
+
+  /** The quickest of a few peers counts, so that a slow or dead peer is not held against us. */
+  private void probeNetwork() {
+    ClusterMetadata metadata = metadataCache.latest();
+    List<Integer> others =
+        metadata == null
+            ? List.of()
+            : metadata.memberIds().stream().filter(node -> node != peers.self()).toList();
+    long sentMillis = loop.nowMillis();
+    var quickest = new CompletableFuture<Long>();
+    for (int i = 0; i < Math.min(PINGED_PEERS, others.size()); i++) {
+      nextPeer = (nextPeer + 1) % others.size();
+      peers
+          .call(others.get(nextPeer), new Ping(), PING_TIMEOUT_MILLIS)
+          .thenRun(() -> quickest.complete(loop.nowMillis() - sentMillis));
+    }
+    loop.when(quickest, network::add, _ -> {});
+  }
+
+  /** One of the last few samples, by rank. Those not yet taken count as 0. */
+  private static final class Window {
+    private final int rank;
+    private final long[] samples = new long[SAMPLES];
+    private int next;
+    volatile int value;
+
+    Window(int rank) {
+      this.rank = rank;
+    }
+
+    void add(long millis) {
+      samples[next] = millis;
+      next = (next + 1) % SAMPLES;
+      long[] sorted = samples.clone();
+      Arrays.sort(sorted);
+      value = Math.clamp(sorted[rank], 0, 60_000);
+    }
+  }
+}

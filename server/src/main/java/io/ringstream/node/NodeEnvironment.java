@@ -1,0 +1,30 @@
+package io.ringstream.node;
+
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.watch.WebhookSender;
+import java.time.InstantSource;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a node takes from the world, so that a simulation can hand in its own.
+ *
+ * @param random for the main loop alone; it must be fit to make secrets
+ * @param calendar the time of day, which dates jobs, tokens and the audit log, and times policies
+ */
+public record NodeEnvironment(
+    Rpc peers,
+    EventLoops loops,
+    ReplicatedLog.Factory logs,
+    RandomGenerator random,
+    InstantSource calendar,
+    Supplier<NodeReport.Disk> disk,
+    WebhookSender webhooks,
+    LatencyProbes.Machine machine,
+    Counters counters,
+    ForestMemoryLimits forest) {}

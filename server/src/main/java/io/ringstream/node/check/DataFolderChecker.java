@@ -1,0 +1,276 @@
+package io.ringstream.node.check;
+
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.metadata.ArchiveLog;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.node.DataFolderIdentity;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.raft.RaftLogVerifier;
+import io.ringstream.shard.index.IndexRunFile;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a node's folder.
+ *
+ * <pre>
+ * identity, plan, lock, probe
+ * control/log/…                      a Raft log, its vote and its snapshot
+ * history/orders/…, history/audit/…  settled orders, and the audit log
+ * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
+ * shard-N/index/…                    the index of those segments
+ * stages/G-S.journal                 stage S of generation G, while it is in the ring
+ * forest/G/P/                        partition P of the directory of generation G
+ * </pre>
+ */
+public final class DataFolderChecker {
+  private static final String SHARD_PREFIX = "shard-";
+  private static final String ONLY_COPY =
+      "This was the only replica: keep the folder as it is, and restore a backup into a new cluster.";
+
+  private final Path data;
+  private final List<CheckReport.Damage> damage = new ArrayList<>();
+  private @Nullable ClusterMetadata metadata;
+  private int files;
+  private long bytes;
+
+  private interface Check {
+    void on(Path file) throws IOException;
+  }
+
+  private DataFolderChecker(Path data) {
+    this.data = data;
+  }
+
+  /** Throws {@link StartupException} if that is no node's folder, or its node is running. */
+  public static CheckReport of(Path data) throws IOException {
+    if (!Files.exists(data.resolve("lock"))) {
+      throw new StartupException(
+          "No node has used " + data + ": name the folder that a node's data setting names.");
+    }
+    try (var lock = FileChannel.open(data.resolve("lock"))) {
+      if (lock.tryLock(0, Long.MAX_VALUE, true) == null) {
+        throw new StartupException("A node is using " + data + ": stop it first.");
+      }
+      return new DataFolderChecker(data).run();
+    }
+  }
+
+  private CheckReport run() throws IOException {
+    check(
+        data.resolve("identity"),
+        DataFolderIdentity::read,
+        "If you are sure that the folder is this node's, delete that file and start the node.");
+    check(
+        data.resolve("plan"),
+        file ->
+            metadata =
+                CborCodec.decodeStored(
+                    ChecksummedFile.read(file, MetadataCache.MAGIC), ClusterMetadata.class),
+        "Start the node: the controller sends it the metadata again.");
+    checkLog(data.resolve("control"), ClusterMetadata.CONTROL_GROUP, _ -> {});
+    for (Path folder : list(data)) {
+      String name = folder.getFileName().toString();
+      if (name.matches(SHARD_PREFIX + "\\d{1,9}")) {
+        checkShard(folder, Integer.parseInt(name.substring(SHARD_PREFIX.length())));
+      }
+    }
+    for (Path log : list(data.resolve("history"))) {
+      for (Path file : list(log)) {
+        if (!file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+          check(
+              file,
+              it -> ChecksummedFile.read(it, ArchiveLog.MAGIC),
+              remedy(
+                  ClusterMetadata.CONTROL_GROUP,
+                  "Start the node: it copies that file from another node."));
+        }
+      }
+    }
+    for (Path journal : list(data.resolve("stages"))) {
+      // A node that starts deletes what it had exported.
+      if (Files.isRegularFile(journal)) {
+        check(
+            journal,
+            DataFolderChecker::checkJournal,
+            "Start the node: the journal is copied again, or rebuilt from the links.");
+      }
+    }
+    for (Path generation : numbered(new ForestFolders(data).forest())) {
+      for (Path partition : numbered(generation)) {
+        checkPartition(partition, numberOf(generation), (int) numberOf(partition));
+      }
+    }
+    return new CheckReport(files, bytes, List.copyOf(damage));
+  }
+
+  private void checkPartition(Path folder, long generation, int partition) throws IOException {
+    for (Path path : list(folder)) {
+      Optional<ForestFileId> id =
+          ForestFileId.parse(generation, partition, path.getFileName().toString());
+      if (id.isPresent()) {
+        check(
+            path,
+            file -> checkPages(file, id.get()),
+            "Delete that file and start the node: it is copied again, or rebuilt from the links.");
+      }
+    }
+  }
+
+  private static void checkPages(Path path, ForestFileId id) throws CorruptFileException {
+    try (var file = new PagedFile(path, id)) {
+      file.verify();
+    } catch (CorruptPageException _) {
+      throw new CorruptFileException(path, "a page is missing, or its checksum is wrong");
+    }
+  }
+
+  private static List<Path> numbered(Path folder) throws IOException {
+    return list(folder).stream()
+        .filter(path -> path.getFileName().toString().matches("\\d{1,9}"))
+        .toList();
+  }
+
+  private static long numberOf(Path folder) {
+    return Long.parseLong(folder.getFileName().toString());
+  }
+
+  private void checkShard(Path folder, int shard) throws IOException {
+    var snapshotEnds = new ArrayList<Long>();
+    checkLog(folder, shard, snapshot -> snapshotEnds.add(ShardStateMachine.endOf(snapshot)));
+    check(
+        folder.resolve("purged"),
+        file -> ChecksummedFile.read(file, ShardStateMachine.PURGED_MAGIC),
+        "Start the node: it goes through its cuts again.");
+    for (Path file : list(folder.resolve("index"))) {
+      if (IndexRunFile.isRun(file)) {
+        check(
+            file,
+            IndexRunFile::check,
+            "Delete that file and start the node: it indexes those links again.");
+      }
+    }
+    int foundBefore = damage.size();
+    var spans = new ArrayList<PositionRange>();
+    for (Path file : list(folder.resolve("links"))) {
+      if (SegmentFile.isClosedSegment(file)) {
+        check(
+            file,
+            segment -> spans.add(SegmentFile.check(segment).span()),
+            remedy(shard, "Delete that file and start the node: it fetches those links again."));
+      }
+    }
+    long end = snapshotEnds.stream().reduce(0L, Math::max);
+    long reached = reach(spans);
+    if (reached < end && damage.size() == foundBefore) {
+      damage.add(
+          new CheckReport.Damage(
+              "%s lacks the segment that starts at link %d."
+                  .formatted(folder.resolve("links"), reached),
+              remedy(shard, "Start the node: it fetches those links from another replica.")));
+    }
+  }
+
+  private void checkLog(Path replicaHandle, int group, Consumer<byte[]> snapshots)
+      throws IOException {
+    String remedy =
+        remedy(
+            group,
+            "See that the other nodes are up, then delete %s and start the node: it is copied again."
+                .formatted(replicaHandle));
+    for (Path folder : RaftLogVerifier.foldersIn(replicaHandle.resolve("log"))) {
+      int foundBefore = damage.size();
+      for (Path file : list(folder.resolve(RaftLogVerifier.SNAPSHOTS))) {
+        if (RaftLogVerifier.isSnapshot(file)) {
+          check(file, snapshot -> snapshots.accept(RaftLogVerifier.readSnapshot(snapshot)), remedy);
+        }
+      }
+      for (Path file : list(folder.resolve(RaftLogVerifier.ENTRIES))) {
+        if (RaftLogVerifier.holdsEntries(file)) {
+          check(file, RaftLogVerifier::checkEntries, remedy);
+        }
+      }
+      check(folder.resolve(RaftLogVerifier.VOTE), RaftLogVerifier::checkVote, remedy);
+      check(folder.resolve(RaftLogVerifier.MEMBERS), RaftLogVerifier::checkMembers, remedy);
+      if (damage.size() == foundBefore) {
+        attempt(folder, RaftLogVerifier::checkComplete, remedy);
+      }
+    }
+  }
+
+  private static void checkJournal(Path file) throws IOException {
+    try (var journal = new StageJournal(file)) {
+      long sound = journal.verify().bytes();
+      if (sound < Files.size(file)) {
+        throw new CorruptFileException(
+            file, "only " + sound + " of its " + Files.size(file) + " bytes are sound");
+      }
+    }
+  }
+
+  /** How far the spans cover the positions from 0 on, without a hole. */
+  private static long reach(List<PositionRange> spans) {
+    long reached = 0;
+    for (PositionRange span :
+        spans.stream().sorted(Comparator.comparingLong(PositionRange::from)).toList()) {
+      reached = span.from() <= reached ? Math.max(reached, span.to()) : reached;
+    }
+    return reached;
+  }
+
+  /** Without a sound metadata, nobody can tell whether there are other replicas. */
+  private String remedy(int group, String ifCopied) {
+    if (metadata == null) {
+      return "If the cluster has only this node, restore a backup. Otherwise: " + ifCopied;
+    }
+    boolean alone =
+        metadata.groups().contains(group) && metadata.placement(group).holders().size() == 1;
+    return alone ? ONLY_COPY : ifCopied;
+  }
+
+  private void check(Path file, Check check, String remedy) throws IOException {
+    if (Files.exists(file)) {
+      files++;
+      bytes += Files.size(file);
+      attempt(file, check, remedy);
+    }
+  }
+
+  private void attempt(Path path, Check check, String remedy) throws IOException {
+    try {
+      check.on(path);
+    } catch (CorruptFileException damaged) {
+      damage.add(new CheckReport.Damage(damaged.getMessage() + ".", remedy));
+    }
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.ringstream.platform.config;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Everything that a node's file may say. To add a setting, add a row and read it in ConfigFile. */
+public enum ConfigKey {
+  CLUSTER("", "A name that all members share, and no other cluster."),
+  ID("", "Which of the members this node is."),
+  MEMBERS("", "This node and the others, each as id@host:http-port:peer-port, between commas."),
+  LISTEN("", "The address to bind. By default, this node's host among the members."),
+  ADMIN_TOKEN_SHA256("", "The hash of the token \"admin\". A new value replaces that token, once."),
+  TLS_CERTIFICATE("", "This node's certificate, as a PEM file. It turns TLS on, for all traffic."),
+  TLS_KEY("", "The certificate's private key, as a PKCS #8 PEM file."),
+  TLS_CA("", "The authority that signs this cluster's nodes and nothing else, as a PEM file."),
+  PLAINTEXT_BEYOND_LOOPBACK(
+      "false", "Accepts that whoever is on the network can read and delete all links."),
+  DATA("data", "The folder for all of this node's state, counted from this file's folder."),
+  MEMORY("2g", "All that the process may hold resident: 1g or more."),
+  FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),
+  REPLACE_AFTER("2m", "How long a member may stay away before its replicas are made elsewhere."),
+  SCRUB_EVERY("6h", "How often all files are read, to find damage before they are needed."),
+  DISK_LIMIT("", "The most that the data folder may take. By default, all of its disk."),
+  TRUST_DISK("false", "Vouches that this disk is no old copy, so it may vote with peers gone.");
+
+  final String fallback;
+  final String meaning;
+
+  ConfigKey(String fallback, String meaning) {
+    this.fallback = fallback;
+    this.meaning = meaning;
+  }
+
+  /** The setting that is spelled {@code key} in a file. */
+  public static ConfigKey named(String key) {
+    for (ConfigKey setting : values()) {
+      if (setting.key().equals(key)) {
+        return setting;
+      }
+    }
+    String known = Arrays.stream(values()).map(ConfigKey::key).collect(Collectors.joining(", "));
+    throw new StartupException(
+        "There is no setting \"%s\": remove it, or use one of %s.".formatted(key, known));
+  }
+
+  public String key() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

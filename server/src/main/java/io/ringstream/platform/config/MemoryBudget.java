@@ -1,0 +1,120 @@
+package io.ringstream.platform.config;
+
+import java.util.List;
+
+/**
+ * How a node's memory is shared out. Every limit on a queue or table follows from here.
+ *
+ * <pre>
+ *             1g     2g
+ * JVM        240    240   code, classes, stacks, native libraries, and slack
+ * direct      64     64   socket and log buffers
+ * heap       421    507   requests, queues, producers, parcels, questions, the index
+ * forest     299   1237   up to four stages, and two caches for each of two generations
+ * </pre>
+ */
+public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
+  public static final long MIB = 1 << 20;
+  public static final long MIN_TOTAL_BYTES = 1024 * MIB;
+  public static final long MIN_FOREST_BYTES = 4 * MIB;
+  public static final int STAGES_PER_NODE = 4;
+
+  /** A stage of two million blocks loads in a third of a second, and retires in about two. */
+  private static final long MAX_STAGE_BYTES = 62 * MIB;
+
+  private static final long MAX_LABEL_CACHE_BYTES = 96 * MIB;
+  private static final long JVM_BYTES = 240 * MIB;
+  private static final long DIRECT_BYTES = 64 * MIB;
+
+  /** Added to the heap for the index and its questions, which seldom all reach their limits. */
+  private static final long QUERY_HEAP_BYTES = 48 * MIB;
+
+  /** {@code forestLimitBytes} can only lower the forest's share. */
+  public static MemoryBudget of(long totalBytes, long forestLimitBytes) {
+    if (totalBytes < MIN_TOTAL_BYTES) {
+      throw new StartupException("A node needs at least 1g of memory: raise the memory setting.");
+    }
+    if (forestLimitBytes < MIN_FOREST_BYTES) {
+      throw new StartupException("The forest needs at least 4m: raise the forest-memory setting.");
+    }
+    long heapBytes = Math.min(288 * MIB + totalBytes / 12, 1024 * MIB) + QUERY_HEAP_BYTES;
+    long rest = totalBytes - JVM_BYTES - DIRECT_BYTES - heapBytes;
+    return new MemoryBudget(totalBytes, heapBytes, Math.min(rest, forestLimitBytes));
+  }
+
+  /** The stages may take half of the forest's memory. Most nodes host none or one. */
+  public long stageBytes() {
+    return Math.min(MAX_STAGE_BYTES, forestBytes / 2 / STAGES_PER_NODE);
+  }
+
+  /** For each generation: the directory entries that this node's shards used lately. */
+  public long labelCacheBytes() {
+    return Math.min(MAX_LABEL_CACHE_BYTES, forestBytes / 16);
+  }
+
+  /** For each generation: the filters of this node's partitions, at two bytes an entity. */
+  public long filterCacheBytes() {
+    return (forestBytes - STAGES_PER_NODE * stageBytes()) / 2 - labelCacheBytes();
+  }
+
+  /** For request bodies and the batches made of them, from their first byte to their reply. */
+  public long gatewayBytes() {
+    return ingestHeapBytes() * 2 / 9;
+  }
+
+  /** For what this node's copies of shards remember of producers. */
+  public long producerBytes() {
+    return ingestHeapBytes() / 4;
+  }
+
+  /** For batches that wait at the shards that this node leads. */
+  public long intakeBytes() {
+    return ingestHeapBytes() / 6;
+  }
+
+  /** For the questions about links that this node coordinates. */
+  public long queryBytes() {
+    return heapBytes / 12;
+  }
+
+  /** For reading this node's replicas on behalf of such questions. */
+  public long scanBytes() {
+    return heapBytes / 12;
+  }
+
+  /** For building one run of the index. A small forest has few links, and so small runs. */
+  public long indexBytes() {
+    return Math.min(heapBytes / 24, forestBytes / 2);
+  }
+
+  /** What a node's JVM must be started with, to stay inside this budget. */
+  public List<String> jvmOptions() {
+    return List.of(
+        "-Xms" + heapBytes,
+        "-Xmx" + heapBytes,
+        "-Xmn" + heapBytes * 2 / 5,
+        // What outlives two collections is a log's cache, and would be copied thirteen times more.
+        "-XX:MaxTenuringThreshold=2",
+        // RE2/J recurses once for each optional repeat in a pattern. Unused stack is not resident.
+        "-Xss2m",
+        "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
+        "-XX:ReservedCodeCacheSize=64m",
+        // The compiler shares the one core, and spends most of its time on what it inlines.
+        "-XX:FreqInlineSize=120",
+        "-XX:InlineSmallCode=1000",
+        "-XX:MaxInlineLevel=9",
+        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=2",
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:-UsePerfData",
+        "-XX:TrimNativeHeapInterval=5000",
+        "-Djdk.nio.maxCachedBufferSize=262144",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+
+  private long ingestHeapBytes() {
+    return heapBytes - QUERY_HEAP_BYTES;
+  }
+}

@@ -1,0 +1,35 @@
+package io.ringstream.platform.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a node is told at start-up.
+ *
+ * @param cluster a name that all members share, and no other cluster
+ * @param members this node, and the others that it knows of; at the first start, the founders
+ * @param listen the address to bind
+ * @param replaceAfter how long a member may stay away before its replicas are made again elsewhere
+ * @param scrubEvery how often all files are read, to find damage before they are needed
+ * @param diskLimitBytes the most that the data folder may take, if that is less than its disk
+ * @param trustDisk the operator vouches that this disk is not an old copy, so the node may vote
+ *     although some of its peers are gone
+ */
+public record NodeConfig(
+    String cluster,
+    int id,
+    List<NodeAddress> members,
+    String listen,
+    Path data,
+    MemoryBudget budget,
+    Duration replaceAfter,
+    Duration scrubEvery,
+    long diskLimitBytes,
+    boolean trustDisk,
+    SecurityConfig security) {
+
+  public NodeAddress self() {
+    return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();
+  }
+}

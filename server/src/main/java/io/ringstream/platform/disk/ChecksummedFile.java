@@ -1,0 +1,70 @@
+package io.ringstream.platform.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * A file that is written and read whole, names its format and ends in a checksum.
+ *
+ * <pre>
+ * magic i32 | version i32 | payload | CRC32C of all before it
+ * </pre>
+ */
+public final class ChecksummedFile {
+  /** Release 0.1 reads only version 1. It would skip newer fields, so it must refuse our files. */
+  private static final int VERSION = 2;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
+
+  private ChecksummedFile() {}
+
+  /** Replaces the file durably and all at once. {@code magic} says what kind of file it is. */
+  public static void write(Path file, int magic, byte[] payload) {
+    ByteBuffer bytes = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
+    bytes.putInt(magic).putInt(VERSION).put(payload);
+    bytes.putInt(FileIo.checksum(bytes, 0, bytes.position()));
+    DurableFiles.write(file, bytes.array());
+  }
+
+  /**
+   * The payload of a file, which must exist.
+   *
+   * @throws NewerFormatException if a later release wrote it
+   */
+  public static byte[] read(Path file, int magic) throws CorruptFileException {
+    ByteBuffer bytes = readWhole(file);
+    int end = bytes.limit() - Integer.BYTES;
+    // The checksum comes first, so that a flipped bit is never taken for a newer version.
+    if (bytes.getInt(end) != FileIo.checksum(bytes, 0, end)) {
+      throw new CorruptFileException(file, "its checksum is wrong");
+    }
+    if (bytes.getInt() != magic) {
+      throw new CorruptFileException(file, "it is another kind of file");
+    }
+    int version = bytes.getInt();
+    if (version < 1 || version > VERSION) {
+      throw new NewerFormatException(file, version, VERSION);
+    }
+    return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, end);
+  }
+
+  private static ByteBuffer readWhole(Path file) throws CorruptFileException {
+    try (var channel = FileChannel.open(file)) {
+      long size = channel.size();
+      if (size >= OVERHEAD_BYTES && size <= Integer.MAX_VALUE) {
+        ByteBuffer bytes = ByteBuffer.allocate((int) size);
+        if (FileIo.read(channel, 0, bytes)) {
+          return bytes.flip();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + file, e);
+    }
+    throw new CorruptFileException(file, "its length is impossible");
+  }
+}

@@ -1,0 +1,48 @@
+package io.ringstream.platform.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.zip.CRC32C;
+
+/**
+ * Whole reads and writes. They go in slices, because the JDK copies each one through a direct
+ * buffer of the same size, which the calling thread then keeps.
+ */
+public final class FileIo {
+  private static final int SLICE_BYTES = 128 * 1024;
+
+  private FileIo() {}
+
+  /** Writes all that remains in {@code bytes} at the channel's position. */
+  public static void write(FileChannel channel, ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      int written = channel.write(nextSlice(bytes));
+      bytes.position(bytes.position() + written);
+    }
+  }
+
+  /** Fills what remains of {@code into} from {@code offset} on. False if the file ends first. */
+  public static boolean read(FileChannel channel, long offset, ByteBuffer into) throws IOException {
+    for (long at = offset; into.hasRemaining(); ) {
+      int read = channel.read(nextSlice(into), at);
+      if (read < 0) {
+        return false;
+      }
+      into.position(into.position() + read);
+      at += read;
+    }
+    return true;
+  }
+
+  /** The CRC32C of the bytes at [from, to) of a buffer, whose position stays where it is. */
+  public static int checksum(ByteBuffer bytes, int from, int to) {
+    var crc = new CRC32C();
+    crc.update(bytes.slice(from, to - from));
+    return (int) crc.getValue();
+  }
+
+  private static ByteBuffer nextSlice(ByteBuffer bytes) {
+    return bytes.slice(bytes.position(), Math.min(bytes.remaining(), SLICE_BYTES));
+  }
+}

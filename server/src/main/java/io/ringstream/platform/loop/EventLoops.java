@@ -1,0 +1,45 @@
+package io.ringstream.platform.loop;
+
+import java.util.function.Function;
+
+/**
+ * A node's loops. They share one core; there are several so that slow work cannot hold up quick.
+ *
+ * @param main decisions and bookkeeping, none of it long
+ * @param ring this node's stages, and the head if it has it
+ * @param feed reading fresh links for the ring, and links for answers
+ * @param scan reading history, for rebuilds and dry runs
+ * @param directory fetching, merging and scrubbing the files of the forest
+ * @param maintenance whatever waits for the disk
+ * @param query questions about the stored links
+ * @param index building the index of the links
+ * @param compiler checking the predicates that clients send
+ */
+public record EventLoops(
+    EventLoop main,
+    EventLoop ring,
+    EventLoop feed,
+    EventLoop scan,
+    EventLoop directory,
+    EventLoop maintenance,
+    EventLoop query,
+    EventLoop index,
+    EventLoop compiler) {
+  static final String SCAN = "scan";
+  static final String QUERY = "query";
+  static final String INDEX = "index";
+  static final String COMPILER = "compiler";
+
+  public static EventLoops named(Function<String, EventLoop> newLoop) {
+    return new EventLoops(
+        newLoop.apply("main"),
+        newLoop.apply("ring"),
+        newLoop.apply("feed"),
+        newLoop.apply(SCAN),
+        newLoop.apply("directory"),
+        newLoop.apply("upkeep"),
+        newLoop.apply(QUERY),
+        newLoop.apply(INDEX),
+        newLoop.apply(COMPILER));
+  }
+}

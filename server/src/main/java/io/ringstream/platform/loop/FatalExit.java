@@ -1,0 +1,27 @@
+package io.ringstream.platform.loop;
+
+import com.google.common.base.Throwables;
+import io.ringstream.platform.disk.NewerFormatException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stops the node at once. Its disk is always fit to start from, so there is nothing to tidy. */
+public final class FatalExit {
+  private static final Logger LOG = LoggerFactory.getLogger(FatalExit.class);
+
+  private FatalExit() {}
+
+  /** Never returns; the return type only lets callers write {@code throw Halt.because(...)}. */
+  public static Error because(String why, Throwable cause) {
+    for (Throwable link : Throwables.getCausalChain(cause)) {
+      if (link instanceof NewerFormatException newer) {
+        // It is no fault, and starting again would not help: the status says so, as at start-up.
+        System.err.println(newer.sentence());
+        Runtime.getRuntime().halt(2);
+      }
+    }
+    LOG.error("Stopping, because {}", why, cause);
+    Runtime.getRuntime().halt(1);
+    return new AssertionError(why, cause);
+  }
+}

@@ -1,0 +1,64 @@
+package io.ringstream.platform.loop;
+
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** A loop on a real thread. */
+public final class ThreadEventLoop implements EventLoop {
+  private final String name;
+  private final ScheduledExecutorService thread;
+
+  public ThreadEventLoop(String name) {
+    this(name, Thread.ofPlatform().name(name).factory());
+  }
+
+  private ThreadEventLoop(String name, ThreadFactory threads) {
+    this.name = name;
+    this.thread = new ScheduledThreadPoolExecutor(1, threads);
+  }
+
+  /** A node's loops. Those that read history give way, so that live work comes first. */
+  public static EventLoops forNode() {
+    return EventLoops.named(
+        name ->
+            switch (name) {
+              case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER -> deferring(name);
+              case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
+              default -> new ThreadEventLoop(name);
+            });
+  }
+
+  private static ThreadEventLoop deferring(String name) {
+    return new ThreadEventLoop(name, ThreadPriorities.threads(Thread.ofPlatform().name(name)));
+  }
+
+  @Override
+  public long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public Runnable goFirst() {
+    return ThreadPriorities.goFirst();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    after(0, task);
+  }
+
+  @Override
+  public void after(long millis, Runnable task) {
+    thread.schedule(() -> run(task), millis, TimeUnit.MILLISECONDS);
+  }
+
+  private void run(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      throw FatalExit.because("a task failed on the " + name + " loop", failure);
+    }
+  }
+}

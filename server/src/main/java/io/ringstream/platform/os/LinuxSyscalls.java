@@ -1,0 +1,89 @@
+package io.ringstream.platform.os;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
+
+/** What Linux offers and Java does not. Ask {@link #isHere} first. */
+public final class LinuxSyscalls {
+  private static final int READ_WRITE = 0x3;
+  private static final int PRIVATE_ANONYMOUS = 0x22;
+  private static final int HUGE_PAGES = 14;
+  private static final int RESET_ON_FORK = 0x40000000;
+
+  /** Linked at the first call, which never comes on another system. */
+  private static final class Libc {
+    static final MethodHandle MMAP =
+        link(
+            "mmap",
+            FunctionDescriptor.of(
+                ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    static final MethodHandle MADVISE =
+        link("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
+    static final MethodHandle MUNMAP =
+        link("munmap", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG));
+    static final MethodHandle NICE = link("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    static final MethodHandle SET_SCHEDULER =
+        link("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
+  }
+
+  private LinuxSyscalls() {}
+
+  public static boolean isHere() {
+    return System.getProperty("os.name").equals("Linux");
+  }
+
+  /** Zeroed memory, in huge pages where there are any. It is not resident until it is touched. */
+  public static MemorySegment map(long bytes) {
+    Object mapped =
+        call(Libc.MMAP, MemorySegment.NULL, bytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+    var start = (MemorySegment) requireNonNull(mapped);
+    if (start.address() == -1) {
+      throw new OutOfMemoryError("the kernel refused " + bytes + " bytes");
+    }
+    call(Libc.MADVISE, start, bytes, HUGE_PAGES);
+    return start.reinterpret(bytes);
+  }
+
+  /** Gives back what {@link #map} returned. Touching it afterwards crashes the process. */
+  public static void unmap(MemorySegment mapped) {
+    call(Libc.MUNMAP, mapped, mapped.byteSize());
+  }
+
+  /** Adds to the niceness of the calling thread alone. Only a privileged one can lessen it. */
+  public static void nice(int more) {
+    call(Libc.NICE, more);
+  }
+
+  public static int niceness() {
+    return (int) requireNonNull(call(Libc.NICE, 0));
+  }
+
+  /** Threads that the calling one starts will not inherit a niceness below zero. */
+  public static void keepPrivilegeToItself() {
+    try (Arena arena = Arena.ofConfined()) {
+      call(Libc.SET_SCHEDULER, 0, RESET_ON_FORK, arena.allocate(JAVA_INT));
+    }
+  }
+
+  static MethodHandle link(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+  }
+
+  static @Nullable Object call(MethodHandle function, Object... arguments) {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (Throwable impossible) {
+      throw new LinkageError("a system call could not be made", impossible);
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package io.ringstream.platform.raft;
+
+/**
+ * What a member that knows no leader can bring to an election.
+ *
+ * @param votesFreely its vote counts like anyone's, because it is past its rejoin phase or vouched
+ *     for
+ */
+public record ElectionCandidate(int epoch, LogEntryId lastEntry, boolean votesFreely) {}

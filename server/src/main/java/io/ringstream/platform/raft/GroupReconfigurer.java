@@ -1,0 +1,112 @@
+package io.ringstream.platform.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+
+/** Has a group's leader change its members, or hand its lead over, one step at a time. */
+final class GroupReconfigurer {
+  private static final long HAND_OVER_EVERY_MILLIS = 10_000;
+  private static final long LEAVE_EVERY_MILLIS = 2_000;
+  private static final long HAND_OVER_LIMIT_MILLIS = 1_000;
+
+  private final RaftServer server;
+  private final RaftGroupId group;
+  private final int self;
+  private final Executor blocking;
+  private final ClientId client = ClientId.randomId();
+  private volatile boolean busy;
+  private long calls;
+  private long lastHandOverMillis = Long.MIN_VALUE / 2;
+
+  private interface Step {
+    CompletableFuture<?> start() throws IOException;
+  }
+
+  GroupReconfigurer(RaftServer server, RaftGroupId group, Executor blocking) {
+    this.server = server;
+    this.group = group;
+    this.self = RatisTransport.node(server.getId());
+    this.blocking = blocking;
+  }
+
+  static List<RaftPeer> peers(List<Integer> nodes) {
+    return nodes.stream()
+        .map(node -> RaftPeer.newBuilder().setId(RatisTransport.peerId(node)).build())
+        .toList();
+  }
+
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Only for the leader, and from one thread. */
+  void reconfigure(
+      Set<Integer> members, List<Integer> wanted, boolean firstIsReady, long nowMillis) {
+    if (busy) {
+      return;
+    }
+    long sinceHandOver = nowMillis - lastHandOverMillis;
+    List<Integer> staying = wanted.stream().filter(members::contains).toList();
+    // Ratis can deadlock when a leader removes itself, so it leaves that to its successor.
+    if (staying.isEmpty()) {
+      changeTo(Stream.concat(members.stream(), wanted.stream()).toList());
+    } else if (!wanted.contains(self)) {
+      leave(staying, nowMillis);
+    } else if (!members.equals(Set.copyOf(wanted))) {
+      changeTo(wanted);
+    } else if (firstIsReady
+        && wanted.getFirst() != self
+        && sinceHandOver >= HAND_OVER_EVERY_MILLIS) {
+      handOver(wanted.getFirst(), nowMillis);
+    }
+  }
+
+  /** Hands the lead to the next of those members, if there is one and a try is due. */
+  void leave(List<Integer> successors, long nowMillis) {
+    if (!busy && !successors.isEmpty() && nowMillis - lastHandOverMillis >= LEAVE_EVERY_MILLIS) {
+      handOver(successors.get((int) (calls % successors.size())), nowMillis);
+    }
+  }
+
+  private void changeTo(List<Integer> members) {
+    var request =
+        new SetConfigurationRequest(client, server.getId(), group, ++calls, peers(members));
+    take(() -> server.setConfigurationAsync(request));
+  }
+
+  private void handOver(int successor, long nowMillis) {
+    lastHandOverMillis = nowMillis;
+    var request =
+        new TransferLeadershipRequest(
+            client,
+            server.getId(),
+            group,
+            ++calls,
+            RatisTransport.peerId(successor),
+            HAND_OVER_LIMIT_MILLIS);
+    take(() -> server.transferLeadershipAsync(request));
+  }
+
+  /** A step that fails is simply due again. */
+  private void take(Step step) {
+    busy = true;
+    blocking.execute(
+        () -> {
+          try {
+            step.start().whenComplete((_, _) -> busy = false);
+          } catch (IOException | RuntimeException _) {
+            busy = false;
+          }
+        });
+  }
+}

@@ -1,0 +1,109 @@
+package io.ringstream.platform.raft;
+
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+
+/** A snapshot from the leader, and what Ratis leaves undone before it puts one in place. */
+record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto part) {
+  private static final long TRUNCATE_LIMIT_SECONDS = 60;
+
+  /**
+   * Whether the log has all that the snapshot has. Ratis would still take its members in place of
+   * newer ones, and would lose its place in a log that goes further, and never write again.
+   */
+  boolean isNeedless() throws IOException {
+    RaftLog log = member.getRaftLog();
+    long index = takenAt().getIndex();
+    try {
+      return log.getLastCommittedIndex() >= index
+          || (log.getFlushIndex() >= index && log.contains(takenAt()));
+    } catch (IllegalStateException closed) {
+      throw new IOException("the log is closed", closed);
+    }
+  }
+
+  /** The leader then goes on with the entries after the snapshot. */
+  InstallSnapshotReplyProto alreadyHeld() {
+    return InstallSnapshotReplyProto.newBuilder()
+        .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
+        .setTerm(member.getInfo().getCurrentTerm())
+        .setRequestIndex(part.getSnapshotChunk().getRequestIndex())
+        .setResult(InstallSnapshotResult.ALREADY_INSTALLED)
+        .build();
+  }
+
+  InstallSnapshotRequestProto forRatis() {
+    return part.toBuilder().setLastRaftConfigurationLogEntryProto(members()).build();
+  }
+
+  /** Comes with the last part. A crash after any step leaves a member that merely lags. */
+  void makeWay() {
+    try {
+      dropEntriesThatDisagree();
+      recordMembers();
+      syncWhatWasReceived();
+    } catch (IOException | RuntimeException failure) {
+      if (!member.getInfo().isAlive()) {
+        throw RpcException.unknown("the log is closed");
+      }
+      throw FatalExit.because("the leader's snapshot could not be taken in", failure);
+    }
+  }
+
+  /**
+   * Ratis keeps a file that reaches beyond the snapshot, even with a deposed leader's entries, and
+   * would hand those on as committed. Once they end before the snapshot, it trims them all.
+   */
+  private void dropEntriesThatDisagree() {
+    TermIndex at = takenAt();
+    RaftLog log = member.getRaftLog();
+    if (log.getNextIndex() > at.getIndex() && !log.contains(at)) {
+      log.truncate(at.getIndex()).orTimeout(TRUNCATE_LIMIT_SECONDS, TimeUnit.SECONDS).join();
+    }
+  }
+
+  /** With the new snapshot and the old members, it could be elected by those who have left. */
+  private void recordMembers() {
+    Path file = folders().getRoot().toPath().resolve(RaftLogVerifier.MEMBERS);
+    DurableFiles.write(file, members().toByteArray(), file.getFileName() + ".incoming");
+  }
+
+  /** Ratis deletes the last snapshot and the log next. */
+  private void syncWhatWasReceived() throws IOException {
+    try (Stream<Path> received = Files.walk(folders().getTmpDir().toPath())) {
+      received.forEach(DurableFiles::sync);
+    }
+  }
+
+  /**
+   * The leader's newest list, dated no later than the snapshot. Ratis would drop a later one when
+   * the next entry came, and go back to whatever list this member had before it fell behind.
+   */
+  private LogEntryProto members() {
+    LogEntryProto newest = part.getLastRaftConfigurationLogEntryProto();
+    return newest.toBuilder().setIndex(Math.min(newest.getIndex(), takenAt().getIndex())).build();
+  }
+
+  private TermIndex takenAt() {
+    return TermIndex.valueOf(part.getSnapshotChunk().getTermIndex());
+  }
+
+  private RaftStorageDirectory folders() {
+    return member.getRaftStorage().getStorageDir();
+  }
+}

@@ -1,0 +1,37 @@
+package io.ringstream.platform.raft;
+
+import io.ringstream.platform.rpc.RpcRequest;
+
+/** What the members of a group send each other. Ratis's own messages travel as their bytes. */
+final class RaftMessages {
+  private RaftMessages() {}
+
+  enum Verb {
+    APPEND,
+    INSTALL_SNAPSHOT,
+    STAND_FOR_ELECTION
+  }
+
+  record RaftCall(int group, Verb verb, byte[] proto) implements RpcRequest<RaftReply> {}
+
+  record RaftReply(byte[] proto) {}
+
+  record AskVote(int group, byte[] proto) implements RpcRequest<Vote> {}
+
+  /** {@code free} is false if the voter is rejoining. */
+  record Vote(byte[] proto, boolean free) {}
+
+  record GetTermAndConfig(int group) implements RpcRequest<RejoinGuard.TermAndConfig> {}
+
+  /** From a leader. It fails if the member may know of a later term. */
+  record ConfirmTerm(int group, long term) implements RpcRequest<RpcRequest.Done> {}
+
+  /** To the leader of that term. It fails if the member is not, or is no longer. */
+  record AskHolds(int group, long term, LogEntryId entry) implements RpcRequest<Holds> {}
+
+  record Holds(boolean surely) {}
+
+  record AppendNonce(int group, long nonce) implements RpcRequest<RpcRequest.Done> {}
+
+  record AppendErasure(int group) implements RpcRequest<RpcRequest.Done> {}
+}

@@ -1,0 +1,125 @@
+package io.ringstream.platform.raft;
+
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's membership of one group, which comes and goes with the metadata. Opening and closing a
+ * log block, so they happen on the maintenance loop; one other loop asks for them, as often as it
+ * likes.
+ */
+public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
+  /**
+   * Where, in a seat's folder, files go that may be damaged, until good copies have replaced them.
+   */
+  public static final String ASIDE = "aside";
+
+  private final int group;
+  private final Path folder;
+  private final long snapshotBytes;
+  private final ReplicatedLog.Factory logs;
+  private final EventLoop maintenance;
+  private final Supplier<M> newMachine;
+  private volatile @Nullable Open<R, M> taken;
+  private volatile boolean changing;
+  private boolean vacated;
+  private int openedEpoch = -1;
+
+  public record Open<R, M>(ReplicatedLog<R> log, M machine) {}
+
+  public RaftReplicaHandle(
+      int group,
+      Path folder,
+      long snapshotBytes,
+      ReplicatedLog.Factory logs,
+      EventLoop maintenance,
+      Supplier<M> newMachine) {
+    this.group = group;
+    this.folder = folder;
+    this.snapshotBytes = snapshotBytes;
+    this.logs = logs;
+    this.maintenance = maintenance;
+    this.newMachine = newMachine;
+  }
+
+  /**
+   * Moves a folder out of the way. If every replica were damaged at once, it would be all there is.
+   */
+  public static void setAside(Path damaged) {
+    Path aside = damaged.resolveSibling(ASIDE);
+    DurableFiles.createDirectories(aside);
+    try (Stream<Path> earlier = Files.list(aside)) {
+      Files.move(damaged, aside.resolve(earlier.count() + "-" + damaged.getFileName()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  public Optional<Open<R, M>> taken() {
+    return Optional.ofNullable(taken);
+  }
+
+  /** Whether it has been left, and its folder is gone. */
+  public boolean isVacated() {
+    return vacated && !changing;
+  }
+
+  /** Opens the log, or opens it again if it has stopped or a new epoch has begun. */
+  public void take(List<Integer> members, RaftEpoch epoch) {
+    Open<R, M> now = taken;
+    if (!changing && (now == null || !now.log().isAlive() || epoch.number() != openedEpoch)) {
+      // A log that is opened a second time may have been set aside, with its votes.
+      RaftEpoch opening = epoch.number() == openedEpoch ? epoch.unvouched() : epoch;
+      openedEpoch = epoch.number();
+      vacated = false;
+      change(
+          () -> {
+            // After a power cut, senders that try again would take most of the core.
+            Runnable stepBack = maintenance.goFirst();
+            M machine = newMachine.get();
+            taken =
+                new Open<>(
+                    logs.open(
+                        group, folder.resolve("log"), members, opening, snapshotBytes, machine),
+                    machine);
+            stepBack.run();
+          });
+    }
+  }
+
+  public void scrub() {
+    maintenance.execute(() -> taken().ifPresent(now -> now.log().scrub()));
+  }
+
+  /** Closes the log, and deletes all of this replica. */
+  public void leave() {
+    if (!changing && !vacated) {
+      vacated = true;
+      change(() -> DurableFiles.deleteTree(folder));
+    }
+  }
+
+  private void change(Runnable afterClosing) {
+    Open<R, M> old = taken;
+    taken = null;
+    changing = true;
+    maintenance.execute(
+        () -> {
+          if (old != null) {
+            old.log().close();
+            old.machine().close();
+          }
+          afterClosing.run();
+          changing = false;
+        });
+  }
+}

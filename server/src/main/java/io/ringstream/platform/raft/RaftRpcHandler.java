@@ -1,0 +1,209 @@
+package io.ringstream.platform.raft;
+
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftMessages.AskHolds;
+import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.raft.RaftMessages.Holds;
+import io.ringstream.platform.raft.RaftMessages.RaftCall;
+import io.ringstream.platform.raft.RaftMessages.RaftReply;
+import io.ringstream.platform.raft.RaftMessages.Vote;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Answers a group's candidates and its leader, as far as {@link RejoinGuard} and the {@link
+ * RaftEpoch} allow. Each call blocks until what its reply promises is on disk.
+ */
+final class RaftRpcHandler {
+  private static final long MAX_LAG_MILLIS = 5_000;
+
+  private static final long ASK_MILLIS = 2_000;
+
+  private final int group;
+  private final RaftServer server;
+  private final RatisStateMachine<?> machine;
+  private final RejoinGuard rejoinGuard;
+  private final RaftEpoch epoch;
+  private final SnapshotEpochGuard snapshotCheck;
+  private final Supplier<RaftServer.Division> division;
+  private final LoopRpc endpoint;
+  private final Semaphore following = new Semaphore(1);
+  private boolean installed;
+  // A commit index that the leader has named, and since when this member has been short of it.
+  private volatile long owedIndex = -1;
+  private volatile long owedSinceMillis;
+
+  RaftRpcHandler(
+      int group,
+      RaftServer server,
+      RatisStateMachine<?> machine,
+      RejoinGuard rejoinGuard,
+      RaftEpoch epoch,
+      SnapshotEpochGuard snapshotCheck,
+      Supplier<RaftServer.Division> division,
+      LoopRpc endpoint) {
+    this.group = group;
+    this.server = server;
+    this.machine = machine;
+    this.rejoinGuard = rejoinGuard;
+    this.epoch = epoch;
+    this.snapshotCheck = snapshotCheck;
+    this.division = division;
+    this.endpoint = endpoint;
+  }
+
+  /** Whether the leader committed something a while ago that this member has yet to apply. */
+  boolean lags() {
+    return isShortOf(owedIndex) && endpoint.loop().nowMillis() - owedSinceMillis > MAX_LAG_MILLIS;
+  }
+
+  Vote vote(AskVote ask) throws IOException {
+    var request = RequestVoteRequestProto.parseFrom(ask.proto());
+    requireInEpoch(request.getCandidateTerm());
+    if (!epoch.admits(RatisStateMachine.idOf(TermIndex.valueOf(request.getCandidateLastEntry())))) {
+      throw new IOException("the candidate lacks entries that were acknowledged");
+    }
+    boolean free = rejoinGuard.votesFreely(RatisTransport.electionTerm(request));
+    byte[] reply = server.requestVote(request).toByteArray();
+    machine.syncLogFolder();
+    return new Vote(reply, free);
+  }
+
+  /** Does not block. */
+  RpcRequest.Done confirm(long leaderTerm) throws IOException {
+    requireInEpoch(leaderTerm);
+    if (!rejoinGuard.mayFollow(leaderTerm) || term() > leaderTerm) {
+      throw new IOException("there may be a later leader");
+    }
+    return RpcRequest.Done.DONE;
+  }
+
+  /** An entry that has been trimmed cannot be compared, and so counts as missing. */
+  Holds holds(AskHolds ask) throws IOException {
+    LogEntryId entry = ask.entry();
+    boolean held =
+        entry.equals(
+                RatisStateMachine.idOf(division.get().getRaftLog().getTermIndex(entry.index())))
+            || entry.equals(machine.lastOfSnapshot());
+    if (!division.get().getInfo().isLeader() || term() != ask.term()) {
+      throw new IOException("not the leader of that term");
+    }
+    return new Holds(held);
+  }
+
+  /** Ratis breaks if two calls overlap, as a retry and its late original can after a partition. */
+  RaftReply handle(RaftCall call) throws IOException {
+    if (!following.tryAcquire()) {
+      throw new IOException("still busy with the leader's last call");
+    }
+    try {
+      return handleAlone(call);
+    } finally {
+      following.release();
+    }
+  }
+
+  private RaftReply handleAlone(RaftCall call) throws IOException {
+    MessageLite reply =
+        switch (call.verb()) {
+          case APPEND -> {
+            var request = AppendEntriesRequestProto.parseFrom(call.proto());
+            requireMayFollow(request.getServerRequest(), request.getLeaderTerm());
+            if (!isShortOf(owedIndex)) {
+              owedSinceMillis = endpoint.loop().nowMillis();
+              owedIndex = request.getLeaderCommit();
+            }
+            yield server.appendEntries(request);
+          }
+          case INSTALL_SNAPSHOT -> {
+            var request = InstallSnapshotRequestProto.parseFrom(call.proto());
+            requireMayFollow(request.getServerRequest(), request.getLeaderTerm());
+            yield install(request);
+          }
+          case STAND_FOR_ELECTION ->
+              server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
+        };
+    machine.syncLogFolder();
+    return new RaftReply(reply.toByteArray());
+  }
+
+  /** Ratis would forget to load a snapshot that arrives while the last one is being loaded. */
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    if (installed && machine.getLifeCycleState() != LifeCycle.State.RUNNING) {
+      throw new IOException("still loading the leader's last snapshot");
+    }
+    installed = false;
+    RaftServer.Division member = server.getDivision(machine.getGroupId());
+    if (request.getLeaderTerm() < member.getInfo().getCurrentTerm()) {
+      // Ratis refuses a deposed leader's snapshot, yet would take over its list of members.
+      return server.installSnapshot(
+          request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    }
+    var incoming = new IncomingSnapshot(member, request);
+    if (incoming.isNeedless()) {
+      return incoming.alreadyHeld();
+    }
+    if (member.getInfo().getLastAppliedIndex() < member.getRaftLog().getLastCommittedIndex()) {
+      // One of them may be a list of members, and would be written over the snapshot's.
+      throw new IOException("still applying its own entries");
+    }
+    machine.expect(incoming);
+    // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
+    synchronized (machine.getStateMachineStorage()) {
+      InstallSnapshotReplyProto reply = server.installSnapshot(incoming.forRatis());
+      installed =
+          request.getSnapshotChunk().getDone()
+              && reply.getResult() == InstallSnapshotResult.SUCCESS;
+      return reply;
+    }
+  }
+
+  private void requireMayFollow(RaftRpcRequestProto header, long leaderTerm) throws IOException {
+    requireInEpoch(leaderTerm);
+    if (!rejoinGuard.mayFollow(leaderTerm)) {
+      throw new IOException("still rejoining, and not sure that this leader is the newest");
+    }
+    // Ratis refuses a deposed leader, whose word on the snapshot would mean nothing.
+    if (leaderTerm >= term()) {
+      int leader = RatisTransport.node(RaftPeerId.valueOf(header.getRequestorId()));
+      snapshotCheck.requireHeldBy(
+          entry ->
+              RatisTransport.await(
+                      endpoint
+                          .peers()
+                          .call(leader, new AskHolds(group, leaderTerm, entry), ASK_MILLIS))
+                  .surely(),
+          leaderTerm,
+          machine.lastApplied());
+    }
+  }
+
+  private void requireInEpoch(long term) throws IOException {
+    if (!epoch.includes(term)) {
+      throw new IOException("term " + term + " is not in this member's epoch");
+    }
+  }
+
+  private long term() {
+    return division.get().getInfo().getCurrentTerm();
+  }
+
+  private boolean isShortOf(long index) {
+    return division.get().getInfo().getLastAppliedIndex() < index;
+  }
+}

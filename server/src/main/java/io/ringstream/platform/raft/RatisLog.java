@@ -1,0 +1,372 @@
+package io.ringstream.platform.raft;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftMessages.AppendErasure;
+import io.ringstream.platform.raft.RaftMessages.AppendNonce;
+import io.ringstream.platform.raft.RaftMessages.ConfirmTerm;
+import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of one group, with a Ratis server of its own, so that it can fail and close alone. */
+final class RatisLog<R> implements ReplicatedLog<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final long RETRY_MILLIS = 100;
+  private static final long CALL_MILLIS = 2_000;
+  private static final long ERASE_MILLIS = 2 * RatisStateMachine.ERASE_DELAY_MILLIS;
+  private static final int MAX_CLOSE_WAITS = 300;
+
+  private final int group;
+  private final LoopRpc endpoint;
+  private final Path folder;
+  private final List<Integer> hint;
+  private final RaftEpoch epoch;
+  private final RejoinGuard rejoinGuard;
+  private final SnapshotEpochGuard snapshotCheck;
+  private final RatisStateMachine<R> machine;
+  private final RaftGroupId groupId;
+  private final RaftServer server;
+  private final GroupReconfigurer reconfigurer;
+  private final EntryProposer proposer;
+  private final RaftRpcHandler responder;
+  private volatile RaftServer.@Nullable Division division;
+
+  RatisLog(
+      int group,
+      Path folder,
+      List<Integer> hint,
+      RaftEpoch epoch,
+      long snapshotBytes,
+      ReplicatedStateMachine<R> machine,
+      LoopRpc endpoint,
+      Executor blocking)
+      throws IOException {
+    this.group = group;
+    this.endpoint = endpoint;
+    this.folder = folder;
+    this.hint = hint;
+    this.epoch = epoch;
+    this.snapshotCheck = new SnapshotEpochGuard(epoch);
+    this.rejoinGuard = new RejoinGuard(endpoint.self(), new SecureRandom().nextLong());
+    this.machine = new RatisStateMachine<>(machine, rejoinGuard, snapshotBytes);
+    this.groupId = RaftGroupId.valueOf(new UUID(1, Integer.toUnsignedLong(group)));
+    // Ratis shuts a member down that stands for election and is not among the members it was given.
+    List<RaftPeer> members =
+        hint.contains(endpoint.self()) ? GroupReconfigurer.peers(hint) : List.of();
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(RatisTransport.peerId(endpoint.self()))
+            .setGroup(RaftGroup.valueOf(groupId, members))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.forFolder(folder))
+            .setParameters(
+                new RatisTransport(
+                        group, endpoint.peers(), rejoinGuard, this::standing, () -> isSound(false))
+                    .asParameters())
+            .setStateMachine(this.machine)
+            .build();
+    this.reconfigurer = new GroupReconfigurer(server, groupId, blocking);
+    this.proposer = new EntryProposer(server, groupId, blocking);
+    this.responder =
+        new RaftRpcHandler(
+            group,
+            server,
+            this.machine,
+            rejoinGuard,
+            epoch,
+            snapshotCheck,
+            this::division,
+            endpoint);
+  }
+
+  void start(boolean trustDisk) throws IOException {
+    division = server.getDivision(groupId);
+    server.start();
+    // Ratis would wait for the missing entries for ever.
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    if (division().getRaftLog().getStartIndex()
+        > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
+      throw new IOException("the log does not reach back to its snapshot");
+    }
+    if (trustDisk && division().getRaftLog().getNextIndex() > 0) {
+      rejoinGuard.waive();
+    } else if (epoch.vouched()) {
+      rejoinGuard.vouch();
+    }
+    snapshotCheck.opened(machine.lastOfSnapshot());
+    endpoint.loop().execute(this::completeRejoin);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The machine wraps each of its results in an Outcome<R>.
+  public CompletableFuture<R> append(byte[] entry) {
+    return submit(LogEntryCodec.data(entry))
+        .thenApply(message -> ((RatisStateMachine.Outcome<R>) message).result());
+  }
+
+  @Override
+  public boolean isLeader() {
+    return division().getInfo().isLeaderReady();
+  }
+
+  @Override
+  public CompletableFuture<RpcRequest.Done> confirmLeadership() {
+    RejoinGuard.TermAndConfig standing = standing();
+    if (!isLeader() || term() != standing.term()) {
+      return failedFuture(RpcException.notLeader(leader()));
+    }
+    var ask = new ConfirmTerm(group, standing.term());
+    return MemberPoller.until(
+            standing.electorates().stream().flatMap(Set::stream).collect(Collectors.toSet()),
+            member -> endpoint.peers().call(member, ask, CALL_MILLIS),
+            Map.of(endpoint.self(), RpcRequest.Done.DONE),
+            agreed ->
+                standing.electorates().stream()
+                    .allMatch(
+                        all -> 2 * all.stream().filter(agreed::containsKey).count() > all.size()))
+        .thenApply(_ -> RpcRequest.Done.DONE);
+  }
+
+  @Override
+  public Optional<LogEntryId> lastCommitted() {
+    return Optional.of(machine.lastApplied()).filter(entry -> entry.term() == term());
+  }
+
+  @Override
+  public Optional<ElectionCandidate> candidacy() {
+    // Ratis runs no election timer for a new member until it has caught up, so that member would
+    // name a lost leader for ever.
+    if (leader() != RpcException.NOBODY
+        && division().getInfo().getLifeCycleState() != LifeCycle.State.STARTING) {
+      return Optional.empty();
+    }
+    try {
+      LogEntryId logged = RatisStateMachine.idOf(division().getRaftLog().getLastEntryTermIndex());
+      LogEntryId last = logged.equals(LogEntryId.NONE) ? machine.lastOfSnapshot() : logged;
+      return Optional.of(
+          new ElectionCandidate(epoch.number(), last, rejoinGuard.votesFreely(term() + 1)));
+    } catch (IllegalStateException | IllegalArgumentException closed) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean isReadableIn(int wanted) {
+    return epoch.number() >= wanted && snapshotCheck.isSettled(machine.lastApplied());
+  }
+
+  @Override
+  public int leader() {
+    RaftPeerId leader = division().getInfo().getLeaderId();
+    return leader == null ? RpcException.NOBODY : RatisTransport.node(leader);
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    return rejoinGuard.isOver()
+        && leader() != RpcException.NOBODY
+        && (isLeader() || !responder.lags());
+  }
+
+  @Override
+  public Set<Integer> members() {
+    RejoinGuard.TermAndConfig standing = standing();
+    boolean settled =
+        !reconfigurer.isBusy()
+            && standing.electorates().size() == 1
+            && standing.membersIndex() <= division().getRaftLog().getLastCommittedIndex();
+    return settled ? standing.electorates().getFirst() : Set.of();
+  }
+
+  @Override
+  public void reconfigure(List<Integer> wanted, boolean firstIsReady) {
+    Set<Integer> members = members();
+    if (isLeader() && !members.isEmpty()) {
+      reconfigurer.reconfigure(members, wanted, firstIsReady, endpoint.loop().nowMillis());
+    }
+  }
+
+  @Override
+  public void handOver(List<Integer> successors) {
+    if (isLeader()) {
+      reconfigurer.leave(
+          successors.stream().filter(members()::contains).toList(), endpoint.loop().nowMillis());
+    }
+  }
+
+  @Override
+  public CompletableFuture<RpcRequest.Done> erase() {
+    var erased = new CompletableFuture<RpcRequest.Done>();
+    long through = machine.lastDataIndex();
+    // One erasure serves all members, so the followers leave it to the leader at first.
+    endpoint
+        .loop()
+        .after(
+            isLeader() ? ERASE_MILLIS / 2 : 2 * ERASE_MILLIS,
+            () -> askUntilErased(through, erased));
+    return erased;
+  }
+
+  @Override
+  public void scrub() {
+    isSound(true);
+  }
+
+  @Override
+  public boolean isAlive() {
+    return division().getInfo().isAlive() && !snapshotCheck.hasDiverged();
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.close();
+    } catch (IOException | RuntimeException failure) {
+      LOG.warn("Group {} did not close cleanly", group, failure);
+    }
+    // If Ratis began to close by itself, it may hold the folder's lock a little longer.
+    for (int waits = 0; waits < MAX_CLOSE_WAITS && isClosing(); waits++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+    }
+    machine.releaseFolder();
+    if (snapshotCheck.hasDiverged()) {
+      LOG.warn(
+          "The replica of group {} may hold entries that were never acknowledged and that the others went on without, so it will be copied from them",
+          group);
+      RaftReplicaHandle.setAside(folder);
+    }
+  }
+
+  RaftRpcHandler responder() {
+    return responder;
+  }
+
+  RejoinGuard.TermAndConfig standing() {
+    RaftConfiguration conf = division().getRaftConf();
+    List<Set<Integer>> electorates =
+        Stream.of(
+                conf.getCurrentPeers(RaftPeerRole.FOLLOWER),
+                conf.getPreviousPeers(RaftPeerRole.FOLLOWER))
+            .filter(peers -> !peers.isEmpty())
+            .map(
+                peers ->
+                    peers.stream()
+                        .map(peer -> RatisTransport.node(peer.getId()))
+                        .collect(Collectors.toSet()))
+            .toList();
+    long term = term();
+    return electorates.isEmpty()
+        ? new RejoinGuard.TermAndConfig(term, -1, List.of(Set.copyOf(hint)))
+        : new RejoinGuard.TermAndConfig(term, conf.getLogEntryIndex(), electorates);
+  }
+
+  CompletableFuture<Message> submit(ByteString entry) {
+    if (!isLeader()) {
+      return failedFuture(RpcException.notLeader(leader()));
+    }
+    return proposer.propose(entry);
+  }
+
+  /** The machine has all that the files hold, so an erasure repairs them: it replaces every one. */
+  private boolean isSound(boolean entriesToo) {
+    try {
+      RaftLogVerifier.checkSnapshots(folder);
+      if (entriesToo) {
+        RaftLog log = division().getRaftLog();
+        long written = log.getFlushIndex();
+        // A log that has closed meanwhile would throw if it were asked.
+        RaftLogVerifier.checkAllEntries(
+            folder, index -> index > written && (!isAlive() || index < log.getNextIndex()));
+      }
+      return true;
+    } catch (IOException | UncheckedIOException damage) {
+      LOG.info("Group {} writes its log anew: {}", group, damage.getMessage());
+      endpoint.call(leader(), new AppendErasure(group), CALL_MILLIS);
+      return false;
+    }
+  }
+
+  private boolean isClosing() {
+    return division != null && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING;
+  }
+
+  private void completeRejoin() {
+    if (rejoinGuard.isOver() || !isAlive()) {
+      return;
+    }
+    var asked = new ArrayList<CompletableFuture<?>>();
+    if (!rejoinGuard.knowsTerm()) {
+      for (int member : rejoinGuard.review(standing())) {
+        asked.add(
+            endpoint
+                .call(member, new GetTermAndConfig(group), CALL_MILLIS)
+                .thenAccept(standing -> rejoinGuard.heard(member, standing)));
+      }
+    } else {
+      // A leader that takes us for up to date sends nothing new, so we may not know who it is.
+      for (int member : leader() == RpcException.NOBODY ? hint : List.of(leader())) {
+        asked.add(endpoint.call(member, new AppendNonce(group, rejoinGuard.nonce()), CALL_MILLIS));
+      }
+    }
+    CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .whenComplete((_, _) -> endpoint.loop().after(RETRY_MILLIS, this::completeRejoin));
+  }
+
+  private void askUntilErased(long through, CompletableFuture<RpcRequest.Done> erased) {
+    if (!isAlive()) {
+      erased.completeExceptionally(RpcException.declined("the log is closed"));
+    } else if (division().getRaftLog().getStartIndex() > through) {
+      // Files are deleted in the order of the log's other work, so one more entry sees them gone.
+      Futures.relay(endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS), erased);
+    } else {
+      endpoint
+          .call(leader(), new AppendErasure(group), CALL_MILLIS)
+          .whenComplete(
+              (_, _) -> endpoint.loop().after(ERASE_MILLIS, () -> askUntilErased(through, erased)));
+    }
+  }
+
+  private long term() {
+    return division().getInfo().getCurrentTerm();
+  }
+
+  private RaftServer.Division division() {
+    return requireNonNull(division);
+  }
+}

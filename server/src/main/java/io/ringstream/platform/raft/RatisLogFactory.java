@@ -1,0 +1,153 @@
+package io.ringstream.platform.raft;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Throwables;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.NewerFormatException;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftMessages.AppendErasure;
+import io.ringstream.platform.raft.RaftMessages.AppendNonce;
+import io.ringstream.platform.raft.RaftMessages.AskHolds;
+import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.raft.RaftMessages.ConfirmTerm;
+import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
+import io.ringstream.platform.raft.RaftMessages.RaftCall;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens this node's logs, and hands each the messages of its group. */
+public final class RatisLogFactory implements ReplicatedLog.Factory {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLogFactory.class);
+  private static final long SWEEP_EVERY_MILLIS = 10_000;
+
+  private final LoopRpc endpoint;
+  private final boolean trustDisk;
+  private final Map<Integer, RatisLog<?>> logs = new ConcurrentHashMap<>();
+
+  // Ratis blocks while it syncs. Threads are bounded: a peer has one call a group under way.
+  private final Executor blocking =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-", 0).factory());
+
+  private interface Step<R> {
+    R on(RatisLog<?> log) throws IOException;
+  }
+
+  public RatisLogFactory(LoopRpc endpoint, boolean trustDisk) {
+    this.endpoint = endpoint;
+    this.trustDisk = trustDisk;
+    // A log that has left this node would hold on to its machine, and so to a shard's producers.
+    endpoint.loop().every(SWEEP_EVERY_MILLIS, () -> logs.values().removeIf(log -> !log.isAlive()));
+    Rpc peers = endpoint.peers();
+    peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
+    peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
+    peers.serve(GetTermAndConfig.class, ask -> run(ask.group(), RatisLog::standing));
+    peers.serve(AskHolds.class, ask -> run(ask.group(), log -> log.responder().holds(ask)));
+    // Every fresh question waits for this one, and it never blocks.
+    peers.serve(
+        ConfirmTerm.class,
+        ask -> run(ask.group(), log -> log.responder().confirm(ask.term()), Runnable::run));
+    peers.serve(
+        AppendNonce.class,
+        ask -> done(run(ask.group(), log -> log.submit(LogEntryCodec.nonce(ask.nonce())))));
+    peers.serve(
+        AppendErasure.class,
+        ask ->
+            done(
+                run(
+                    ask.group(),
+                    log ->
+                        log.submit(LogEntryCodec.filler())
+                            .thenCompose(_ -> log.submit(LogEntryCodec.erase())))));
+  }
+
+  /** A log that cannot be read is set aside and comes back from the others, as after a wipe. */
+  @Override
+  public <R> ReplicatedLog<R> open(
+      int group,
+      Path folder,
+      List<Integer> members,
+      RaftEpoch epoch,
+      long snapshotBytes,
+      ReplicatedStateMachine<R> machine) {
+    try {
+      try {
+        return start(group, folder, members, epoch, snapshotBytes, machine);
+      } catch (IOException | RuntimeException damage) {
+        if (members.size() == 1
+            || Throwables.getCausalChain(damage).stream()
+                .anyMatch(NewerFormatException.class::isInstance)) {
+          throw new IOException("the log in " + folder + " cannot be read", damage);
+        }
+        LOG.warn(
+            "The log in {} cannot be read, and will be copied from the other members: {}",
+            folder,
+            damage.toString());
+        RaftReplicaHandle.setAside(folder);
+        return start(group, folder, members, epoch, snapshotBytes, machine);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private <R> RatisLog<R> start(
+      int group,
+      Path folder,
+      List<Integer> members,
+      RaftEpoch epoch,
+      long snapshotBytes,
+      ReplicatedStateMachine<R> machine)
+      throws IOException {
+    DurableFiles.createDirectories(folder);
+    RaftLogVerifier.dropOvertakenFiles(folder);
+    RaftLogVerifier.raiseTerm(folder, epoch.firstTerm());
+    var log =
+        new RatisLog<>(group, folder, members, epoch, snapshotBytes, machine, endpoint, blocking);
+    try {
+      log.start(trustDisk);
+    } catch (IOException | RuntimeException failure) {
+      log.close();
+      throw failure;
+    }
+    logs.put(group, log);
+    return log;
+  }
+
+  private <R> CompletableFuture<R> run(int group, Step<R> step) {
+    return run(group, step, blocking);
+  }
+
+  private <R> CompletableFuture<R> run(int group, Step<R> step, Executor executor) {
+    RatisLog<?> log = logs.get(group);
+    if (log == null || !log.isAlive()) {
+      return failedFuture(RpcException.declined("not a member of group " + group));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return step.on(log);
+          } catch (IOException failure) {
+            throw RpcException.unknown(failure.toString());
+          }
+        },
+        executor);
+  }
+
+  private static <T> CompletableFuture<RpcRequest.Done> done(
+      CompletableFuture<CompletableFuture<T>> submitted) {
+    return submitted.thenCompose(appended -> appended).thenApply(_ -> RpcRequest.Done.DONE);
+  }
+}

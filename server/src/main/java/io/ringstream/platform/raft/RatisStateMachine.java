@@ -1,0 +1,228 @@
+package io.ringstream.platform.raft;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link ReplicatedStateMachine} under Ratis, and decides when to take snapshots and trim
+ * the log.
+ */
+final class RatisStateMachine<R> extends BaseStateMachine {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
+
+  static final long ERASE_DELAY_MILLIS = 300;
+  private static final long ENTRY_OVERHEAD_BYTES = 256;
+
+  private final ReplicatedStateMachine<R> machine;
+  private final RejoinGuard rejoinGuard;
+  private final long snapshotBytes;
+  private final SnapshotStore storage = new SnapshotStore();
+  private @Nullable Path logFolder;
+  private @Nullable RaftServer server;
+  private @Nullable IncomingSnapshot incoming;
+  private long bytesSinceSnapshot;
+  private @Nullable FolderSync folderSync;
+  private boolean folderIsReleased;
+  private volatile long lastDataIndex = -1;
+  private volatile LogEntryId lastBegun = LogEntryId.NONE;
+
+  /** The result of an entry. It goes only to the member that appended it, so it needs no bytes. */
+  record Outcome<R>(R result) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  RatisStateMachine(
+      ReplicatedStateMachine<R> machine, RejoinGuard rejoinGuard, long snapshotBytes) {
+    this.machine = machine;
+    this.rejoinGuard = rejoinGuard;
+    this.snapshotBytes = snapshotBytes;
+  }
+
+  /** No entry after this one has reached the machine. */
+  long lastDataIndex() {
+    return lastDataIndex;
+  }
+
+  /** No entry after this one has begun to be applied. */
+  LogEntryId lastApplied() {
+    LogEntryId finished = idOf(getLastAppliedTermIndex());
+    LogEntryId begun = lastBegun;
+    return begun.isAtLeast(finished) ? begun : finished;
+  }
+
+  LogEntryId lastOfSnapshot() {
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    return snapshot == null ? LogEntryId.NONE : idOf(snapshot.getTermIndex());
+  }
+
+  static LogEntryId idOf(@Nullable TermIndex entry) {
+    return entry == null ? LogEntryId.NONE : new LogEntryId(entry.getTerm(), entry.getIndex());
+  }
+
+  @Override
+  public void initialize(RaftServer raft, RaftGroupId group, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(raft, group, raftStorage);
+    server = raft;
+    logFolder = raftStorage.getStorageDir().getCurrentDir().toPath();
+    folderSync = new FolderSync(logFolder, System::nanoTime);
+    storage.init(raftStorage);
+    // Nothing writes here yet, and from now on only the log's own folder changes.
+    DurableFiles.syncTree(raftStorage.getStorageDir().getRoot().toPath());
+    machine.open(load());
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    ByteString entry = logged.getStateMachineLogEntry().getLogData();
+    lastBegun = new LogEntryId(logged.getTerm(), logged.getIndex());
+    try {
+      syncLogFolder();
+      if (LogEntryCodec.kindOf(entry) == LogEntryCodec.DATA) {
+        lastDataIndex = logged.getIndex();
+      }
+      Message outcome = apply(entry);
+      updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+      bytesSinceSnapshot += entry.size() + ENTRY_OVERHEAD_BYTES;
+      boolean erase = LogEntryCodec.kindOf(entry) == LogEntryCodec.ERASE;
+      if ((erase || bytesSinceSnapshot >= snapshotBytes) && machine.canSnapshot()) {
+        snapshot(TermIndex.valueOf(logged), erase);
+      }
+      return completedFuture(outcome);
+    } catch (IOException | RuntimeException failure) {
+      throw FatalExit.because("a committed entry could not be applied", failure);
+    }
+  }
+
+  /** Comes before each part of a snapshot, on the thread that hands the part to Ratis. */
+  void expect(IncomingSnapshot snapshot) {
+    incoming = snapshot;
+  }
+
+  /** Ratis has accepted the last part of the leader's snapshot, and puts it in place next. */
+  @Override
+  public void pause() {
+    requireNonNull(incoming).makeWay();
+    incoming = null;
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  /** Ratis has put the leader's snapshot in place, without syncing the folder above it. */
+  @Override
+  public void reinitialize() throws IOException {
+    byte[] snapshot = requireNonNull(load());
+    storage.save(getLastAppliedTermIndex(), snapshot);
+    DurableFiles.syncDirectory(requireNonNull(requireNonNull(logFolder).getParent()));
+    machine.jumpTo(snapshot);
+    bytesSinceSnapshot = 0;
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    int group = (int) getGroupId().getUuid().getLeastSignificantBits();
+    LOG.info("Node {} leads {}", getId(), group < 0 ? "the controller" : "shard " + group);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    throw FatalExit.because("the log could not be written", cause);
+  }
+
+  /**
+   * Ratis syncs its files but never their folder, so a new log file or a vote could vanish with the
+   * power. This runs before anything is acknowledged, and syncs if the folder may have changed.
+   */
+  synchronized void syncLogFolder() {
+    if (folderIsReleased) {
+      throw RpcException.unknown("the log is closed");
+    }
+    try {
+      requireNonNull(folderSync).syncIfChanged();
+    } catch (IOException | UncheckedIOException failure) {
+      throw FatalExit.because("the log's folder could not be synced", failure);
+    }
+  }
+
+  /** The folder may be deleted next, while a call from a peer has yet to reply. */
+  synchronized void releaseFolder() {
+    folderIsReleased = true;
+  }
+
+  private Message apply(ByteString entry) {
+    switch (LogEntryCodec.kindOf(entry)) {
+      case LogEntryCodec.DATA -> {
+        return new Outcome<>(machine.apply(LogEntryCodec.dataOf(entry)));
+      }
+      case LogEntryCodec.NONCE -> rejoinGuard.applied(LogEntryCodec.nonceOf(entry));
+      case LogEntryCodec.FILLER, LogEntryCodec.ERASE -> {}
+      default -> throw new IllegalStateException("the log holds an entry of a newer version");
+    }
+    return Message.EMPTY;
+  }
+
+  private byte @Nullable [] load() throws IOException {
+    byte[] bytes = storage.load();
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      lastDataIndex = snapshot.getIndex();
+    }
+    return bytes;
+  }
+
+  private void snapshot(TermIndex at, boolean erase) throws IOException {
+    SingleFileSnapshotInfo previous = storage.getLatestSnapshot();
+    storage.save(at, machine.snapshot());
+    bytesSinceSnapshot = 0;
+    // The log normally reaches back one snapshot further, so that a short absence needs no more.
+    RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();
+    if (erase) {
+      // A follower that still needed these entries would have to borrow a whole segment instead.
+      CompletableFuture.delayedExecutor(ERASE_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(() -> log.purge(at.getIndex()));
+    } else if (previous != null) {
+      log.purge(previous.getIndex());
+    }
+  }
+}

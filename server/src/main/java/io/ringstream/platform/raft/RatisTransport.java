@@ -1,0 +1,244 @@
+package io.ringstream.platform.raft;
+
+import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.raft.RaftMessages.RaftCall;
+import io.ringstream.platform.raft.RaftMessages.Verb;
+import io.ringstream.platform.raft.RaftMessages.Vote;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Carries one group's outgoing Ratis messages over {@link Rpc}. Ratis calls it and waits. */
+final class RatisTransport implements RaftServerRpc, ServerFactory {
+  private static final String PARAMETER = "ringstream.transport";
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  private final int group;
+  private final Rpc peers;
+  private final RejoinGuard rejoinGuard;
+  private final Supplier<RejoinGuard.TermAndConfig> standing;
+  private final BooleanSupplier snapshotIsSound;
+
+  /** Ratis makes this from its name, and it finds the transport among the parameters. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.get(PARAMETER, RatisTransport.class);
+    }
+  }
+
+  RatisTransport(
+      int group,
+      Rpc peers,
+      RejoinGuard rejoinGuard,
+      Supplier<RejoinGuard.TermAndConfig> standing,
+      BooleanSupplier snapshotIsSound) {
+
+    this.group = group;
+    this.peers = peers;
+    this.rejoinGuard = rejoinGuard;
+    this.standing = standing;
+    this.snapshotIsSound = snapshotIsSound;
+  }
+
+  static RaftPeerId peerId(int node) {
+    return RaftPeerId.valueOf(Integer.toString(node));
+  }
+
+  static int node(RaftPeerId id) {
+    return Integer.parseInt(id.toString());
+  }
+
+  /** A trial vote names the candidate's present term, though the election would be in the next. */
+  static long electionTerm(RequestVoteRequestProto request) {
+    return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+  }
+
+  Parameters asParameters() {
+    var parameters = new Parameters();
+    parameters.put(PARAMETER, this, RatisTransport.class);
+    return parameters;
+  }
+
+  /**
+   * If either side is rejoining, Ratis learns of a vote only once there is a {@link VoteCounter}.
+   */
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    int voter = addressee(request.getServerRequest());
+    Vote vote = await(askVote(voter, request));
+    RequestVoteReplyProto reply = replyIn(vote);
+    if (!reply.getServerReply().getSuccess()) {
+      return reply;
+    }
+    boolean free = rejoinGuard.votesFreely(electionTerm(request));
+    if (!free || !vote.free()) {
+      List<Set<Integer>> electorates = standing.get().electorates();
+      await(
+          MemberPoller.until(
+              electorates.stream().flatMap(Set::stream).collect(Collectors.toSet()),
+              other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
+              Map.of(
+                  peers.self(),
+                  memory(free, request.getCandidateLastEntry()),
+                  voter,
+                  memoryIfGranted(vote)),
+              votes ->
+                  electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
+    }
+    // Ratis does not count a voter with an empty log, so two wiped copies would stop a shard for
+    // good. The controller knows where a shard must end; nothing could vouch for the controller in
+    // the same way.
+    return group < 0 ? reply : reply.toBuilder().clearLastEntry().build();
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        call(Verb.APPEND, request.getServerRequest(), request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    try {
+      if (request.getSnapshotChunk().getRequestIndex() == 0 && !snapshotIsSound.getAsBoolean()) {
+        throw new IOException("the snapshot may be damaged");
+      }
+      return InstallSnapshotReplyProto.parseFrom(
+          call(Verb.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    } catch (IOException failure) {
+      // Ratis tries again at once, and would spin for as long as the follower is down.
+      await(new CompletableFuture<>().completeOnTimeout(true, 200, TimeUnit.MILLISECONDS));
+      throw failure;
+    }
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(Verb.STAND_FOR_ELECTION, request.getServerRequest(), request));
+  }
+
+  private CompletableFuture<Vote> askVote(int voter, RequestVoteRequestProto request) {
+    var addressed = request.toBuilder();
+    addressed.getServerRequestBuilder().setReplyId(peerId(voter).toByteString());
+    return peers.call(voter, new AskVote(group, addressed.build().toByteArray()), TIMEOUT_MILLIS);
+  }
+
+  private static VoteCounter.Memory memoryIfGranted(Vote vote) {
+    RequestVoteReplyProto reply = replyIn(vote);
+    if (!reply.getServerReply().getSuccess()) {
+      throw RpcException.declined("the member votes against");
+    }
+    return memory(vote.free(), reply.getLastEntry());
+  }
+
+  private static VoteCounter.Memory memory(boolean free, TermIndexProto lastEntry) {
+    if (free) {
+      return VoteCounter.Memory.SOUND;
+    }
+    return lastEntry.getTerm() > 0 ? VoteCounter.Memory.UNPROVEN : VoteCounter.Memory.EMPTY;
+  }
+
+  private static RequestVoteReplyProto replyIn(Vote vote) {
+    try {
+      return RequestVoteReplyProto.parseFrom(vote.proto());
+    } catch (InvalidProtocolBufferException malformed) {
+      throw RpcException.unknown("the vote cannot be read");
+    }
+  }
+
+  private byte[] call(Verb verb, RaftRpcRequestProto header, MessageLite request)
+      throws IOException {
+    return await(
+            peers.call(
+                addressee(header),
+                new RaftCall(group, verb, request.toByteArray()),
+                TIMEOUT_MILLIS))
+        .proto();
+  }
+
+  private static int addressee(RaftRpcRequestProto header) {
+    return node(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
+  static <R> R await(CompletableFuture<R> reply) throws IOException {
+    try {
+      return reply.get();
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    }
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  // Rpc owns the sockets and the addresses, so the rest of Ratis's transport has nothing to do.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+}

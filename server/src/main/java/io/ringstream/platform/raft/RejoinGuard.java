@@ -1,0 +1,114 @@
+package io.ringstream.platform.raft;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps a member that may have forgotten things from doing harm.
+ *
+ * <p>Raft assumes that a disk keeps what was synced. A wiped disk, or one restored from a replica,
+ * breaks that, and its node cannot tell. So every start is rejoining, with three rules:
+ *
+ * <ol>
+ *   <li>It follows no leader until it has learned the newest term from enough of the others that
+ *       the rest, with itself, are no majority. Else it could help a deposed leader to commit.
+ *   <li>Its vote, for another or for itself, counts only in a {@link VoteCounter} that has one vote
+ *       to spare. Else it could vote twice in a term, or elect a peer that lacks what it once
+ *       acknowledged.
+ *   <li>Rejoin phase ends when it has applied an entry that was written after it started.
+ * </ol>
+ *
+ * So after all were down at once, five members start again without one of them. Three need all
+ * three, or else a new {@link RaftEpoch}.
+ */
+final class RejoinGuard {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final int self;
+  private final long nonce;
+  private final Map<Integer, TermAndConfig> heard = new HashMap<>();
+  private volatile long floorTerm = UNKNOWN;
+  private volatile boolean over;
+  private volatile boolean vouched;
+
+  /**
+   * What a member knows of its group.
+   *
+   * @param electorates the members; both the old and the new while they change
+   */
+  record TermAndConfig(long term, long membersIndex, List<Set<Integer>> electorates) {}
+
+  RejoinGuard(int self, long nonce) {
+    this.self = self;
+    this.nonce = nonce;
+  }
+
+  /** For a member whose disk the operator vouches for. */
+  void waive() {
+    floorTerm = 0;
+    over = true;
+  }
+
+  /** For a member that cannot have forgotten anything of its epoch. It has yet to catch up. */
+  void vouch() {
+    floorTerm = 0;
+    vouched = true;
+  }
+
+  long nonce() {
+    return nonce;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  boolean knowsTerm() {
+    return floorTerm != UNKNOWN;
+  }
+
+  boolean mayFollow(long leaderTerm) {
+    return leaderTerm >= floorTerm;
+  }
+
+  /** Whether its vote in that term counts like anyone's. */
+  boolean votesFreely(long term) {
+    return (over || vouched) && term > floorTerm;
+  }
+
+  synchronized void heard(int member, TermAndConfig standing) {
+    heard.put(member, standing);
+  }
+
+  /** Whom it has yet to hear from. Once that is nobody, it knows the term. */
+  synchronized Set<Integer> review(TermAndConfig own) {
+    TermAndConfig newest = own;
+    for (TermAndConfig standing : heard.values()) {
+      newest = standing.membersIndex() > newest.membersIndex() ? standing : newest;
+    }
+    var missing = new TreeSet<Integer>();
+    boolean enough = true;
+    for (Set<Integer> electorate : newest.electorates()) {
+      List<Integer> unheard =
+          electorate.stream().filter(member -> !heard.containsKey(member)).toList();
+      enough &= 2 * unheard.size() <= electorate.size();
+      missing.addAll(unheard);
+    }
+    missing.remove(self);
+    if (!enough && !missing.isEmpty()) {
+      return missing;
+    }
+    floorTerm =
+        heard.values().stream().mapToLong(TermAndConfig::term).reduce(own.term(), Math::max);
+    return Set.of();
+  }
+
+  void applied(long entryNonce) {
+    if (entryNonce == nonce) {
+      over = true;
+    }
+  }
+}

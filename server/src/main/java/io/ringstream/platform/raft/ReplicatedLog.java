@@ -1,0 +1,83 @@
+package io.ringstream.platform.raft;
+
+import io.ringstream.platform.rpc.RpcRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** One member's view of a log that a group keeps together. */
+public interface ReplicatedLog<R> {
+  int MAX_ENTRY_BYTES = 2 << 20;
+
+  /** Completes once the entry is synced on a majority and applied here. Only for the leader. */
+  CompletableFuture<R> append(byte[] entry);
+
+  boolean isLeader();
+
+  /**
+   * Completes once a majority has confirmed that no later leader had been elected when it was
+   * called. It writes nothing. Only for the leader.
+   */
+  CompletableFuture<RpcRequest.Done> confirmLeadership();
+
+  /**
+   * A committed entry, at or after every one that has reached the machine so far. Empty unless it
+   * is of the present term, since only then is every log that ends after it sure to contain it.
+   */
+  Optional<LogEntryId> lastCommitted();
+
+  /** Empty while it knows a leader, unless it is a new member that has yet to catch up. */
+  Optional<ElectionCandidate> candidacy();
+
+  /** Whether all that the machine holds is known to belong to the log of that epoch. */
+  boolean isReadableIn(int epoch);
+
+  /** The member taken for the leader, or {@link PeerFailure#NOBODY}. */
+  int leader();
+
+  /** Whether this member has proved, since it started, that it lacks nothing. */
+  boolean isCaughtUp();
+
+  /**
+   * The members by the last committed change; empty while one is under way. At the leader that
+   * begins when it waits for a newcomer, though the log says nothing yet: the change may finish
+   * long after it has been called off.
+   */
+  Set<Integer> members();
+
+  /** Has the leader move towards these members, and towards being led by the first of them. */
+  void reconfigure(List<Integer> wanted, boolean firstIsReady);
+
+  /** Has the leader pass its lead to one of those members. Repeated calls try each in turn. */
+  default void handOver(List<Integer> successors) {}
+
+  /** Completes when no entry that this member has applied by now is left in its log files. */
+  CompletableFuture<RpcRequest.Done> erase();
+
+  /** Reads this member's files, and has them written anew if one is damaged. Blocks. */
+  default void scrub() {}
+
+  /** False once it has stopped by itself, and has to be opened again. */
+  boolean isAlive();
+
+  void close();
+
+  /** Opens logs. */
+  interface Factory {
+    /**
+     * Blocks while it reads the disk.
+     *
+     * @param members whom to ask about the group, if the disk does not say
+     * @param snapshotBytes how much may be logged between snapshots
+     */
+    <R> ReplicatedLog<R> open(
+        int group,
+        Path folder,
+        List<Integer> members,
+        RaftEpoch epoch,
+        long snapshotBytes,
+        ReplicatedStateMachine<R> machine);
+  }
+}

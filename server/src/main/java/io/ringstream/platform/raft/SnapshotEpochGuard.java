@@ -1,0 +1,55 @@
+package io.ringstream.platform.raft;
+
+import java.io.IOException;
+
+/**
+ * Keeps a snapshot from an older {@link RaftEpoch} out of use until it is known to be part of the
+ * present log. Raft can cut entries off a log, but never out of a snapshot.
+ */
+public final class SnapshotEpochGuard {
+  private final RaftEpoch epoch;
+  private volatile LogEntryId snapshot = LogEntryId.NONE;
+  private volatile boolean settled;
+  private volatile boolean diverged;
+  private long confirmedTerm = -1;
+
+  /** Asks a leader whether it has an entry. Blocks. */
+  public interface Leader {
+    boolean holds(LogEntryId entry) throws IOException;
+  }
+
+  public SnapshotEpochGuard(RaftEpoch epoch) {
+    this.epoch = epoch;
+  }
+
+  public void opened(LogEntryId lastOfSnapshot) {
+    snapshot = lastOfSnapshot;
+    settled = epoch.isSureToKeep(lastOfSnapshot);
+  }
+
+  /** An entry that is committed in this epoch commits all before it, the snapshot included. */
+  public boolean isSettled(LogEntryId lastApplied) {
+    if (!settled && !diverged && epoch.includes(lastApplied.term())) {
+      settled = true;
+    }
+    return settled;
+  }
+
+  /** If so, the log must be closed and set aside. */
+  public boolean hasDiverged() {
+    return diverged;
+  }
+
+  /** Each leader is asked, since one that commits nothing binds no successor. For one thread. */
+  public void requireHeldBy(Leader leader, long leaderTerm, LogEntryId lastApplied)
+      throws IOException {
+    if (isSettled(lastApplied) || confirmedTerm == leaderTerm) {
+      return;
+    }
+    if (diverged || !leader.holds(snapshot)) {
+      diverged = true;
+      throw new IOException("the leader lacks this member's snapshot");
+    }
+    confirmedTerm = leaderTerm;
+  }
+}

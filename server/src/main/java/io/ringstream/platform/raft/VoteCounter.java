@@ -1,0 +1,36 @@
+package io.ringstream.platform.raft;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Counts votes, allowing for one voter whose disk has gone back in time. */
+public final class VoteCounter {
+  private VoteCounter() {}
+
+  /** How far a voter can be trusted to remember its votes and the entries that it acknowledged. */
+  public enum Memory {
+    /** It is past its {@link RejoinGuard}. */
+    SOUND,
+    /** It has restarted, and its disk may be an old copy. */
+    UNPROVEN,
+    /** It has restarted with an empty log. */
+    EMPTY
+  }
+
+  /**
+   * Whether those votes elect a leader. Every majority that ever committed an entry or elected a
+   * leader must share a member with the voters that remember. That takes all of three restarted
+   * members, three of four, and four of five. A voter with an empty log is known to have forgotten,
+   * so it is discounted besides the one whose disk may be an old copy.
+   */
+  public static boolean elects(Collection<Integer> members, Map<Integer, Memory> votes) {
+    List<Memory> cast = members.stream().map(votes::get).filter(Objects::nonNull).toList();
+    long empty = cast.stream().filter(Memory.EMPTY::equals).count();
+    long forgetful = empty + (cast.contains(Memory.UNPROVEN) ? 1 : 0);
+    int majority = members.size() / 2 + 1;
+    return cast.size() == members.size()
+        || (cast.size() >= majority && cast.size() - forgetful + majority > members.size());
+  }
+}

@@ -1,0 +1,91 @@
+package io.ringstream.platform.rpc;
+
+import io.ringstream.platform.codec.CborCodec;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/** The serving end of a connection. */
+final class InboundConnection extends FramedConnection {
+  private static final int HELLO_TICKS = 40;
+  private static final long PONG_EVERY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * OutboundConnection.TICK_MILLIS);
+
+  private final Handshake hello;
+  private final Executor network;
+  private final BiFunction<String, EncodedMessage, CompletableFuture<?>> handler;
+  private long lastSentNanos = System.nanoTime();
+  private int ticksUngreeted;
+  private boolean greeted;
+  private boolean open = true;
+
+  InboundConnection(
+      Handshake hello,
+      Executor network,
+      BiFunction<String, EncodedMessage, CompletableFuture<?>> handler) {
+    this.hello = hello;
+    this.network = network;
+    this.handler = handler;
+  }
+
+  boolean isStranger() {
+    return open && !greeted;
+  }
+
+  /** Called once a tick, until it has said hello. */
+  void closeIfOverdue() {
+    if (++ticksUngreeted > HELLO_TICKS) {
+      close();
+    }
+  }
+
+  /** On a slow line a ping may be stuck behind a long request, so any progress earns a pong. */
+  @Override
+  void heard() {
+    if (greeted && System.nanoTime() - lastSentNanos > PONG_EVERY_NANOS) {
+      reply(Frame.PONG);
+    }
+  }
+
+  @Override
+  void received(Frame frame) {
+    if (!greeted) {
+      hello.require(frame);
+      greeted = true;
+      trust();
+      reply(hello.frame());
+    } else if (frame.kind() == Frame.Kind.REQUEST) {
+      long call = frame.call();
+      handler
+          .apply(frame.name(), frame.message())
+          .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", encodeIfItFits(reply)))
+          .exceptionally(
+              failure ->
+                  new Frame(
+                      Frame.Kind.FAILURE, call, "", CborCodec.encode(ErrorResponse.of(failure))))
+          .thenAcceptAsync(this::reply, network);
+    }
+  }
+
+  @Override
+  void closed() {
+    open = false;
+  }
+
+  /** The caller would hang up on a larger one, and so fail all its other calls too. */
+  private static EncodedMessage encodeIfItFits(Object reply) {
+    EncodedMessage message = EncodedMessage.encode(reply);
+    if (message.bytes() + Frame.HEADER_BYTES * message.loads().size() > Frame.MAX_BODY_BYTES) {
+      throw RpcException.unknown("the reply is too large for one message");
+    }
+    return message;
+  }
+
+  private void reply(Frame frame) {
+    if (open) {
+      lastSentNanos = System.nanoTime();
+      send(frame);
+    }
+  }
+}

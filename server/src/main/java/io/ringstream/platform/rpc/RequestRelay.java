@@ -1,0 +1,126 @@
+package io.ringstream.platform.rpc;
+
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.metrics.Metric;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends envelopes through a third node while the link to their own is broken, so that nothing above
+ * the network has to know of such faults. Only the network's thread touches it.
+ *
+ * <p>A relay is taken only once it is proved: the node has answered that way, and then failed to
+ * answer directly. So requests to a node that is dead fail as soon as they ever did.
+ */
+final class RequestRelay {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestRelay.class);
+  static final long PROBE_EVERY_MILLIS = 1_000;
+  private static final long DIRECT_PING_MILLIS = 500;
+  private static final long RELAYED_PING_MILLIS = 2_000;
+
+  private final int self;
+  private final Set<Integer> members;
+  private final Function<RequestEnvelope, CompletableFuture<EncodedMessage>> post;
+  private final LongSupplier clock;
+  private final Counters counters;
+  private final Map<Integer, RouteState> doubts = new HashMap<>();
+
+  /** Asks for nothing but a reply. */
+  record RelayPing() implements RpcRequest<RpcRequest.Done> {}
+
+  /** What is known of the ways to a node, from a lost connection until it answers directly. */
+  private static final class RouteState {
+    int via = RpcException.NOBODY;
+    int failedProbes;
+    long nextProbeMillis = Long.MIN_VALUE;
+  }
+
+  /**
+   * @param members a live view
+   * @param post sends an envelope straight to its node
+   */
+  RequestRelay(
+      int self,
+      Set<Integer> members,
+      Function<RequestEnvelope, CompletableFuture<EncodedMessage>> post,
+      LongSupplier clock,
+      Counters counters) {
+    this.self = self;
+    this.members = members;
+    this.post = post;
+    this.clock = clock;
+    this.counters = counters;
+    counters.add(Metric.PEER_RELAYED_REQUESTS_TOTAL, 0);
+  }
+
+  void lostConnection(int node) {
+    doubts.putIfAbsent(node, new RouteState());
+  }
+
+  CompletableFuture<EncodedMessage> send(RequestEnvelope envelope) {
+    RouteState doubt = doubts.get(envelope.to());
+    if (doubt != null && clock.getAsLong() >= doubt.nextProbeMillis) {
+      probe(envelope.to(), doubt);
+    }
+    if (doubt == null || doubt.via == RpcException.NOBODY) {
+      return post.apply(envelope);
+    }
+    counters.add(Metric.PEER_RELAYED_REQUESTS_TOTAL, 1);
+    return postVia(doubt.via, envelope);
+  }
+
+  private CompletableFuture<EncodedMessage> postVia(int node, RequestEnvelope envelope) {
+    return post.apply(RequestEnvelope.of(node, envelope, envelope.timeoutMillis()))
+        .thenApply(reply -> reply.decode(EncodedMessage.class));
+  }
+
+  /** Tries one third node, the same for as long as it serves, and then the link itself. */
+  private void probe(int node, RouteState doubt) {
+    doubt.nextProbeMillis = Long.MAX_VALUE;
+    List<Integer> thirds =
+        members.stream().filter(member -> member != self && member != node).sorted().toList();
+    if (thirds.isEmpty()) {
+      doubts.remove(node);
+      return;
+    }
+    int third = thirds.get(Math.floorMod(self + node + doubt.failedProbes, thirds.size()));
+    succeeds(postVia(third, RequestEnvelope.of(node, new RelayPing(), RELAYED_PING_MILLIS)))
+        .thenAccept(
+            relayWorks ->
+                succeeds(post.apply(RequestEnvelope.of(node, new RelayPing(), DIRECT_PING_MILLIS)))
+                    .thenAccept(
+                        linkWorks ->
+                            probed(
+                                node, doubt, relayWorks ? third : RpcException.NOBODY, linkWorks)));
+  }
+
+  private void probed(int node, RouteState doubt, int via, boolean linkWorks) {
+    doubt.nextProbeMillis = clock.getAsLong() + PROBE_EVERY_MILLIS;
+    if (linkWorks) {
+      doubts.remove(node);
+      if (doubt.via != RpcException.NOBODY) {
+        LOG.info("Node {} answers directly again", node);
+        doubt.via = RpcException.NOBODY;
+      }
+    } else if (via == RpcException.NOBODY) {
+      doubt.failedProbes++;
+    } else if (via != doubt.via) {
+      LOG.warn(
+          "Node {} is out of reach from here, so requests to it go through node {}: check the network between the two",
+          node,
+          via);
+      doubt.via = via;
+    }
+  }
+
+  private static CompletableFuture<Boolean> succeeds(CompletableFuture<EncodedMessage> reply) {
+    return reply.handle((_, failure) -> failure == null);
+  }
+}

@@ -1,0 +1,19 @@
+package io.ringstream.platform.rpc;
+
+/** A message to another node, whose reply is an {@code R}. Both are records of plain data. */
+public interface RpcRequest<R> {
+  /** Bulk requests have a connection of their own, so that they never hold up a heartbeat. */
+  default boolean bulk() {
+    return false;
+  }
+
+  /** A third node that is paused may pass a request on at any later time. */
+  default boolean mayRelay() {
+    return true;
+  }
+
+  /** The reply that says nothing but "received". */
+  record Done() {
+    public static final Done DONE = new Done();
+  }
+}

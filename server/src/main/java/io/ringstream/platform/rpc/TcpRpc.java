@@ -1,0 +1,310 @@
+package io.ringstream.platform.rpc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.CaseFormat;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.metrics.Metric;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** RPC over TCP, on one thread. A request to this node itself skips the wire. */
+public final class TcpRpc implements Rpc, AutoCloseable {
+  private static final int CONNECT_MILLIS = 2_000;
+
+  /** Anyone can open a connection. Beyond this many that have yet to say hello, the oldest goes. */
+  private static final int MAX_STRANGERS = 256;
+
+  private static final WriteBufferWaterMark SOCKET_QUEUE =
+      new WriteBufferWaterMark(64 * 1024, 128 * 1024);
+  // Netty's default allocator gets, and zeroes, fresh memory for most large writes.
+  private static final ByteBufAllocator BUFFERS =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 8, 0, 0, false);
+  private static final ClassValue<Class<?>> REPLY_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> request) {
+          return replyType(request);
+        }
+      };
+
+  private final String cluster;
+  private final int self;
+  private final Counters counters = new Counters();
+  private final @Nullable TlsContexts tls;
+  private final EventLoop network =
+      new MultiThreadIoEventLoopGroup(
+              1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
+          .next();
+  // Looking a name up blocks, for seconds if DNS is in trouble. Each connection makes one lookup.
+  private final Executor lookups =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup").daemon().factory());
+
+  private final Map<Integer, NodeAddress> members = new ConcurrentHashMap<>();
+  private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
+  private final Map<Lane, OutboundConnection> connections = new HashMap<>();
+
+  private final SequencedSet<InboundConnection> strangers = new LinkedHashSet<>();
+  private final RequestRelay relays;
+
+  private record Lane(int node, boolean bulk) {}
+
+  private record Handler<Q>(Class<Q> type, Function<Q, ? extends CompletableFuture<?>> function) {
+    CompletableFuture<?> handle(Object request) {
+      try {
+        return function.apply(type.cast(request));
+      } catch (RuntimeException failure) {
+        return failedFuture(failure);
+      }
+    }
+  }
+
+  public TcpRpc(NodeConfig config, @Nullable TlsContexts tls) {
+    this.tls = tls;
+    this.cluster = config.cluster();
+    this.self = config.id();
+    this.relays =
+        new RequestRelay(
+            self,
+            members.keySet(),
+            this::post,
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            counters);
+    serve(RequestEnvelope.class, this::post);
+    serve(RequestRelay.RelayPing.class, _ -> completedFuture(RpcRequest.Done.DONE));
+    meet(config.members());
+    listen(config.listen(), config.self().peerPort());
+    network.scheduleWithFixedDelay(
+        this::tick,
+        OutboundConnection.TICK_MILLIS,
+        OutboundConnection.TICK_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** The node's counters, in which this counts the bytes of each call. */
+  public Counters counters() {
+    return counters;
+  }
+
+  @Override
+  public int self() {
+    return self;
+  }
+
+  @Override
+  public void meet(Collection<NodeAddress> known) {
+    known.forEach(member -> members.put(member.id(), member));
+  }
+
+  @Override
+  public <R, Q extends RpcRequest<R>> void serve(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    if (handlers.put(RequestEnvelope.nameOf(type), new Handler<>(type, handler)) != null) {
+      throw new IllegalStateException("two kinds of request are named " + type.getSimpleName());
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+  public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
+    if (node == self) {
+      return (CompletableFuture<R>) callSelf(request, timeoutMillis);
+    }
+    RequestEnvelope envelope = RequestEnvelope.of(node, request, timeoutMillis);
+    String name = envelope.name();
+    int sentBytes = envelope.body().bytes();
+    var reply = new CompletableFuture<EncodedMessage>();
+    network.execute(
+        () -> Futures.relay(request.mayRelay() ? relays.send(envelope) : post(envelope), reply));
+    return reply.thenApply(
+        message -> {
+          // A request that brought no reply may never have left, so only these are counted.
+          String kind = CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, name);
+          counters.add(Metric.PEER_SENT_BYTES_TOTAL, sentBytes, kind, node);
+          counters.add(Metric.PEER_RECEIVED_BYTES_TOTAL, message.bytes(), kind, node);
+          return (R) message.decode(REPLY_TYPES.get(request.getClass()));
+        });
+  }
+
+  @Override
+  public void close() {
+    network.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private void tick() {
+    List.copyOf(connections.values()).forEach(OutboundConnection::tick);
+    strangers.removeIf(known -> !known.isStranger());
+    strangers.forEach(InboundConnection::closeIfOverdue);
+  }
+
+  private CompletableFuture<?> callSelf(RpcRequest<?> request, long timeoutMillis) {
+    String name = RequestEnvelope.nameOf(request.getClass());
+    Handler<?> handler = handlers.get(name);
+    return (handler == null ? notServed(name) : handler.handle(request))
+        .copy()
+        .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    failure instanceof TimeoutException
+                        ? RpcException.unknown("no reply in time")
+                        : ErrorResponse.of(failure).toException()));
+  }
+
+  private CompletableFuture<?> handle(String name, EncodedMessage body) {
+    Handler<?> handler = handlers.get(name);
+    return handler == null ? notServed(name) : handler.handle(body.decode(handler.type()));
+  }
+
+  private static CompletableFuture<?> notServed(String name) {
+    return failedFuture(RpcException.declined("the node does not serve " + name));
+  }
+
+  private CompletableFuture<EncodedMessage> post(RequestEnvelope envelope) {
+    NodeAddress member = members.get(envelope.to());
+    if (member == null) {
+      return failedFuture(RpcException.declined("node " + envelope.to() + " is unknown"));
+    }
+    var lane = new Lane(envelope.to(), envelope.bulk());
+    OutboundConnection known = connections.get(lane);
+    if (known != null) {
+      return known.call(envelope);
+    }
+    var fresh =
+        new OutboundConnection(
+            new Handshake(Handshake.PROTOCOL, cluster, lane.node()), () -> lost(lane));
+    connections.put(lane, fresh);
+
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(member.host(), member.peerPort()), lookups)
+        .thenAcceptAsync(address -> connect(member, address, fresh), network);
+    return fresh.call(envelope);
+  }
+
+  private void lost(Lane lane) {
+    connections.remove(lane);
+    relays.lostConnection(lane.node());
+  }
+
+  private void connect(
+      NodeAddress member, InetSocketAddress address, OutboundConnection connection) {
+    if (address.isUnresolved() || !connection.isOpen()) {
+      connection.closed();
+      return;
+    }
+    new Bootstrap()
+        .group(network)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        // What a connection had yet to deliver when it was given up must not arrive minutes later.
+        .option(ChannelOption.SO_LINGER, 0)
+        .handler(pipeline(() -> connection, (secure, channel) -> secure.callPeer(channel, member)))
+        .connect(address)
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                network.execute(connection::closed);
+              }
+            });
+  }
+
+  private void listen(String host, int port) {
+    var bound =
+        new ServerBootstrap()
+            .group(network)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(pipeline(this::accept, TlsContexts::acceptPeer))
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new StartupException(
+          "Cannot listen on "
+              + host
+              + ":"
+              + port
+              + " ("
+              + bound.cause().getMessage()
+              + "): free that port, or choose another.");
+    }
+  }
+
+  private FramedConnection accept() {
+    var connection =
+        new InboundConnection(
+            new Handshake(Handshake.PROTOCOL, cluster, self), network, this::handle);
+    strangers.removeIf(known -> !known.isStranger());
+    strangers.add(connection);
+    if (strangers.size() > MAX_STRANGERS) {
+      strangers.removeFirst().close();
+    }
+    return connection;
+  }
+
+  private ChannelInitializer<Channel> pipeline(
+      Supplier<FramedConnection> connection, BiConsumer<TlsContexts, Channel> secure) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setWriteBufferWaterMark(SOCKET_QUEUE);
+        channel.config().setAllocator(BUFFERS);
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 256 * 1024));
+        if (tls != null) {
+          secure.accept(tls, channel);
+        }
+        channel.pipeline().addLast(connection.get());
+      }
+    };
+  }
+
+  /** The {@code R} of the {@code Request<R>} that a record implements. */
+  private static Class<?> replyType(Class<?> request) {
+    for (Type implemented : request.getGenericInterfaces()) {
+      if (implemented instanceof ParameterizedType type
+          && RpcRequest.class.isAssignableFrom((Class<?>) type.getRawType())) {
+        return (Class<?>) type.getActualTypeArguments()[0];
+      }
+    }
+    throw new IllegalArgumentException(request + " does not name its reply");
+  }
+}

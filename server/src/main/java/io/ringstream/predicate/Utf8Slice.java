@@ -1,0 +1,92 @@
+package io.ringstream.predicate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.model.StringDictionary;
+import java.util.Arrays;
+
+/**
+ * A string where it lies, in well-formed UTF-8. No character's bytes occur within another's, so
+ * searching the bytes is the same as searching the characters.
+ */
+public record Utf8Slice(byte[] bytes, int start, int end) {
+  public static Utf8Slice of(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return new Utf8Slice(bytes, 0, bytes.length);
+  }
+
+  static Utf8Slice of(StringDictionary dictionary, int word) {
+    return new Utf8Slice(dictionary.bytes(), dictionary.start(word), dictionary.end(word));
+  }
+
+  public int length() {
+    return end - start;
+  }
+
+  public int codePoints() {
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      count += (bytes[i] & 0xC0) == 0x80 ? 0 : 1;
+    }
+    return count;
+  }
+
+  public boolean startsWith(Utf8Slice other) {
+    return other.length() <= length() && has(other, start);
+  }
+
+  public boolean endsWith(Utf8Slice other) {
+    return other.length() <= length() && has(other, end - other.length());
+  }
+
+  public boolean contains(Utf8Slice other) {
+    if (other.length() == 0) {
+      return true;
+    }
+    byte first = other.bytes[other.start];
+    for (int at = start, last = end - other.length(); at <= last; at++) {
+      if (bytes[at] == first && has(other, at)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Orders as dev.cel does, which is by UTF-16 units. */
+  public boolean precedes(Utf8Slice other) {
+    int common = Arrays.mismatch(bytes, start, end, other.bytes, other.start, other.end);
+    if (common < 0 || common == length() || common == other.length()) {
+      return length() < other.length();
+    }
+    return rank(bytes[start + common]) < rank(other.bytes[other.start + common]);
+  }
+
+  /** EE and EF begin U+E000 to U+FFFF, which UTF-16 alone puts after the supplementary planes. */
+  private static int rank(byte unit) {
+    int value = Byte.toUnsignedInt(unit);
+    return value == 0xEE || value == 0xEF ? value + 0x100 : value;
+  }
+
+  private boolean has(Utf8Slice other, int at) {
+    return Arrays.equals(bytes, at, at + other.length(), other.bytes, other.start, other.end);
+  }
+
+  @Override
+  public boolean equals(Object object) {
+    return object instanceof Utf8Slice other && other.length() == length() && has(other, start);
+  }
+
+  @Override
+  public int hashCode() {
+    int hash = 0;
+    for (int i = start; i < end; i++) {
+      hash = 31 * hash + bytes[i];
+    }
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, start, length(), UTF_8);
+  }
+}

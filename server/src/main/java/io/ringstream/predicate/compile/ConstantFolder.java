@@ -1,0 +1,101 @@
+package io.ringstream.predicate.compile;
+
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.ast.CelReference;
+import dev.cel.common.types.CelType;
+import dev.cel.common.types.SimpleType;
+import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelRuntime;
+import dev.cel.runtime.CelRuntimeFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Has CEL's own interpreter work out whatever does not depend on the link. It is given one call at
+ * a time, so that the {@link CompileBudget} sees every result before it can be used again.
+ */
+final class ConstantFolder {
+  private static final CelRuntime INTERPRETER =
+      CelRuntimeFactory.plannerRuntimeBuilder().setOptions(PredicateCompiler.OPTIONS).build();
+
+  private final CelAbstractSyntaxTree tree;
+
+  ConstantFolder(CelAbstractSyntaxTree tree) {
+    this.tree = tree;
+  }
+
+  static Object literal(CelConstant constant) {
+    return switch (constant.getKind()) {
+      case BOOLEAN_VALUE -> constant.booleanValue();
+      case INT64_VALUE -> constant.int64Value();
+      case UINT64_VALUE -> constant.uint64Value();
+      case DOUBLE_VALUE -> constant.doubleValue();
+      case STRING_VALUE -> constant.stringValue();
+      case BYTES_VALUE -> constant.bytesValue();
+      default -> constant.nullValue();
+    };
+  }
+
+  /** Evaluates a call, selection or type's name, given the values of its operands. */
+  Object evaluate(CelExpr expression, List<SymbolicValue> operands) {
+    var references = new HashMap<Long, CelReference>();
+    var types = new HashMap<Long, CelType>();
+    tree.getReference(expression.id()).ifPresent(known -> references.put(expression.id(), known));
+    types.put(expression.id(), tree.getTypeOrThrow(expression.id()));
+    var bindings = new HashMap<String, Object>();
+    var variables = new ArrayList<CelExpr>();
+    for (SymbolicValue operand : operands) {
+      long id = expression.id() + 1 + variables.size();
+      String name = "operand" + variables.size();
+      variables.add(CelExpr.ofIdent(id, name));
+      references.put(id, CelReference.newBuilder().setName(name).build());
+      types.put(id, SimpleType.DYN);
+      bindings.put(name, operand.constant());
+    }
+    CelExpr alone = withOperands(expression, variables);
+    return run(
+        CelAbstractSyntaxTree.newCheckedAst(alone, tree.getSource(), references, types), bindings);
+  }
+
+  private static CelExpr withOperands(CelExpr expression, List<CelExpr> operands) {
+    return switch (expression.getKind()) {
+      case CALL -> {
+        var call = CelExpr.CelCall.newBuilder().setFunction(expression.call().function());
+        int receivers = expression.call().target().isPresent() ? 1 : 0;
+        operands.subList(0, receivers).forEach(call::setTarget);
+        call.addArgs(operands.subList(receivers, operands.size()));
+        yield expression.toBuilder().setCall(call.build()).build();
+      }
+      case SELECT -> {
+        CelExpr.CelSelect select = expression.select();
+        yield CelExpr.ofSelect(
+            expression.id(), operands.getFirst(), select.field(), select.testOnly());
+      }
+      default -> expression;
+    };
+  }
+
+  private static Object run(CelAbstractSyntaxTree alone, Map<String, Object> bindings) {
+    try {
+      return INTERPRETER.createProgram(alone).eval(bindings);
+    } catch (CelEvaluationException failure) {
+      String reason =
+          String.valueOf(failure.getMessage())
+              .replaceFirst("^evaluation error[^ ]*( at \\S+)? ", "");
+      throw new UnsupportedExpression(
+          "This cannot be worked out: " + reason + "." + hint(alone.getExpr()));
+    }
+  }
+
+  private static String hint(CelExpr expression) {
+    return switch (expression.callOrDefault().function()) {
+      case "duration" -> " The largest unit is the hour: 30 days is duration(\"720h\").";
+      case "timestamp" -> " Write it like timestamp(\"2026-01-31T00:00:00Z\").";
+      default -> "";
+    };
+  }
+}

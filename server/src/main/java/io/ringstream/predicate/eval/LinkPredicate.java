@@ -1,0 +1,75 @@
+package io.ringstream.predicate.eval;
+
+import com.google.common.base.Suppliers;
+import io.ringstream.model.Chunk;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.compile.CompileBudget;
+import java.util.BitSet;
+import java.util.function.Supplier;
+
+/**
+ * A {@link io.ringstream.predicate.Formula} made ready to run. Immutable and thread-safe; make one
+ * and keep it.
+ */
+public final class LinkPredicate {
+  private final Formula formula;
+  private final Supplier<VectorEvaluator> selector;
+  private final boolean readsTags;
+
+  private LinkPredicate(Formula formula) {
+    this.formula = formula;
+    this.selector = Suppliers.memoize(() -> VectorEvaluator.of(formula));
+    this.readsTags = LinkColumn.readBy(formula).contains(LinkColumn.TAGS);
+  }
+
+  public static LinkPredicate of(Formula formula) {
+    return new LinkPredicate(formula);
+  }
+
+  /** What it costs for one link with the longest names, in steps such as one comparison. */
+  public static long stepsPerLink(Formula formula) {
+    return CompileBudget.stepsPerLink(formula);
+  }
+
+  /** The rows of which the predicate is true, in a set that is the caller's to change. */
+  public BitSet matches(Chunk chunk) {
+    var rows = new BitSet(chunk.size());
+    rows.set(0, chunk.size());
+    return selector.get().select(chunk, rows);
+  }
+
+  /** What is sure of any links whose times lie in this range, both ends included. */
+  public RangeMatch over(long earliestMillis, long latestMillis) {
+    return new TimeRange(earliestMillis, latestMillis).judge(formula);
+  }
+
+  /** If false, no tagging can change which links match. */
+  public boolean readsTags() {
+    return readsTags;
+  }
+
+  private record TimeRange(long earliestMillis, long latestMillis) {
+    RangeMatch judge(Formula formula) {
+      return switch (formula) {
+        case Formula.Constant constant -> RangeMatch.of(constant.value());
+        case Formula.Before before -> before(before.millis());
+        case Formula.Not not -> judge(not.operand()).not();
+        case Formula.And and ->
+            and.operands().stream().map(this::judge).reduce(RangeMatch.ALL, RangeMatch::and);
+        case Formula.Or or ->
+            or.operands().stream().map(this::judge).reduce(RangeMatch.NONE, RangeMatch::or);
+        case Formula.Xor xor -> judge(xor.left()).xor(judge(xor.right()));
+        case Formula.Choice choice ->
+            judge(choice.condition()).choose(judge(choice.then()), judge(choice.otherwise()));
+        default -> RangeMatch.SOME;
+      };
+    }
+
+    private RangeMatch before(long millis) {
+      if (latestMillis < millis) {
+        return RangeMatch.ALL;
+      }
+      return earliestMillis < millis ? RangeMatch.SOME : RangeMatch.NONE;
+    }
+  }
+}

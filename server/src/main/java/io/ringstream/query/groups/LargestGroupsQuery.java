@@ -1,0 +1,126 @@
+package io.ringstream.query.groups;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Refusal;
+import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.forest.SetPage;
+import io.ringstream.forest.SetScanner;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.query.groups.GroupScan.Found;
+import io.ringstream.ring.protocol.RingMessages.ReadView;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Goes through the stages once for the largest groups. The histogram says how small a set can be
+ * passed over, and when nothing larger is left to find; so if time runs out, the first part of the
+ * answer is still sure.
+ */
+final class LargestGroupsQuery {
+  private static final int STAGES_AT_ONCE = 8;
+
+  private final GroupScan groupScan;
+  private final long[] counted;
+  private final int wanted;
+  private final BooleanSupplier hasTime;
+  private List<Found> best = List.of();
+  private int nextStage;
+  private int stagesLeft;
+
+  LargestGroupsQuery(
+      GroupQueryContext queryContext,
+      GroupSizeHistogram histogram,
+      int limit,
+      BooleanSupplier hasTime) {
+    this.groupScan =
+        new GroupScan(
+            queryContext,
+            histogram.builder(),
+            histogram.moment(),
+            () -> Refusal.unavailable("The groups changed too fast to be listed. Ask again."));
+    this.counted = histogram.groups();
+    this.wanted = (int) Math.min(limit, LongStream.of(counted).sum());
+    this.hasTime = hasTime;
+    this.nextStage = histogram.builder();
+    this.stagesLeft = histogram.builder() + 1;
+  }
+
+  CompletableFuture<Answer.Groups> find() {
+    ReadView at = groupScan.queryContext().readView();
+    return Futures.all(Stream.generate(this::takeStage).limit(STAGES_AT_ONCE).toList())
+        .thenCompose(_ -> groupScan.name(best.subList(0, sure())))
+        .thenApply(
+            groups ->
+                new Answer.Groups(
+                    at.watermark(), at.stale(), at.mutes(), groups, groups.size() < wanted, null));
+  }
+
+  private CompletableFuture<Done> takeStage() {
+    return nextStage < 0 ? completedFuture(Done.DONE) : search(nextStage--, 0);
+  }
+
+  private CompletableFuture<Done> search(int stage, int fromBlock) {
+    if (fromBlock == SetPage.END) {
+      stagesLeft--;
+      return takeStage();
+    }
+    if (sure() == wanted || !hasTime.getAsBoolean()) {
+      return completedFuture(Done.DONE);
+    }
+    return groupScan
+        .groups(
+            stage, new SetScanner.Search(fromBlock, minSize(), maxSize(), GroupScan.MAX_CANDIDATES))
+        .thenCompose(
+            groups -> {
+              keepBest(groups);
+              return search(stage, groups.reached());
+            });
+  }
+
+  private void keepBest(SetPage groups) {
+    Stream<Found> more =
+        IntStream.range(0, groups.count())
+            .mapToObj(i -> new Found(groups.label(i), groups.sizes()[i]));
+    best =
+        Stream.concat(best.stream(), more)
+            .sorted(comparingLong(Found::size).reversed())
+            .limit(wanted)
+            .toList();
+  }
+
+  private long minSize() {
+    if (best.size() == wanted) {
+      return best.getLast().size() + 1;
+    }
+    int bucket = counted.length;
+    for (long larger = 0; larger < wanted; ) {
+      larger += counted[--bucket];
+    }
+    return GroupSizeHistogram.minSize(bucket);
+  }
+
+  /** No group that has yet to be found is larger than this. */
+  private long maxSize() {
+    long[] missing = counted.clone();
+    best.forEach(group -> missing[GroupSizeHistogram.bucket(group.size())]--);
+    return IntStream.range(0, missing.length)
+        .filter(bucket -> missing[bucket] > 0)
+        .mapToLong(GroupSizeHistogram::maxSize)
+        .max()
+        .orElse(0);
+  }
+
+  /** How many of the best so far can no longer be beaten. */
+  private int sure() {
+    long rival = stagesLeft == 0 ? 0 : maxSize();
+    return (int) best.stream().filter(group -> group.size() >= rival).count();
+  }
+}

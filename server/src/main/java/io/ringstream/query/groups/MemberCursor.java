@@ -1,0 +1,62 @@
+package io.ringstream.query.groups;
+
+import io.ringstream.forest.MemberRange;
+import io.ringstream.model.Label;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where a listing of one group goes on. It holds all that is needed, so any node can serve the next
+ * page, and no node keeps anything for it.
+ *
+ * <pre>
+ * edition | group (16) | size i64 | for each run: stage i32, block i32, size i64
+ *                                 | for each seam: -1 i32, 0 i32, address i64
+ * </pre>
+ */
+record MemberCursor(
+    ListingSnapshot listingSnapshot, Label group, long size, List<MemberRange> rest) {
+  private static final int HEADER_BYTES = ListingSnapshot.BYTES + 24;
+  private static final int MEMBER_RANGE_BYTES = 16;
+  private static final int SEAM = -1;
+
+  MemberCursor withRest(List<MemberRange> memberRanges) {
+    return new MemberCursor(listingSnapshot, group, size, memberRanges);
+  }
+
+  byte[] encode() {
+    var out = ByteBuffer.allocate(HEADER_BYTES + rest.size() * MEMBER_RANGE_BYTES);
+    listingSnapshot.write(out).putLong(group.high()).putLong(group.low()).putLong(size);
+    for (MemberRange memberRange : rest) {
+      switch (memberRange) {
+        case MemberRange.Run run -> out.putInt(run.stage()).putInt(run.block()).putLong(run.size());
+        case MemberRange.Seam seam -> out.putInt(SEAM).putInt(0).putLong(seam.address());
+        case MemberRange.Entity _, MemberRange.Inherited _ ->
+            throw new IllegalStateException("a page was left half unfolded");
+      }
+    }
+    return out.array();
+  }
+
+  static MemberCursor decode(ByteBuffer in) {
+    var cursor =
+        new MemberCursor(
+            ListingSnapshot.read(in),
+            new Label(in.getLong(), in.getLong()),
+            in.getLong(),
+            new ArrayList<>());
+    while (in.hasRemaining()) {
+      int stage = in.getInt();
+      int block = in.getInt();
+      long number = in.getLong();
+      cursor
+          .rest()
+          .add(
+              stage == SEAM
+                  ? new MemberRange.Seam(number)
+                  : new MemberRange.Run(stage, block, number));
+    }
+    return cursor;
+  }
+}

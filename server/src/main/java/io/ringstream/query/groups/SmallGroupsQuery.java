@@ -1,0 +1,146 @@
+package io.ringstream.query.groups;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Refusal;
+import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.forest.SetPage;
+import io.ringstream.forest.SetScanner;
+import io.ringstream.query.groups.GroupScan.Found;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/** Fills one page with groups up to some size, going from the last stage back to the head. */
+final class SmallGroupsQuery {
+  private final GroupQueryContext queryContext;
+  private final CursorSigner seal;
+  private final long maxSize;
+  private final int limit;
+  private final BooleanSupplier hasTime;
+  private final List<Found> page = new ArrayList<>();
+
+  /**
+   * Where the listing goes on.
+   *
+   * <pre>
+   * edition | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its changes i64
+   * </pre>
+   *
+   * @param left by the histogram, no more groups than this are still to come
+   */
+  private record Place(
+      ListingSnapshot listingSnapshot,
+      int stage,
+      int block,
+      long left,
+      int builder,
+      GroupSizeHistogram.SnapshotPoint moment) {
+    boolean isEnd() {
+      return stage < 0 || left == 0;
+    }
+
+    Place at(int nextBlock, int listed) {
+      return nextBlock == SetPage.END
+          ? new Place(listingSnapshot, stage - 1, 0, left - listed, builder, moment)
+          : new Place(listingSnapshot, stage, nextBlock, left - listed, builder, moment);
+    }
+
+    byte[] encode() {
+      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 32);
+      listingSnapshot.write(out).putInt(stage).putInt(block).putLong(left).putInt(builder);
+      return out.putInt(moment.blocks()).putLong(moment.changes()).array();
+    }
+
+    static Place decode(ByteBuffer in) {
+      return new Place(
+          ListingSnapshot.read(in),
+          in.getInt(),
+          in.getInt(),
+          in.getLong(),
+          in.getInt(),
+          new GroupSizeHistogram.SnapshotPoint(in.getInt(), in.getLong()));
+    }
+  }
+
+  SmallGroupsQuery(
+      GroupQueryContext queryContext, long maxSize, int limit, BooleanSupplier hasTime) {
+    this.queryContext = queryContext;
+    this.seal = new CursorSigner(queryContext.metadata().key(), "groups " + maxSize);
+    this.maxSize = maxSize;
+    this.limit = limit;
+    this.hasTime = hasTime;
+  }
+
+  CompletableFuture<Answer.Groups> first(GroupSizeHistogram histogram) {
+    long atMost =
+        LongStream.of(histogram.groups()).limit(GroupSizeHistogram.bucket(maxSize) + 1).sum();
+    ListingSnapshot listingSnapshot = ListingSnapshot.of(queryContext.readView());
+    return fill(
+        new Place(
+            listingSnapshot,
+            histogram.builder(),
+            0,
+            atMost,
+            histogram.builder(),
+            histogram.moment()),
+        limit);
+  }
+
+  CompletableFuture<Answer.Groups> next(String text, Freshness freshness) {
+    Place place =
+        Place.decode(
+            ListingSnapshot.requireAtHand(seal.open(text), queryContext.readView(), freshness));
+    return fill(place, limit);
+  }
+
+  /** Where later stages have joined most sets, each round takes twice as many as the last. */
+  private CompletableFuture<Answer.Groups> fill(Place place, int candidates) {
+    var groupScan =
+        new GroupScan(queryContext, place.builder(), place.moment(), SmallGroupsQuery::forgotten);
+    if (place.isEnd()) {
+      return answer(groupScan, place);
+    }
+    return groupScan
+        .groups(place.stage(), new SetScanner.Search(place.block(), 1, maxSize, candidates))
+        .thenCompose(
+            groups -> {
+              Place after = take(groups, place);
+              return page.size() < limit && hasTime.getAsBoolean()
+                  ? fill(after, Math.min(2 * candidates, GroupScan.MAX_CANDIDATES))
+                  : answer(groupScan, after);
+            });
+  }
+
+  private Place take(SetPage groups, Place place) {
+    int taken = Math.min(groups.count(), limit - page.size());
+    for (int i = 0; i < taken; i++) {
+      page.add(new Found(groups.label(i), groups.sizes()[i]));
+    }
+    return place.at(taken < groups.count() ? groups.roots()[taken] : groups.reached(), taken);
+  }
+
+  private CompletableFuture<Answer.Groups> answer(GroupScan groupScan, Place after) {
+    return groupScan
+        .name(page)
+        .thenApply(
+            groups ->
+                new Answer.Groups(
+                    after.listingSnapshot().watermark(),
+                    after.listingSnapshot().stale(),
+                    queryContext.readView().mutes(),
+                    groups,
+                    !after.isEnd() && groups.size() < limit,
+                    after.isEnd() ? null : seal.close(after.encode())));
+  }
+
+  private static Refusal forgotten() {
+    return new Refusal(
+        Code.CURSOR_EXPIRED,
+        "Too many groups have changed since this listing began. Start again from the first page.");
+  }
+}

@@ -1,0 +1,78 @@
+package io.ringstream.query.links;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.query.groups.QuerySnapshot;
+import java.nio.ByteBuffer;
+
+/**
+ * Where a listing of neighbours or links goes on. It holds the whole snapshot, so any node can
+ * serve the next page.
+ *
+ * <pre>
+ * watermark i64 | plan version i64 | now i64 | stale u8 | unknown u8 | shards u16
+ * | for each shard: end i64, position i64 | after (UTF-8)
+ * </pre>
+ *
+ * @param nowMillis the value of {@code now} in the predicate, on every page
+ * @param unknown no link names the entity that was asked about
+ * @param ends where each shard's links end at the watermark
+ * @param positions for links: where each shard's next page starts
+ * @param after for neighbours: the last name so far, or ""
+ */
+record LinkPageCursor(
+    long watermark,
+    long metadataVersion,
+    long nowMillis,
+    boolean stale,
+    boolean unknown,
+    long[] ends,
+    long[] positions,
+    String after) {
+
+  static LinkPageCursor first(QuerySnapshot at, long nowMillis, boolean unknown) {
+    long[] ends = at.positions();
+    return new LinkPageCursor(
+        at.watermark(),
+        at.metadataVersion(),
+        nowMillis,
+        at.stale(),
+        unknown,
+        ends,
+        new long[ends.length],
+        "");
+  }
+
+  LinkPageCursor at(long[] nextPositions, String lastName) {
+    return new LinkPageCursor(
+        watermark, metadataVersion, nowMillis, stale, unknown, ends, nextPositions, lastName);
+  }
+
+  byte[] encode() {
+    byte[] name = after.getBytes(UTF_8);
+    var out = ByteBuffer.allocate(28 + 2 * Long.BYTES * ends.length + name.length);
+    out.putLong(watermark).putLong(metadataVersion).putLong(nowMillis);
+    out.put((byte) (stale ? 1 : 0)).put((byte) (unknown ? 1 : 0)).putChar((char) ends.length);
+    for (int shard = 0; shard < ends.length; shard++) {
+      out.putLong(ends[shard]).putLong(positions[shard]);
+    }
+    return out.put(name).array();
+  }
+
+  static LinkPageCursor decode(ByteBuffer in) {
+    long watermark = in.getLong();
+    long metadataVersion = in.getLong();
+    long nowMillis = in.getLong();
+    boolean stale = in.get() != 0;
+    boolean unknown = in.get() != 0;
+    long[] ends = new long[in.getChar()];
+    long[] positions = new long[ends.length];
+    for (int shard = 0; shard < ends.length; shard++) {
+      ends[shard] = in.getLong();
+      positions[shard] = in.getLong();
+    }
+    String after = UTF_8.decode(in).toString();
+    return new LinkPageCursor(
+        watermark, metadataVersion, nowMillis, stale, unknown, ends, positions, after);
+  }
+}

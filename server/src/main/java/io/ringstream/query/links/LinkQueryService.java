@@ -1,0 +1,285 @@
+package io.ringstream.query.links;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.LinkFilter;
+import io.ringstream.api.Refusal;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.fair.FairSemaphore;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.query.groups.QuerySnapshot;
+import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers questions about the stored links. Any thread may call. A node works on only a few at a
+ * time, of which no client or token gets all, and each has a budget of time and memory.
+ */
+public final class LinkQueryService implements ClusterApi.LinkQueries {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkQueryService.class);
+
+  static final int MAX_QUESTIONS = 8;
+
+  /** A page of links that is not full by then is returned short. */
+  private static final long PAGE_MILLIS = 1_200;
+
+  private static final long SEARCH_MILLIS = 3_000;
+
+  /** The search for a shorter chain than the forest's ends then, with time left to fetch it. */
+  private static final long SHORTEN_MILLIS = 2_200;
+
+  /** By then the forest's chain is returned, whatever the shards are doing. */
+  private static final long PATH_MILLIS = 2_600;
+
+  private final LinkQueryStarter contexts;
+  private final EventLoop timer;
+  private final FairSemaphore places = new FairSemaphore(MAX_QUESTIONS);
+
+  /** {@code timer} is a loop that is never held up. */
+  public LinkQueryService(LinkQueryStarter contexts, EventLoop timer) {
+    this.contexts = contexts;
+    this.timer = timer;
+  }
+
+  @Override
+  public CompletableFuture<Answer.Neighbors> neighbors(
+      String entity, @Nullable String cursor, Options options) {
+    var listing = new LinkQueryStarter.Listing("neighbors", List.of(entity), true);
+    return admit(
+        options,
+        () ->
+            contexts.page(
+                listing,
+                cursor,
+                options,
+                SEARCH_MILLIS,
+                (context, at) ->
+                    new NeighborPageBuilder(context, entity, options.limit(), at).fill(),
+                (at, page, next, unknown) ->
+                    new Answer.Neighbors(
+                        at.watermark(), at.stale(), at.mutes(), page, next, unknown)));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Links> links(
+      @Nullable String entity, @Nullable String other, @Nullable String cursor, Options options) {
+    List<String> names = Stream.ofNullable(entity).toList();
+    List<String> others = Stream.ofNullable(other).toList();
+    var listing =
+        new LinkQueryStarter.Listing(
+            "links", Stream.concat(names.stream(), others.stream()).toList(), false);
+    return admit(
+        options,
+        () ->
+            contexts.page(
+                listing,
+                cursor,
+                options,
+                PAGE_MILLIS,
+                (context, at) ->
+                    new LinkPageBuilder(context, names, others, options.limit(), at).fill(),
+                (at, page, next, _) ->
+                    new Answer.Links(at.watermark(), at.stale(), at.mutes(), page, next)));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Reach> reach(
+      String entity, int hops, int maxDegree, Options options) {
+    return answer(
+        List.of(entity),
+        options,
+        context ->
+            context
+                .unknown()
+                .thenCompose(
+                    unknown ->
+                        unknown.isEmpty()
+                            ? new ReachSearch(context, hops, maxDegree, options.limit())
+                                .from(entity)
+                                .thenApply(found -> reach(context, found, unknown))
+                            : completedFuture(
+                                reach(context, new ReachSearch.Result(List.of(), true), unknown))));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Search> search(String pattern, Options options) {
+    return answer(
+        List.of(),
+        options,
+        context ->
+            new NameSearch(context, pattern, options.limit())
+                .find(
+                    names -> contexts.lookUp(names, context.snapshot().watermark()),
+                    options.filter().muted()));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Hubs> hubs(Options options) {
+    return answer(List.of(), options, context -> new HubRanking(context, options.limit()).find());
+  }
+
+  @Override
+  public CompletableFuture<Answer.Path> path(String a, String b, Options options) {
+    if (options.filter().equals(LinkFilter.NONE)) {
+      long startMillis = timer.nowMillis();
+      return contexts
+          .forest()
+          .path(a, b, options.limit(), options.freshness())
+          .thenCompose(chain -> shorten(chain, a, b, options, startMillis));
+    }
+    return answer(
+        List.of(a, b),
+        options,
+        context ->
+            context
+                .unknown()
+                .thenCompose(
+                    unknown ->
+                        (unknown.isEmpty()
+                                ? search(context, a, b, options.limit())
+                                : CompletableFuture.<ShortestPathSearch.Result>completedFuture(
+                                    new ShortestPathSearch.NoChain()))
+                            .thenApply(result -> path(context.snapshot(), result, unknown))));
+  }
+
+  private static CompletableFuture<ShortestPathSearch.Result> search(
+      LinkQueryContext context, String a, String b, int limit) {
+    if (context.areApart()) {
+      return completedFuture(new ShortestPathSearch.NoChain());
+    }
+    if (!a.equals(b)) {
+      return new ShortestPathSearch(context, a, b, limit).find(Integer.MAX_VALUE);
+    }
+    return context
+        .anyLink(List.of(a), List.of())
+        .thenApply(
+            probe -> {
+              if (probe.link() != null) {
+                return new ShortestPathSearch.Found(List.of(), false);
+              }
+              return probe.finished()
+                  ? new ShortestPathSearch.NoChain()
+                  : new ShortestPathSearch.GaveUp(0);
+            });
+  }
+
+  /** Never fails, and never takes long: the forest's chain will do if no better one is found. */
+  private CompletableFuture<Answer.Path> shorten(
+      Answer.Chain chain, String a, String b, Options options, long startMillis) {
+    boolean direct = !chain.truncated() && chain.links().size() <= 1;
+    long leftMillis = startMillis + PATH_MILLIS - timer.nowMillis();
+    if (!chain.connected() || direct || leftMillis <= 0) {
+      return completedFuture(path(chain, chain.connected() && direct));
+    }
+    var answer = new CompletableFuture<Answer.Path>();
+    timer.after(leftMillis, () -> answer.complete(path(chain, false)));
+    // Without a place it looks only for a direct link, which needs no memory.
+    boolean placed = tryTake(options.sender());
+    var freshness = new Freshness(options.freshness().allowStale(), chain.watermark());
+    contexts
+        .open(
+            List.of(a, b),
+            new Options(LinkFilter.NONE, options.limit(), freshness, options.sender()),
+            startMillis + SHORTEN_MILLIS - timer.nowMillis(),
+            context ->
+                new ShortestPathSearch(context.optional(), a, b, options.limit())
+                    .find(placed ? Integer.MAX_VALUE : 1)
+                    .thenApply(result -> better(chain, context.snapshot(), result)))
+        .whenComplete(
+            (better, failure) -> {
+              Throwable cause = failure == null ? null : RpcException.cause(failure);
+              if (cause != null && !(cause instanceof Refusal || cause instanceof RpcException)) {
+                LOG.error("The search for a shorter chain failed", cause);
+              }
+              if (placed) {
+                release(options.sender());
+              }
+              answer.complete(better == null ? path(chain, false) : better);
+            });
+    return answer;
+  }
+
+  private static Answer.Path better(
+      Answer.Chain chain, QuerySnapshot at, ShortestPathSearch.Result result) {
+    return switch (result) {
+      case ShortestPathSearch.Found found -> path(at, found, List.of());
+      case ShortestPathSearch.NoChain _ -> path(chain, false);
+      case ShortestPathSearch.GaveUp gaveUp ->
+          path(
+              chain,
+              at.watermark() == chain.watermark()
+                  && !chain.truncated()
+                  && chain.links().size() <= gaveUp.fewestLinks());
+    };
+  }
+
+  private static Answer.Path path(Answer.Chain chain, boolean shortest) {
+    return new Answer.Path(
+        chain.watermark(),
+        chain.stale(),
+        chain.mutes(),
+        chain.connected(),
+        chain.links(),
+        chain.truncated(),
+        shortest,
+        chain.unknown());
+  }
+
+  private static Answer.Path path(
+      QuerySnapshot at, ShortestPathSearch.Result result, List<String> unknown) {
+    ShortestPathSearch.Found found = result instanceof ShortestPathSearch.Found it ? it : null;
+    return new Answer.Path(
+        at.watermark(),
+        at.stale(),
+        at.mutes(),
+        result instanceof ShortestPathSearch.GaveUp ? null : found != null,
+        found == null ? List.of() : found.links(),
+        found != null && found.truncated(),
+        found != null,
+        unknown);
+  }
+
+  private static Answer.Reach reach(
+      LinkQueryContext context, ReachSearch.Result found, List<String> unknown) {
+    QuerySnapshot at = context.snapshot();
+    return new Answer.Reach(
+        at.watermark(), at.stale(), at.mutes(), found.rows(), found.complete(), unknown);
+  }
+
+  private <T> CompletableFuture<T> answer(
+      List<String> names, Options options, Function<LinkQueryContext, CompletableFuture<T>> work) {
+    return admit(options, () -> contexts.open(names, options, SEARCH_MILLIS, work));
+  }
+
+  private <T> CompletableFuture<T> admit(Options options, Supplier<CompletableFuture<T>> work) {
+    if (!tryTake(options.sender())) {
+      return failedFuture(
+          new Refusal(Code.BACKPRESSURE, "Too many such questions are under way. Ask again."));
+    }
+    return work.get().whenComplete((_, _) -> release(options.sender()));
+  }
+
+  private synchronized boolean tryTake(ClientKey sender) {
+    boolean free = places.hasOneFor(sender);
+    if (free) {
+      places.take(sender);
+    }
+    return free;
+  }
+
+  private synchronized void release(ClientKey sender) {
+    places.release(sender);
+  }
+}

@@ -1,0 +1,227 @@
+package io.ringstream.ring;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.directory.DirectoryServer;
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.ring.head.PendingQueries;
+import io.ringstream.ring.head.RingHead;
+import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.ring.protocol.RingMessages.FetchJournal;
+import io.ringstream.ring.protocol.RingMessages.LookupRequest;
+import io.ringstream.ring.protocol.RingMessages.PendingLookup;
+import io.ringstream.ring.protocol.RingMessages.RecoverJournal;
+import io.ringstream.ring.protocol.RingMessages.RingMessage;
+import io.ringstream.ring.protocol.RingMessages.RingResult;
+import io.ringstream.ring.stage.StageReplica;
+import io.ringstream.ring.stage.StageRunner;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in the rings of both generations: heads, stages and journals, as the metadata
+ * says.
+ */
+public final class RingNode {
+  private static final long REPORT_EVERY_MILLIS = 50;
+  private static final long AWAIT_METADATA_MILLIS = 5;
+  private static final int AWAIT_METADATA_TRIES = 600;
+
+  private final RingContext context;
+  private final long incarnation;
+  private final Duration scrubEvery;
+  private final Map<StageId, StageReplica> replicas = new LinkedHashMap<>();
+  private final Map<RingEpochId, RingHead> heads = new LinkedHashMap<>();
+  private volatile List<NodeReport.JournalStatus> report = List.of();
+
+  /** The generations that may have files here; null until the folder has been looked at. */
+  private volatile @Nullable Set<Long> generationsOnDisk;
+
+  private long arrangedVersion;
+
+  private record StageId(long generation, int stage) {}
+
+  public RingNode(
+      NodeConfig config,
+      long incarnation,
+      int stageCapacity,
+      Rpc peers,
+      EventLoops loops,
+      MetadataCache metadataCache,
+      ControllerClient control,
+      DirectoryServer directory,
+      Counters counters) {
+    var endpoint = new LoopRpc(peers, loops.ring());
+    var folders = new ForestFolders(config.data());
+    this.context =
+        new RingContext(
+            endpoint,
+            loops.maintenance(),
+            metadataCache,
+            control,
+            counters,
+            folders,
+            stageCapacity);
+    this.incarnation = incarnation;
+    this.scrubEvery = config.scrubEvery();
+    DurableFiles.createDirectories(folders.stages());
+    endpoint.serve(RingMessage.class, ringMessage -> receive(ringMessage, AWAIT_METADATA_TRIES));
+    endpoint.answer(
+        RingResult.class,
+        ringMessage -> tell(ringMessage.ringEpoch(), head -> head.returned(ringMessage)));
+    endpoint.answer(
+        PendingLookup.class,
+        ringMessage -> tell(ringMessage.ringEpoch(), head -> head.waiting(ringMessage)));
+    endpoint.serve(
+        LookupRequest.class,
+        ask -> head(metadataCache.metadata().serving().ringEpochId()).ask(ask));
+    endpoint.answer(
+        FetchJournal.class, ask -> replica(ask.ringEpoch().generation(), ask.stage()).serve(ask));
+    endpoint.answer(RecoverJournal.class, ask -> replica(ask.generation(), ask.stage()).serve(ask));
+    new StageReadService(
+        peers,
+        loops,
+        directory,
+        stage -> runner(stage.ringEpoch(), stage.index()).orElseThrow(RingNode::notHere));
+    metadataCache.watch(context.loop(), this::arrange);
+    context
+        .loop()
+        .every(
+            REPORT_EVERY_MILLIS,
+            () ->
+                report =
+                    replicas.values().stream().flatMap(stage -> stage.report().stream()).toList());
+  }
+
+  /** Any thread may call. */
+  public List<NodeReport.JournalStatus> nodeReport() {
+    return report;
+  }
+
+  /**
+   * Whether the journals of all generations before that metadata's are gone. Any thread may call.
+   */
+  public boolean hasOnlyGenerationsOf(ClusterMetadata metadata) {
+    Set<Long> onDisk = generationsOnDisk;
+    return onDisk != null && onDisk.stream().allMatch(id -> metadata.generation(id).isPresent());
+  }
+
+  static RpcException notHere() {
+    return RpcException.declined("that stage is not here");
+  }
+
+  private void arrange(ClusterMetadata metadata) {
+    var kept = new LinkedHashMap<StageId, StageReplica>();
+    var files = new HashSet<Path>();
+    var secondSteps = new ArrayList<Runnable>();
+    for (ForestGeneration generation : metadata.generations()) {
+      for (int stage : generation.ring().stageNumbers().toArray()) {
+        StageAssignment assignment = generation.ring().assignment(stage);
+        if (assignment.holders().contains(context.endpoint().self())) {
+          var id = new StageId(generation.id(), stage);
+          StageReplica known = replicas.remove(id);
+          StageReplica replica =
+              known != null ? known : new StageReplica(context, generation, stage, scrubEvery);
+          replica.release(generation, hosts(assignment));
+          secondSteps.add(() -> replica.assume(hosts(assignment)));
+          kept.put(id, replica);
+          files.add(context.folders().journal(generation.id(), stage));
+          if (hosts(assignment)) {
+            files.add(context.folders().export(generation.ringEpochId(), stage));
+          }
+        }
+      }
+    }
+    replicas.values().forEach(StageReplica::close);
+    replicas.clear();
+    replicas.putAll(kept);
+    ForestFolders.retain(context.folders().stages(), files);
+    generationsOnDisk =
+        metadata.generations().stream().map(ForestGeneration::id).collect(Collectors.toSet());
+    arrangedVersion = metadata.version();
+    secondSteps.forEach(Runnable::run);
+    arrangeHeads(metadata);
+  }
+
+  private void arrangeHeads(ClusterMetadata metadata) {
+    for (RingEpochId ringEpoch : List.copyOf(heads.keySet())) {
+      if (metadata.generation(ringEpoch).isEmpty()) {
+        requireNonNull(heads.remove(ringEpoch)).close();
+      }
+    }
+    for (ForestGeneration generation : metadata.generations()) {
+      if (hosts(generation.ring().head())) {
+        heads
+            .computeIfAbsent(
+                generation.ringEpochId(), _ -> new RingHead(context, metadata, generation))
+            .update(metadata, generation);
+      }
+    }
+  }
+
+  /** What was given to an earlier run of this node is gone, and must not be started afresh. */
+  private boolean hosts(StageAssignment assignment) {
+    return assignment.host() == context.endpoint().self()
+        && assignment.incarnation() == incarnation;
+  }
+
+  /** A ring message can overtake the metadata that opens its stage. */
+  private CompletableFuture<Done> receive(RingMessage ringMessage, int tries) {
+    Optional<StageRunner> runner = runner(ringMessage.ringEpoch(), ringMessage.nextStage());
+    if (runner.isEmpty() && arrangedVersion < ringMessage.metadataVersion() && tries > 0) {
+      return context
+          .loop()
+          .pause(AWAIT_METADATA_MILLIS)
+          .thenCompose(_ -> receive(ringMessage, tries - 1));
+    }
+    runner.orElseThrow(RingNode::notHere).receive(ringMessage);
+    return completedFuture(Done.DONE);
+  }
+
+  private Done tell(RingEpochId ringEpoch, Consumer<RingHead> heartbeatResponse) {
+    RingHead head = head(ringEpoch);
+    context.loop().execute(() -> heartbeatResponse.accept(head));
+    return Done.DONE;
+  }
+
+  private RingHead head(RingEpochId ringEpoch) {
+    return Optional.ofNullable(heads.get(ringEpoch)).orElseThrow(PendingQueries::notServing);
+  }
+
+  private Optional<StageRunner> runner(RingEpochId ringEpoch, int stage) {
+    return Optional.ofNullable(replicas.get(new StageId(ringEpoch.generation(), stage)))
+        .flatMap(replica -> replica.runner(ringEpoch));
+  }
+
+  private StageReplica replica(long generation, int stage) {
+    return Optional.ofNullable(replicas.get(new StageId(generation, stage)))
+        .orElseThrow(RingNode::notHere);
+  }
+}

@@ -1,0 +1,204 @@
+package io.ringstream.ring.head;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.Role;
+import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.directory.DirectoryClient;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.ring.protocol.RingMessages.LookupRequest;
+import io.ringstream.ring.protocol.RingMessages.LookupResponse;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The questions that wait at the head, and when each may enter the ring. A question waits for two
+ * things at once. One is a read of the controller that began after it arrived: that read names the
+ * watermark that makes its answer fresh, and proves that this ring still serves, which a stale
+ * answer needs too. The other is the directory's answer about its entities.
+ */
+public final class PendingQueries {
+  private static final int MAX_ENTITY_LOOKUPS = 50_000;
+  private static final int MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE = 10_000;
+
+  private final DirectoryClient directory;
+  private final long generation;
+  private final Runnable onResolved;
+  private final List<Question> unread = new ArrayList<>();
+
+  /** All that have neither entered the ring nor been refused, in the order of their arrival. */
+  private final Set<Question> waiting = new LinkedHashSet<>();
+
+  private int entityLookups;
+
+  /** Entity lookups that the directory has moved on through that many stages. */
+  private record Resolved(List<EntityLookup> entityLookups, int retired) {}
+
+  /** One question, from its arrival to its reply. */
+  static final class Question {
+    private static final int IDLE = Integer.MAX_VALUE;
+
+    final LookupRequest ask;
+    final long sinceMillis;
+    final CompletableFuture<LookupResponse> reply = new CompletableFuture<>();
+    long freshAt;
+    long metadataVersion;
+
+    /** The lowest watermark that may answer it; none until the controller has been read. */
+    private long lowest = Long.MAX_VALUE;
+
+    private @Nullable Resolved resolved;
+
+    /** The retired stages of the lookup that is under way, if one is. */
+    private int resolving = IDLE;
+
+    Question(LookupRequest ask, long sinceMillis) {
+      this.ask = ask;
+      this.sinceMillis = sinceMillis;
+    }
+
+    List<EntityLookup> entityLookups() {
+      return resolved == null ? ask.entityLookups() : resolved.entityLookups();
+    }
+  }
+
+  PendingQueries(DirectoryClient directory, long generation, Runnable onResolved) {
+    this.directory = directory;
+    this.generation = generation;
+    this.onResolved = onResolved;
+  }
+
+  CompletableFuture<LookupResponse> add(LookupRequest ask, long nowMillis, int retired) {
+    int weight = 1 + ask.entityLookups().size();
+    if (entityLookups + weight > MAX_ENTITY_LOOKUPS) {
+      throw Refusal.unavailable("Too many questions are waiting. Ask again in a moment.");
+    }
+    entityLookups += weight;
+    var question = new Question(ask, nowMillis);
+    question.reply.whenComplete(
+        (_, _) -> {
+          entityLookups -= weight;
+          waiting.remove(question);
+        });
+    unread.add(question);
+    waiting.add(question);
+    resolve(question, retired);
+    return question.reply;
+  }
+
+  /**
+   * Retries failed lookups, and repeats those that stages have retired since. Otherwise a question
+   * that waits for the ring to catch up would keep the stages that the ring needs to get rid of.
+   */
+  void resolve(int retired) {
+    List.copyOf(waiting).forEach(question -> resolve(question, retired));
+  }
+
+  /** The first stage that a waiting question still needs in the ring, or else {@code retired}. */
+  int oldestRetired(int retired) {
+    int oldest = retired;
+    for (Question question : waiting) {
+      Resolved resolved = question.resolved;
+      oldest = Math.min(oldest, resolved == null ? question.resolving : resolved.retired());
+    }
+    return oldest;
+  }
+
+  List<Question> takeUnread() {
+    List<Question> taken = List.copyOf(unread);
+    unread.clear();
+    return taken;
+  }
+
+  void read(List<Question> questions, WatermarkResponse watermarkResponse) {
+    for (Question question : questions) {
+      long wanted = question.ask.freshness().minWatermark();
+      if (watermarkResponse.role() != Role.SERVING) {
+        question.reply.completeExceptionally(notServing());
+      } else if (wanted > watermarkResponse.watermark()) {
+        question.reply.completeExceptionally(
+            new Refusal(
+                Code.RING_BEHIND,
+                "There is no watermark %d yet: the newest is %d."
+                    .formatted(wanted, watermarkResponse.watermark())));
+      } else {
+        question.freshAt = watermarkResponse.watermark();
+        question.metadataVersion = watermarkResponse.metadataVersion();
+        question.lowest = Math.max(wanted, watermarkResponse.floor());
+      }
+    }
+  }
+
+  /** Removes those that can be answered at {@code watermark}, where the ring is about to stand. */
+  List<Question> board(long watermark, long nowMillis) {
+    var boarding = new ArrayList<Question>();
+    int room = MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE;
+    for (Iterator<Question> all = waiting.iterator(); all.hasNext() && room > 0; ) {
+      Question question = all.next();
+      boolean acceptsStale =
+          question.ask.freshness().allowStale()
+              && nowMillis - question.sinceMillis >= question.ask.timeoutMillis() / 2;
+      if (question.resolved != null
+          && watermark >= question.lowest
+          && (watermark >= question.freshAt || acceptsStale)) {
+        boarding.add(question);
+        room -= question.ask.entityLookups().size();
+        all.remove();
+      }
+    }
+    return boarding;
+  }
+
+  /** Refuses those that have waited long enough. */
+  void expire(long nowMillis) {
+    for (Question question : List.copyOf(waiting)) {
+      if (nowMillis - question.sinceMillis >= question.ask.timeoutMillis()) {
+        question.reply.completeExceptionally(
+            question.resolved == null
+                ? Refusal.unavailable(
+                    "The part of the forest that has these entities is out of reach. Ask again in a moment.")
+                : new Refusal(
+                    Code.RING_BEHIND,
+                    "The ring is still catching up with the newest links. Ask again in a moment."));
+      }
+    }
+  }
+
+  void close() {
+    List.copyOf(waiting).forEach(question -> question.reply.completeExceptionally(notServing()));
+    unread.clear();
+  }
+
+  public static RpcException notServing() {
+    return RpcException.declined("this ring does not serve");
+  }
+
+  private void resolve(Question question, int retired) {
+    Resolved known = question.resolved;
+    if (question.resolving != Question.IDLE || (known != null && known.retired() == retired)) {
+      return;
+    }
+    if (retired == 0 || question.ask.entityLookups().isEmpty()) {
+      question.resolved = new Resolved(question.ask.entityLookups(), retired);
+      return;
+    }
+    question.resolving = retired;
+    directory
+        .endpoint()
+        .loop()
+        .when(
+            directory.resolve(generation, question.entityLookups(), retired),
+            found -> {
+              question.resolving = Question.IDLE;
+              question.resolved = new Resolved(found, retired);
+              onResolved.run();
+            },
+            _ -> question.resolving = Question.IDLE);
+  }
+}

@@ -1,0 +1,320 @@
+package io.ringstream.ring.head;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.Role;
+import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.directory.DirectoryClient;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.ring.head.PendingQueries.Question;
+import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.ring.protocol.RingMessages.LookupRequest;
+import io.ringstream.ring.protocol.RingMessages.LookupResponse;
+import io.ringstream.ring.protocol.RingMessages.PendingLookup;
+import io.ringstream.ring.protocol.RingMessages.ReadView;
+import io.ringstream.ring.protocol.RingMessages.RingMessage;
+import io.ringstream.ring.protocol.RingMessages.RingResult;
+import io.ringstream.ring.protocol.RingMessages.Shape;
+import io.ringstream.ring.protocol.RingSender;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one ring epoch's ring begins and ends. It decides the one order in which all stages see
+ * links and questions, and it alone knows which point in the stream each ring message stands for.
+ *
+ * <p>Links and questions are first resolved in the directory, through some number of retired
+ * stages. A ring message enters the ring at the lowest such number of anything that has yet to be
+ * sent. So every label meets every stage, on disk or in memory, and ring messages never enter
+ * further back than earlier ones did. Once a ring message that skipped a stage has been seen, the
+ * controller can free that stage.
+ */
+public final class RingHead {
+  // What may be on its way at once. More shards are asked at once in a larger cluster.
+  private static final long WINDOW_BYTES = 12 << 20;
+  private static final long WINDOW_BYTES_A_SHARD = 1 << 18;
+  private static final long MAX_WINDOW_BYTES = 44 << 20;
+  private static final int WINDOW_RING_MESSAGES = 256;
+  private static final long FULL_RING_MESSAGE_BYTES = 256 * 1024;
+  private static final long POLL_TIMEOUT_MILLIS = 2_000;
+  private static final long TICK_MILLIS = 100;
+
+  // Reads of the controller overlap, so that a question goes into the next round and not the one
+  // after.
+  private static final long READ_EVERY_MILLIS = 8;
+  private static final int MAX_READS = 4;
+
+  private final RingContext context;
+  private final RingEpochId ringEpoch;
+  private final List<String> mutes;
+  private final long windowBytes;
+  private final RingSender sender;
+  private final ShardFetcher fetcher;
+  private final PendingQueries questions;
+  private final CheckpointTracker progress;
+  private final TreeMap<Long, Underway> underway = new TreeMap<>();
+  private ForestGeneration generation;
+  private long metadataVersion;
+  private @Nullable WatermarkResponse newest;
+  private RingCheckpoint lastSent;
+  private long nextSequence;
+  private long underwayBytes;
+  private int reads;
+  private boolean justRead;
+  private boolean closed;
+
+  /**
+   * {@code point} has the totals of the stages that the ring message skipped, and no statistics.
+   */
+  private record Underway(RingCheckpoint point, long bytes, List<Question> questions) {}
+
+  public RingHead(RingContext context, ClusterMetadata metadata, ForestGeneration generation) {
+    this.context = context;
+    this.generation = generation;
+    this.metadataVersion = metadata.version();
+    this.ringEpoch = generation.ringEpochId();
+    this.mutes =
+        metadata.mutes(generation.jobsThrough()).stream().map(mute -> mute.spec().id()).toList();
+    this.windowBytes =
+        Math.min(MAX_WINDOW_BYTES, WINDOW_BYTES + metadata.shards().size() * WINDOW_BYTES_A_SHARD);
+    this.sender = new RingSender(context, ringEpoch);
+    this.fetcher = new ShardFetcher(context, generation, windowBytes, this::proceed);
+    this.questions =
+        new PendingQueries(
+            new DirectoryClient(context.endpoint(), context.metadataCache(), true),
+            generation.id(),
+            this::proceed);
+    this.progress = new CheckpointTracker(generation.base());
+    this.lastSent = generation.base();
+    // The first ring message is empty, and comes back when every stage has loaded.
+    send(List.of(), lastSent.firstStage());
+    poll();
+    tick();
+  }
+
+  /** Takes a later metadata version of the same ring epoch. */
+  public void update(ClusterMetadata metadata, ForestGeneration next) {
+    generation = next;
+    metadataVersion = metadata.version();
+    questions.resolve(retired());
+    proceed();
+  }
+
+  public CompletableFuture<LookupResponse> ask(LookupRequest ask) {
+    CompletableFuture<LookupResponse> reply =
+        questions.add(ask, context.loop().nowMillis(), retired());
+    read();
+    return reply;
+  }
+
+  public void returned(RingResult ringMessage) {
+    Underway sent = closed ? null : underway.remove(ringMessage.sequence());
+    if (sent != null) {
+      underwayBytes -= sent.bytes();
+      RingCheckpoint point = sent.point().withAllStats(ringMessage.allStats());
+      progress.returned(ringMessage.sequence(), point);
+      reply(sent.questions(), point, ringMessage);
+      proceed();
+    }
+  }
+
+  public void waiting(PendingLookup ringMessage) {
+    Underway sent = underway.get(ringMessage.sequence());
+    if (sent != null) {
+      progress.passed(ringMessage.sequence(), sent.point().withAllStats(ringMessage.allStats()));
+    }
+  }
+
+  public void close() {
+    closed = true;
+    sender.close();
+    fetcher.close();
+    questions.close();
+    for (Underway ringMessage : underway.values()) {
+      ringMessage
+          .questions()
+          .forEach(question -> question.reply.completeExceptionally(PendingQueries.notServing()));
+    }
+  }
+
+  private int retired() {
+    return generation.directory().retired();
+  }
+
+  /** Does all that can be done now: sends what is ready, and asks for more. */
+  private void proceed() {
+    while (!closed) {
+      long now = context.loop().nowMillis();
+      int unsent = Math.min(fetcher.oldestRetired(retired()), questions.oldestRetired(retired()));
+      int first = Math.min(unsent, fetcher.heldRetired());
+      // What was asked for before the window filled must not pile up into one huge ring message.
+      // And a
+      // full window must not keep retired stages in memory, since it may be waiting for their room.
+      if (fetcher.heldBytes() >= FULL_RING_MESSAGE_BYTES || unsent > lastSent.firstStage()) {
+        send(List.of(), first);
+        continue;
+      }
+      if (underway.size() >= WINDOW_RING_MESSAGES) {
+        return;
+      }
+      List<Question> boarding =
+          fetcher.isAtRest() ? questions.board(fetcher.watermark(), now) : List.of();
+      if (!boarding.isEmpty()
+          || (fetcher.isAtRest() && fetcher.watermark() > lastSent.watermark())) {
+        send(boarding, first);
+      } else if (fetcher.isAtRest() && newest != null && newest.watermark() > fetcher.watermark()) {
+        fetcher.aimAt(newest);
+      } else {
+        boolean serving = newest != null && newest.role() == Role.SERVING;
+        fetcher.pull(windowBytes - underwayBytes, serving, retired());
+        return;
+      }
+    }
+  }
+
+  private void send(List<Question> boarding, int firstStage) {
+    ShardFetcher.Load load = fetcher.take();
+    lastSent = load.point().startingAfter(totalsBefore(firstStage));
+    underway.put(nextSequence, new Underway(lastSent, load.bytes(), boarding));
+    underwayBytes += load.bytes();
+    sender.send(
+        generation.ring().assignment(firstStage).host(),
+        new RingMessage(
+            ringEpoch,
+            metadataVersion,
+            nextSequence,
+            firstStage,
+            nextSequence == 0,
+            load.bundles(),
+            boarding.stream().flatMap(question -> question.entityLookups().stream()).toList(),
+            boarding.stream().anyMatch(question -> question.ask.wantsShape()),
+            List.of()));
+    nextSequence++;
+  }
+
+  /** A stage is retired only after a checkpoint from this head, or its base, had it as sealed. */
+  private ForestTotals totalsBefore(int stage) {
+    return progress.point().startingAt(stage).retired();
+  }
+
+  private void reply(List<Question> answered, RingCheckpoint point, RingResult ringMessage) {
+    ForestTotals totals = point.totals();
+    GroupSizeHistogram.SnapshotPoint moment = ringMessage.moment();
+    // The answers' watermark may be later than their read, and a tagging may lie between the two.
+    long knownVersion =
+        Math.max(
+            newest == null ? 0 : newest.metadataVersion(),
+            context.metadataCache().metadata().version());
+    int from = 0;
+    for (Question question : answered) {
+      int to = from + question.ask.entityLookups().size();
+      var readView =
+          new ReadView(
+              point.watermark(),
+              point.watermark() < question.freshAt,
+              mutes,
+              ringEpoch,
+              Math.max(question.metadataVersion, knownVersion),
+              point.positions());
+      question.reply.complete(
+          new LookupResponse(
+              readView,
+              ringMessage.entityLookups().subList(from, to),
+              point.links(),
+              totals.entities(),
+              totals.entities() - totals.joins(),
+              totals.largest(),
+              question.ask.wantsShape()
+                  ? new Shape(
+                      GroupSizeHistogram.of(totals, requireNonNull(moment)), point.positions())
+                  : null));
+      from = to;
+    }
+  }
+
+  /** Tells the controller how far the ring has got, and learns of each new watermark. */
+  private void poll() {
+    if (!closed) {
+      var poll =
+          new PollWatermark(
+              ringEpoch,
+              progress.hasStarted() ? progress.point() : null,
+              progress.lastWatermark(),
+              newest == null ? -1 : newest.watermark(),
+              false);
+      context
+          .loop()
+          .when(
+              context.control().call(poll, POLL_TIMEOUT_MILLIS),
+              watermarkResponse -> {
+                see(watermarkResponse);
+                context
+                    .loop()
+                    .after(
+                        watermarkResponse.role() == Role.SUPERSEDED ? TICK_MILLIS : 0, this::poll);
+              },
+              _ -> context.loop().after(TICK_MILLIS, this::poll));
+    }
+  }
+
+  private void read() {
+    List<Question> unread = justRead || reads == MAX_READS ? List.of() : questions.takeUnread();
+    if (unread.isEmpty()) {
+      return;
+    }
+    reads++;
+    justRead = true;
+    context
+        .loop()
+        .after(
+            READ_EVERY_MILLIS,
+            () -> {
+              justRead = false;
+              read();
+            });
+    context
+        .loop()
+        .when(
+            context
+                .control()
+                .call(new PollWatermark(ringEpoch, null, 0, 0, true), POLL_TIMEOUT_MILLIS),
+            watermarkResponse -> {
+              reads--;
+              questions.read(unread, watermarkResponse);
+              see(watermarkResponse);
+              read();
+            },
+            failure -> {
+              reads--;
+              unread.forEach(question -> question.reply.completeExceptionally(failure));
+              read();
+            });
+  }
+
+  /** A watermark is for this ring only if the ring was still in the metadata at that watermark. */
+  private void see(WatermarkResponse watermarkResponse) {
+    if (watermarkResponse.role() != Role.SUPERSEDED
+        && watermarkResponse.watermark() >= generation.floor()
+        && (newest == null || watermarkResponse.watermark() >= newest.watermark())) {
+      newest = watermarkResponse;
+    }
+    proceed();
+  }
+
+  private void tick() {
+    if (!closed) {
+      questions.resolve(retired());
+      proceed();
+      questions.expire(context.loop().nowMillis());
+      context.loop().after(TICK_MILLIS, this::tick);
+    }
+  }
+}

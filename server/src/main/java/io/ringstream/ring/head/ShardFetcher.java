@@ -1,0 +1,219 @@
+package io.ringstream.ring.head;
+
+import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.metrics.Metric;
+import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.shard.protocol.ShardMessages.Feed;
+import io.ringstream.shard.protocol.ShardMessages.FeedResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls links from all shards at once, up to one watermark at a time. The shards send nothing
+ * unasked, so the head needs no queue, and a slow ring simply asks less often.
+ */
+final class ShardFetcher {
+  private static final long FEED_MILLIS = 10_000;
+  private static final long MAX_FEED_MILLIS = 600_000;
+  private static final long RETRY_MILLIS = 20;
+  private static final int BYTES_PER_LINK = 40;
+  private static final int BYTES_PER_LABEL = 24;
+  private static final int IDLE = Integer.MAX_VALUE;
+
+  /** A shard that is further ahead than this is read as history, even for the serving ring. */
+  private static final long MAX_LIVE_LINKS = 4_000_000;
+
+  private final RingContext context;
+  private final RingEpochId ringEpoch;
+  private final Runnable onProgress;
+  private final int maxLabels;
+  private final long[] positions;
+
+  /** For each shard, the retired stages of the request that is under way, or {@link #IDLE}. */
+  private final int[] requested;
+
+  /** How long each shard's last read took. With a costly predicate, one chunk can take minutes. */
+  private final long[] lastFeedMillis;
+
+  private final ReplicaSelector sources;
+  private List<byte[]> bundles = new ArrayList<>();
+  private @Nullable WatermarkResponse target;
+
+  private long watermark;
+  private long links;
+  private JobCounts counts;
+  private int heldRetired = IDLE;
+  private long heldBytes;
+  private long expectedBytes;
+
+  private int nextShard;
+  private boolean closed;
+
+  /** Bundles, and the point that the ring will have reached once it has taken them in. */
+  record Load(List<byte[]> bundles, long bytes, RingCheckpoint point) {}
+
+  ShardFetcher(
+      RingContext context, ForestGeneration generation, long windowBytes, Runnable onProgress) {
+    RingCheckpoint base = generation.base();
+    this.context = context;
+    this.ringEpoch = generation.ringEpochId();
+    this.onProgress = onProgress;
+    this.positions = base.positions().clone();
+    this.maxLabels = (int) (windowBytes / positions.length / BYTES_PER_LABEL);
+    this.requested = new int[positions.length];
+    Arrays.fill(requested, IDLE);
+    this.lastFeedMillis = new long[positions.length];
+    this.sources =
+        new ReplicaSelector(context.metadataCache(), context.loop()::nowMillis, positions.length);
+    // The stages may hold more than the base's links, though none beyond the floor.
+    this.watermark =
+        base.watermark() < generation.floor()
+            ? RingCheckpoint.BETWEEN_WATERMARKS
+            : base.watermark();
+    this.links = base.links();
+    this.counts = base.counts();
+  }
+
+  /** The first stage that a request under way needs in the ring, or else {@code retired}. */
+  int oldestRetired(int retired) {
+    return Math.min(retired, IntStream.of(requested).min().orElse(IDLE));
+  }
+
+  /** The first stage that the bundles which are ready need in the ring, if there are any. */
+  int heldRetired() {
+    return heldRetired;
+  }
+
+  /** The watermark that the links pulled so far make up, unless it is between two. */
+  long watermark() {
+    return watermark;
+  }
+
+  /** Whether it has reached its target, or never had one. */
+  boolean isAtRest() {
+    return target == null;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Only when at rest. It may skip watermarks: nothing needs the ring to stop at each. */
+  void aimAt(WatermarkResponse watermarkResponse) {
+    target = watermarkResponse;
+    watermark = RingCheckpoint.BETWEEN_WATERMARKS;
+    noteArrival();
+  }
+
+  /** Asks the shards for more, as far as {@code roomBytes} allows. */
+  void pull(long roomBytes, boolean serving, int retired) {
+    WatermarkResponse watermarkResponse = target;
+    for (int turn = 0;
+        watermarkResponse != null
+            && turn < positions.length
+            && heldBytes + expectedBytes < roomBytes;
+        turn++) {
+      int shard = nextShard;
+      nextShard = (nextShard + 1) % positions.length;
+      if (requested[shard] == IDLE && positions[shard] < watermarkResponse.positions()[shard]) {
+        feedTowards(shard, watermarkResponse, serving, retired);
+      }
+    }
+  }
+
+  Load take() {
+    var point =
+        new RingCheckpoint(
+            watermark, positions.clone(), links, counts, ForestTotals.EMPTY, List.of());
+    var load = new Load(bundles, heldBytes, point);
+    bundles = new ArrayList<>();
+    heldRetired = IDLE;
+    heldBytes = 0;
+    return load;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void feedTowards(
+      int shard, WatermarkResponse watermarkResponse, boolean serving, int retired) {
+    long from = positions[shard];
+    long end = watermarkResponse.positions()[shard];
+    boolean live = serving && end - from <= MAX_LIVE_LINKS;
+    ReplicaSelector.Source source =
+        sources.choose(shard, watermarkResponse.leaders()[shard], from, end);
+    feed(
+        source.node(),
+        new Feed(
+            shard,
+            watermarkResponse.epochs()[shard],
+            from,
+            source.to(),
+            ringEpoch,
+            retired,
+            maxLabels,
+            live));
+  }
+
+  private void feed(int source, Feed request) {
+    long askedMillis = context.loop().nowMillis();
+    int shard = request.shard();
+    long timeoutMillis = Math.clamp(3 * lastFeedMillis[shard], FEED_MILLIS, MAX_FEED_MILLIS);
+    long bytes =
+        Math.min(
+            BYTES_PER_LINK * (request.to() - request.from()), (long) BYTES_PER_LABEL * maxLabels);
+    requested[shard] = request.retired();
+    expectedBytes += bytes;
+    Runnable finish =
+        () -> {
+          requested[shard] = IDLE;
+          expectedBytes -= bytes;
+          if (!closed) {
+            onProgress.run();
+          }
+        };
+    context
+        .loop()
+        .when(
+            context.endpoint().peers().call(source, request, timeoutMillis),
+            fed -> {
+              lastFeedMillis[shard] = context.loop().nowMillis() - askedMillis;
+              accept(request, fed);
+              finish.run();
+            },
+            _ -> {
+              lastFeedMillis[shard] =
+                  Math.max(lastFeedMillis[shard], context.loop().nowMillis() - askedMillis);
+              int refusals = sources.failed(shard, source, askedMillis);
+              context.loop().after(RETRY_MILLIS * Math.min(refusals, 10), finish);
+            });
+  }
+
+  private void accept(Feed request, FeedResponse fed) {
+    positions[request.shard()] = fed.reached();
+    links += fed.links();
+    counts = counts.plus(fed.counts());
+    bundles.addAll(fed.bundles());
+    heldRetired = Math.min(heldRetired, request.retired());
+    heldBytes += fed.bundles().stream().mapToLong(bundle -> bundle.length).sum();
+    context.counters().add(Metric.LINKS_ENTERED_TOTAL, fed.bundled());
+    noteArrival();
+  }
+
+  private void noteArrival() {
+    if (target != null && Arrays.equals(positions, target.positions())) {
+      watermark = target.watermark();
+      target = null;
+      sources.forgetRefusals();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.ringstream.ring.protocol;
+
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** What the parts of the ring on one node share. */
+public record RingContext(
+    LoopRpc endpoint,
+    EventLoop maintenance,
+    MetadataCache metadataCache,
+    ControllerClient control,
+    Counters counters,
+    ForestFolders folders,
+    int stageCapacity) {
+  private static final long TIMEOUT_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 100;
+
+  public EventLoop loop() {
+    return endpoint.loop();
+  }
+
+  /** Puts a request to the controller until it is answered, or no longer {@code wanted}. */
+  public <R> void retry(RpcRequest<R> request, BooleanSupplier wanted, Consumer<R> answered) {
+    if (wanted.getAsBoolean()) {
+      loop()
+          .when(
+              control.call(request, TIMEOUT_MILLIS),
+              answered,
+              _ -> loop().after(RETRY_MILLIS, () -> retry(request, wanted, answered)));
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.ringstream.ring.protocol;
+
+import io.ringstream.api.Freshness;
+import io.ringstream.directory.DirectoryMessages.LookedUp;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.forest.MemberRange;
+import io.ringstream.forest.SetPage;
+import io.ringstream.forest.SetScanner;
+import io.ringstream.forest.StageReader;
+import io.ringstream.forest.StageStats;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What travels round the ring, and what others may ask of it. */
+public final class RingMessages {
+  private RingMessages() {}
+
+  /**
+   * To the stage after those in {@code allStats}. A ring message visits every stage from its first
+   * on.
+   *
+   * @param sequence its number among all ring messages of the ring epoch
+   * @param opens it is the first ring message that the receiving stage gets in this ring epoch
+   * @param entityLookups those of all its questions, which come after all its links
+   * @param wantsHistogram one of its questions is about the shape of the graph
+   */
+  public record RingMessage(
+      RingEpochId ringEpoch,
+      long metadataVersion,
+      long sequence,
+      int firstStage,
+      boolean opens,
+      List<byte[]> bundles,
+      @EntityLookupCodec List<EntityLookup> entityLookups,
+      boolean wantsHistogram,
+      List<StageStats> allStats)
+      implements RpcRequest<Done> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+
+    public int nextStage() {
+      return firstStage + allStats.size();
+    }
+
+    /** What is left of it after a sealed stage. */
+    public RingMessage after(
+        List<byte[]> left, List<EntityLookup> relabelled, List<StageStats> passed) {
+      return new RingMessage(
+          ringEpoch,
+          metadataVersion,
+          sequence,
+          firstStage,
+          opens,
+          left,
+          relabelled,
+          wantsHistogram,
+          passed);
+    }
+
+    public RingMessage sentUnder(long version, boolean isFirst) {
+      return new RingMessage(
+          ringEpoch,
+          version,
+          sequence,
+          firstStage,
+          isFirst,
+          bundles,
+          entityLookups,
+          wantsHistogram,
+          allStats);
+    }
+  }
+
+  /** From the builder to the head: the ring message has been round. */
+  public record RingResult(
+      RingEpochId ringEpoch,
+      long sequence,
+      @EntityLookupCodec List<EntityLookup> entityLookups,
+      GroupSizeHistogram.@Nullable SnapshotPoint moment,
+      List<StageStats> allStats)
+      implements RpcRequest<Done> {}
+
+  /**
+   * From the last stage to the head: the ring message has passed it, and waits for the next to
+   * open.
+   */
+  public record PendingLookup(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)
+      implements RpcRequest<Done> {}
+
+  /** To the serving head: where are these entities, at one watermark? */
+  public record LookupRequest(
+      @EntityLookupCodec List<EntityLookup> entityLookups,
+      boolean wantsShape,
+      Freshness freshness,
+      long timeoutMillis)
+      implements RpcRequest<LookupResponse> {}
+
+  /** The answer to any question, and where to find the evidence for it. */
+  public record LookupResponse(
+      ReadView readView,
+      @EntityLookupCodec List<EntityLookup> entityLookups,
+      long links,
+      long entities,
+      long groups,
+      long largest,
+      @Nullable Shape shape) {}
+
+  /** The whole graph at an answer's watermark: its groups, and how far each shard's links reach. */
+  public record Shape(GroupSizeHistogram histogram, long[] positions) {}
+
+  /** The graph that an answer describes, and where each shard's links end in it. */
+  public record ReadView(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      RingEpochId ringEpoch,
+      long metadataVersion,
+      long[] positions) {}
+
+  /** A stage, which is read from a replica's disk if it is retired, and else from its host. */
+  public record StageRef(RingEpochId ringEpoch, int index, boolean retired) {}
+
+  /** See {@link StageReader#listMembers}. */
+  public record ListMembers(StageRef stage, List<Part> runs, boolean withSeams)
+      implements RpcRequest<ListedMembers> {
+    /** A run, and how many of its members are wanted. */
+    public record Part(MemberRange.Run run, long limit) {}
+  }
+
+  public record ListedMembers(List<List<MemberRange>> runs) {}
+
+  /** See {@link StageReader#path}. */
+  public record FindPath(StageRef stage, int from, int to, int limit)
+      implements RpcRequest<FoundPath> {}
+
+  public record FoundPath(List<StageReader.Hop> hops) {}
+
+  /** See {@link SetScanner#find}. Without a moment, it asks about a sealed stage. */
+  public record FindSets(
+      StageRef stage, GroupSizeHistogram.@Nullable SnapshotPoint moment, SetScanner.Search search)
+      implements RpcRequest<FoundSets> {}
+
+  /** There are no candidates if the stage can no longer look back to the moment. */
+  public record FoundSets(@Nullable SetPage candidates) {}
+
+  /** Asks a stage in memory what the directory will say once the stage is retired. */
+  public record LookUpInStage(StageRef stage, long[] labels) implements RpcRequest<LookedUp> {}
+
+  /** From a follower to the host: what comes after {@code from}? */
+  public record FetchJournal(RingEpochId ringEpoch, int stage, JournalOffset from)
+      implements RpcRequest<JournalChunk> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** From a new host to any holder: the journal that ends as {@code target}, after {@code from}. */
+  public record RecoverJournal(long generation, int stage, JournalOffset from, JournalOffset target)
+      implements RpcRequest<JournalChunk> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * Part of a journal.
+   *
+   * @param frames null if the journal asked for is not the one here
+   * @param isCurrent they end where the host's stage stands, between two ring messages
+   * @param isFinal nothing will ever come after these frames, in this ring epoch
+   */
+  public record JournalChunk(
+      StageJournal.@Nullable Frames frames, boolean isCurrent, boolean isFinal) {}
+}

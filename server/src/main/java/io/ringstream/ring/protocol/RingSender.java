@@ -1,0 +1,48 @@
+package io.ringstream.ring.protocol;
+
+import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcRequest;
+
+/**
+ * Sends messages round one ring epoch's ring. Nothing is sent twice: if a message may have been
+ * lost, the controller makes a new ring epoch, which starts from the last checkpoint. A receiver
+ * acknowledges a message when it arrives, so a stage that is slow or still loading never looks like
+ * a failure.
+ */
+public final class RingSender {
+  private static final long TIMEOUT_MILLIS = 20_000;
+
+  private final RingContext context;
+  private final RingEpochId ringEpoch;
+  private boolean failed;
+  private boolean closed;
+
+  public RingSender(RingContext context, RingEpochId ringEpoch) {
+    this.context = context;
+    this.ringEpoch = ringEpoch;
+  }
+
+  public void send(int node, RpcRequest<RpcRequest.Done> message) {
+    context
+        .endpoint()
+        .peers()
+        .call(node, message, TIMEOUT_MILLIS)
+        .exceptionally(
+            _ -> {
+              context.loop().execute(() -> reportFailure(node));
+              return RpcRequest.Done.DONE;
+            });
+  }
+
+  public void reportFailure(int suspect) {
+    if (!failed) {
+      failed = true;
+      context.retry(new ReportRingFailure(ringEpoch, suspect), () -> !closed, _ -> {});
+    }
+  }
+
+  public void close() {
+    closed = true;
+  }
+}

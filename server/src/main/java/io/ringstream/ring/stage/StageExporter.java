@@ -1,0 +1,95 @@
+package io.ringstream.ring.stage;
+
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.Stage;
+import io.ringstream.forest.StageExport;
+import io.ringstream.forest.journal.CorruptJournalException;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.ring.protocol.RingContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the {@link StageExport} of a sealed stage between its ring messages. It starts before the
+ * stage is final, so the files are mostly ready when the controller lets the replicas fetch them.
+ */
+final class StageExporter {
+  /**
+   * A step takes as long as a few ring messages, so waiting ring messages get this many turns for
+   * its one.
+   */
+  private static final int RING_MESSAGES_PER_STEP = 8;
+
+  private final EventLoop loop;
+  private final long generation;
+  private final DirectoryPartitioner partitioning;
+  private final Stage stage;
+  private final Path folder;
+  private final BooleanSupplier hasRingMessages;
+  private final Consumer<String> onDamage;
+  private @Nullable StageExport running;
+
+  StageExporter(
+      RingContext context,
+      ForestGeneration generation,
+      int index,
+      Stage stage,
+      BooleanSupplier hasRingMessages,
+      Consumer<String> onDamage) {
+    this.hasRingMessages = hasRingMessages;
+    this.loop = context.loop();
+    this.generation = generation.id();
+    this.partitioning = generation.directory().partitioning();
+    this.stage = stage;
+    this.folder = context.folders().export(generation.ringEpochId(), index);
+    this.onDamage = onDamage;
+  }
+
+  /** A file that a replica found damaged has been deleted, and then all are written again. */
+  void ensureExported() {
+    if (running == null && !isComplete()) {
+      DurableFiles.createDirectories(folder);
+      running = stage.export(generation, partitioning, folder);
+      step(running, 0);
+    }
+  }
+
+  /** The folder is deleted along with the journals that the next metadata no longer needs. */
+  void close() {
+    if (running != null) {
+      running.close();
+      running = null;
+    }
+  }
+
+  private boolean isComplete() {
+    return Files.isDirectory(folder)
+        && ForestFolders.list(folder).size() > partitioning.partitions();
+  }
+
+  private void step(StageExport export, int turnsGiven) {
+    if (running != export) {
+      return;
+    }
+    if (turnsGiven < RING_MESSAGES_PER_STEP && hasRingMessages.getAsBoolean()) {
+      loop.execute(() -> step(export, turnsGiven + 1));
+      return;
+    }
+    try {
+      if (export.step()) {
+        close();
+      } else {
+        loop.execute(() -> step(export, 0));
+      }
+    } catch (CorruptJournalException damage) {
+      close();
+      onDamage.accept(String.valueOf(damage.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.ringstream.ring.stage;
+
+import io.ringstream.controller.protocol.ControllerMessages.AddStage;
+import io.ringstream.forest.Bundle;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.forest.Stage;
+import io.ringstream.forest.StageStats;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.ring.protocol.RingMessages.PendingLookup;
+import io.ringstream.ring.protocol.RingMessages.RingMessage;
+import io.ringstream.ring.protocol.RingMessages.RingResult;
+import io.ringstream.ring.protocol.RingSender;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A stage on its host in one ring epoch: ring messages come in, pass through it in order, and go
+ * on.
+ */
+public final class StageRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);
+
+  private final RingContext context;
+  private final RingEpochId ringEpoch;
+  private final int head;
+  private final int index;
+  private final Stage stage;
+  private final StageExporter exporter;
+  private final RingSender sender;
+  private final TreeMap<Long, RingMessage> inbox = new TreeMap<>();
+  private final Deque<RingMessage> outbox = new ArrayDeque<>();
+  private State state = State.LOADING;
+  private @Nullable Bundle spent;
+
+  /** Unknown until the ring message arrives that opens this stage. */
+  private long nextSequence = -1;
+
+  private boolean workIsQueued;
+  private boolean hasSentOn;
+  private boolean hasAskedForSuccessor;
+
+  private enum State {
+    LOADING,
+    RUNNING,
+    /** Its journal is damaged. The next ring epoch loads the stage again, from a sound replica. */
+    DAMAGED,
+    CLOSED
+  }
+
+  StageRunner(RingContext context, ForestGeneration generation, int index, Stage stage) {
+    this.context = context;
+    this.ringEpoch = generation.ringEpochId();
+    this.head = generation.head();
+    this.index = index;
+    this.stage = stage;
+    this.exporter =
+        new StageExporter(context, generation, index, stage, () -> workIsQueued, this::damaged);
+    this.sender = new RingSender(context, ringEpoch);
+  }
+
+  RingEpochId ringEpoch() {
+    return ringEpoch;
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  /** The stage, if it has loaded and its journal can be trusted. */
+  public Optional<Stage> stage() {
+    return state == State.RUNNING ? Optional.of(stage) : Optional.empty();
+  }
+
+  void loaded(boolean sealed) {
+    stage.setSealed(sealed);
+    state = State.RUNNING;
+    queueWork();
+  }
+
+  /** The head's window bounds how many can wait here. */
+  public void receive(RingMessage ringMessage) {
+    nextSequence = ringMessage.opens() ? ringMessage.sequence() : nextSequence;
+    inbox.put(ringMessage.sequence(), ringMessage);
+    queueWork();
+  }
+
+  public void damaged(String how) {
+    if (state == State.RUNNING) {
+      LOG.warn("Stage {} must be loaded again: {}", index, how);
+      state = State.DAMAGED;
+      sender.reportFailure(RpcException.NOBODY);
+    }
+  }
+
+  /** Sees to it that a sealed stage's files are there for the replicas to fetch. */
+  void export() {
+    if (state == State.RUNNING && stage.isSealed()) {
+      exporter.ensureExported();
+    }
+  }
+
+  /** Ends this runner, and returns its stage for the caller to use again or close. */
+  Stage close() {
+    state = State.CLOSED;
+    exporter.close();
+    sender.close();
+    return stage;
+  }
+
+  /** Sends on what waits for the next stage, if the metadata has one by now. */
+  void forward() {
+    ClusterMetadata metadata = context.metadataCache().metadata();
+    RingAssignment ring =
+        metadata.generation(ringEpoch).map(ForestGeneration::ring).orElse(RingAssignment.NONE);
+    while (!isClosed() && ring.has(index + 1) && !outbox.isEmpty()) {
+      RingMessage ringMessage = outbox.remove().sentUnder(metadata.version(), !hasSentOn);
+      hasSentOn = true;
+      sender.send(ring.assignment(index + 1).host(), ringMessage);
+    }
+  }
+
+  /**
+   * Handles one ring message a turn, with one turn in the loop's queue at a time. Followers and the
+   * node's other stages then wait for one ring message, and not for all in the inbox.
+   */
+  private void queueWork() {
+    if (!workIsQueued && inbox.containsKey(nextSequence)) {
+      workIsQueued = true;
+      context.loop().execute(this::work);
+    }
+  }
+
+  private void work() {
+    workIsQueued = false;
+    RingMessage ringMessage = state == State.RUNNING ? inbox.remove(nextSequence) : null;
+    if (ringMessage == null) {
+      return;
+    }
+    nextSequence++;
+    List<byte[]> onward = pass(ringMessage.bundles());
+    List<EntityLookup> entityLookups =
+        ringMessage.entityLookups().stream().map(stage::pass).toList();
+    List<StageStats> allStats =
+        Stream.concat(ringMessage.allStats().stream(), Stream.of(stage.stats())).toList();
+    if (stage.isSealed()) {
+      passOn(ringMessage.after(onward, entityLookups, allStats));
+    } else {
+      GroupSizeHistogram.SnapshotPoint moment = ringMessage.wantsHistogram() ? stage.mark() : null;
+      sender.send(
+          head, new RingResult(ringEpoch, ringMessage.sequence(), entityLookups, moment, allStats));
+    }
+    queueWork();
+  }
+
+  private List<byte[]> pass(List<byte[]> bundles) {
+    var onward = new ArrayList<byte[]>();
+    for (byte[] bytes : bundles) {
+      Bundle bundle = spent == null ? Bundle.decode(bytes) : Bundle.decode(bytes, spent);
+      spent = bundle;
+      stage.pass(bundle);
+      if (bundle.links() > 0) {
+        onward.add(bundle.encode());
+      }
+    }
+    return onward;
+  }
+
+  /**
+   * If the ring is at its greatest length, no stage can open until an earlier one has retired. The
+   * head must hear of the waiting ring messages for that to happen, or the ring would wait for
+   * itself.
+   */
+  private void passOn(RingMessage ringMessage) {
+    outbox.add(ringMessage);
+    forward();
+    if (outbox.isEmpty()) {
+      return;
+    }
+    sender.send(head, new PendingLookup(ringEpoch, ringMessage.sequence(), ringMessage.allStats()));
+    if (!hasAskedForSuccessor) {
+      hasAskedForSuccessor = true;
+      context.retry(new AddStage(ringEpoch, index + 1), () -> !isClosed(), _ -> {});
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.ringstream.service;
+
+import io.ringstream.api.Alert;
+import io.ringstream.api.Answer;
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Backup;
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Freshness;
+import io.ringstream.api.Holds;
+import io.ringstream.api.Job;
+import io.ringstream.api.LinkFilter;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Roll;
+import io.ringstream.api.Status;
+import io.ringstream.api.Token;
+import io.ringstream.api.Watch;
+import io.ringstream.model.Batch;
+import io.ringstream.platform.fair.ClientKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the gateway asks of the rest of the cluster. Any thread may call it and nothing blocks.
+ * Every future completes within about four seconds; a failed one holds a {@link Refusal}, or a
+ * {@code RpcException} if another node gave no answer.
+ */
+public interface ClusterApi {
+  Links links();
+
+  Questions questions();
+
+  LinkQueries linkQueries();
+
+  Jobs jobs();
+
+  Nodes nodes();
+
+  Backups backups();
+
+  Tokens tokens();
+
+  Watches watches();
+
+  /** The first entries of the audit log that have a number above {@code after}. */
+  CompletableFuture<List<AuditEntry>> audit(long after, int limit);
+
+  /** Records in the audit log, in the background, that a token got 403 for that route. */
+  void auditForbidden(String token, String request);
+
+  /** Never fails: a node that cannot reach the controller says so. */
+  CompletableFuture<Status> status();
+
+  /**
+   * Whether this node is a member, hears from the controller, and has caught up. It asks nobody.
+   */
+  boolean isReady();
+
+  /** Whether this node lags behind the others, so that clients should prefer them. */
+  boolean isSlow();
+
+  /** Saves links. */
+  interface Links {
+    long USUAL_TIMEOUT_MILLIS = 4_000;
+
+    /**
+     * Completes with the batch's watermark once it is acknowledged, or fails within the timeout.
+     */
+    CompletableFuture<Long> save(Batch batch, long timeoutMillis);
+
+    default CompletableFuture<Long> save(Batch batch) {
+      return save(batch, USUAL_TIMEOUT_MILLIS);
+    }
+  }
+
+  /** Asks about the graph. */
+  interface Questions {
+    int MAX_PAGE = 10_000;
+    int MAX_CHAIN = 1_000;
+    int MAX_LOOKUP = 10_000;
+    int MAX_TREE_PAGE = 2_000;
+    int MAX_GROUPS = 1_000;
+    int MAX_HUBS = 100;
+
+    CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness);
+
+    CompletableFuture<Answer.Group> group(String entity, Freshness freshness);
+
+    CompletableFuture<Answer.Summary> summary(Freshness freshness);
+
+    CompletableFuture<Answer.Lookup> lookup(List<String> entities, Freshness freshness);
+
+    CompletableFuture<Answer.Members> members(
+        String entity, int limit, @Nullable String cursor, Freshness freshness);
+
+    CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness);
+
+    CompletableFuture<Answer.Tree> tree(
+        String entity, int limit, @Nullable String cursor, Freshness freshness);
+
+    CompletableFuture<Answer.Histogram> histogram(Freshness freshness);
+
+    CompletableFuture<Answer.Groups> largestGroups(int limit, Freshness freshness);
+
+    CompletableFuture<Answer.Groups> smallGroups(
+        long maxSize, int limit, @Nullable String cursor, Freshness freshness);
+  }
+
+  /** Asks about the stored links, and not only the forest. */
+  interface LinkQueries {
+    int MAX_ROWS = 10_000;
+    int MAX_HOPS = 1_000;
+    int ANY_DEGREE = Integer.MAX_VALUE;
+
+    /** What every such question has. {@code sender} is held to a fair share. */
+    record Options(LinkFilter filter, int limit, Freshness freshness, ClientKey sender) {}
+
+    CompletableFuture<Answer.Neighbors> neighbors(
+        String entity, @Nullable String cursor, Options options);
+
+    /** {@code other} may be given only with {@code entity}. */
+    CompletableFuture<Answer.Links> links(
+        @Nullable String entity, @Nullable String other, @Nullable String cursor, Options options);
+
+    CompletableFuture<Answer.Reach> reach(String entity, int hops, int maxDegree, Options options);
+
+    CompletableFuture<Answer.Search> search(String pattern, Options options);
+
+    CompletableFuture<Answer.Path> path(String a, String b, Options options);
+
+    CompletableFuture<Answer.Hubs> hubs(Options options);
+  }
+
+  /** Changes the graph in bulk. Predicates are checked here, before anything starts. */
+  interface Jobs {
+    /** Orders a cut, a tagging (with {@code tag}) or a mute. The same job again changes nothing. */
+    CompletableFuture<Job> place(
+        Job.Kind kind, String id, String predicate, @Nullable String tag, String by);
+
+    /** Orders a cut that fails if it would drop more than {@code maxDropped} links. */
+    CompletableFuture<Job> placeLimitedCut(String id, String drop, long maxDropped, String by);
+
+    /** For a mute that is being lifted or has been, the order that lifts it. */
+    CompletableFuture<Job> find(Job.Kind kind, String id);
+
+    /** Every order of that kind, oldest first. Mutes are listed with their liftings. */
+    CompletableFuture<List<Job>> list(Job.Kind kind);
+
+    /** Cancels a job that has not taken effect, or lifts a mute that has. */
+    CompletableFuture<Job> withdraw(Job.Kind kind, String id, String by);
+
+    CompletableFuture<DryRun> dryRun(String predicate);
+
+    CompletableFuture<Holds> holds();
+
+    /** Setting or changing a hold cancels every cut that has not taken effect. */
+    CompletableFuture<Holds> setHold(String id, String keep, String by);
+
+    CompletableFuture<Holds> liftHold(String id, String by);
+
+    CompletableFuture<Map<String, Policy>> policies();
+
+    /** Sets a policy, or removes it if {@code policy} is null. Returns all that are now set. */
+    CompletableFuture<Map<String, Policy>> setPolicy(String id, @Nullable Policy policy, String by);
+  }
+
+  /** Standing questions, and the alerts that they raise. Each change is harmless to repeat. */
+  interface Watches {
+    CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by);
+
+    /** All that was set, secrets included. */
+    CompletableFuture<Watch.Definition> definition(String id);
+
+    CompletableFuture<List<Watch>> list();
+
+    /** Returns the watches that are left. */
+    CompletableFuture<List<Watch>> delete(String id, String by);
+
+    CompletableFuture<Alert.Page> alerts(long after, int limit);
+
+    CompletableFuture<List<String>> prefixes();
+
+    CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by);
+  }
+
+  /** Changes who is a member. Each change is harmless to repeat. */
+  interface Nodes {
+    CompletableFuture<Roll> roll();
+
+    /** Adds a node that waits, accepts a member's new address, or ends a member's draining. */
+    CompletableFuture<Roll> admit(int node, String by);
+
+    CompletableFuture<Roll> drain(int node, String by);
+
+    CompletableFuture<Roll> remove(int node, String by);
+  }
+
+  /** Says who is calling. Changes return all the tokens that are then in force. */
+  interface Tokens {
+    /**
+     * A node that has not heard from the controller for this long stops trusting the tokens it
+     * knows.
+     */
+    long LEASE_MILLIS = 10_000;
+
+    /**
+     * The same for its status and metrics, which operators need most when the controller is down.
+     */
+    long HEALTH_LEASE_MILLIS = 3_600_000;
+
+    /** The token, if this node can vouch for it by itself. Otherwise {@link #confirm} knows. */
+    Optional<Token> recognise(String sha256, boolean forHealth);
+
+    /**
+     * Asks the controller, so it sees every change that was made before. Takes two seconds at most.
+     */
+    CompletableFuture<Optional<Token>> confirm(String sha256);
+
+    CompletableFuture<List<Token>> list();
+
+    CompletableFuture<List<Token>> set(
+        String name, Token.Role role, String sha256, @Nullable String previousSha256, String by);
+
+    /** The token of that name, as far as this node knows. */
+    Optional<Token> named(String name);
+
+    CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by);
+
+    CompletableFuture<List<Token>> revoke(String name, String by);
+  }
+
+  /** Hands out the stored links at one watermark, and takes them in again. */
+  interface Backups {
+    /** The audit log records it first. */
+    CompletableFuture<Backup> begin(String by);
+
+    CompletableFuture<Backup.Page> page(
+        int shard, long from, long to, long watermark, long metadataVersion);
+
+    /** Saves a page's links, once for each stream and sequence. */
+    CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by);
+
+    CompletableFuture<Job> restore(Backup.Mute mute, String by);
+  }
+}

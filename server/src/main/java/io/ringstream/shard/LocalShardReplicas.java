@@ -1,0 +1,281 @@
+package io.ringstream.shard;
+
+import io.ringstream.controller.CommitInterval;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.index.Indexer;
+import io.ringstream.shard.protocol.BatchCoalescer;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.SaveAll;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.read.ShardReadService;
+import io.ringstream.shard.read.SnapshotReader;
+import io.ringstream.shard.scan.ScanService;
+import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.ProducerDedupTable;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.write.AppendQueue;
+import io.ringstream.shard.write.ShardLeader;
+import io.ringstream.shard.write.TokenRateLimiter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The copies of shards that the metadata gives this node. */
+public final class LocalShardReplicas {
+  private static final long SNAPSHOT_BYTES = 16 << 20;
+  private static final long TICK_MILLIS = 200;
+
+  private final NodeConfig config;
+  private final long incarnation;
+  private final LoopRpc main;
+  private final LoopRpc maintenance;
+  private final EventLoop indexLoop;
+  private final ReplicatedLog.Factory logs;
+  private final MetadataCache metadataCache;
+  private final ControllerClient control;
+  private final AppendQueue.MemoryPool room;
+  private final Map<Integer, Replica> copies = new ConcurrentHashMap<>();
+  private long arrangedVersion;
+
+  private static final class Replica {
+    final RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
+    final TokenRateLimiter rates = new TokenRateLimiter();
+    RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> caredFor;
+    @Nullable ShardLeader shardLeader;
+
+    Replica(RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle) {
+      this.replicaHandle = replicaHandle;
+    }
+  }
+
+  public LocalShardReplicas(
+      NodeConfig config,
+      long incarnation,
+      Rpc peers,
+      EventLoops loops,
+      ReplicatedLog.Factory logs,
+      MetadataCache metadataCache,
+      ControllerClient control,
+      ForestMemoryLimits forest) {
+    this.config = config;
+    this.incarnation = incarnation;
+    this.main = new LoopRpc(peers, loops.main());
+    this.maintenance = new LoopRpc(peers, loops.maintenance());
+    this.indexLoop = loops.index();
+    this.logs = logs;
+    this.metadataCache = metadataCache;
+    this.control = control;
+    this.room = new AppendQueue.MemoryPool(config.budget().intakeBytes());
+    new ShardReadService(
+        new LoopRpc(peers, loops.feed()),
+        new LoopRpc(peers, loops.scan()),
+        metadataCache,
+        this::machine,
+        forest);
+    new ScanService(new LoopRpc(peers, loops.query()), this::reader, config.budget().scanBytes());
+    main.serve(Save.class, this::save);
+    main.serve(SaveAll.class, all -> BatchCoalescer.arrive(all, this::save));
+    metadataCache.watch(main.loop(), this::arrange);
+    main.loop()
+        .afterEvery(
+            config.scrubEvery().toMillis(),
+            () -> copies.values().forEach(copy -> copy.replicaHandle.scrub()));
+    main.loop().every(TICK_MILLIS, () -> copies.forEach(this::tick));
+  }
+
+  public List<NodeReport.ReplicaStatus> nodeReport() {
+    var all = new ArrayList<NodeReport.ReplicaStatus>();
+    new TreeMap<>(copies)
+        .forEach(
+            (shard, copy) ->
+                all.add(
+                    copy.replicaHandle
+                        .taken()
+                        .map(
+                            taken ->
+                                NodeReport.ReplicaStatus.of(
+                                    shard, taken.log(), canServeAll(taken.machine())))
+                        .orElse(NodeReport.ReplicaStatus.closed(shard))));
+    return all;
+  }
+
+  /** Any thread may call. */
+  public long unindexedLinks() {
+    return copies.values().stream()
+        .flatMap(copy -> copy.replicaHandle.taken().stream())
+        .mapToLong(taken -> taken.machine().index().unindexed(taken.machine().store().end()))
+        .sum();
+  }
+
+  /** Reads apply only the jobs in the metadata, so a replica must have purged the retired ones. */
+  private boolean canServeAll(ShardStateMachine copy) {
+    return copy.store().gaps().isEmpty()
+        && copy.purgedThrough() >= metadataCache.metadata().retiredJobs();
+  }
+
+  /** No copy here holds a link that the first so many of the metadata's jobs dropped. */
+  public int purgedThrough(ClusterMetadata metadata) {
+    return arrangedVersion != metadata.version()
+        ? 0
+        : copies.values().stream()
+            .mapToInt(
+                copy ->
+                    copy.replicaHandle
+                        .taken()
+                        .map(taken -> taken.machine().purgedThrough())
+                        .orElse(0))
+            .reduce(metadata.endedJobs(), Math::min);
+  }
+
+  private void arrange(ClusterMetadata metadata) {
+    for (int shard = 0; shard < metadata.shards().size(); shard++) {
+      ReplicaPlacement placement = metadata.placement(shard);
+      Path folder = folder(shard);
+      if (!copies.containsKey(shard)
+          && (placement.holders().contains(config.id()) || Files.exists(folder))) {
+        Supplier<ShardStateMachine> machine =
+            () -> new ShardStateMachine(folder, metadata.shards().size());
+        copies.put(
+            shard,
+            new Replica(
+                new RaftReplicaHandle<>(
+                    shard, folder, SNAPSHOT_BYTES, logs, maintenance.loop(), machine)));
+      }
+    }
+    copies.forEach(this::tick);
+    arrangedVersion = metadata.version();
+  }
+
+  private void tick(int shard, Replica copy) {
+    ReplicaPlacement placement = metadataCache.metadata().placement(shard);
+    if (placement.holders().contains(config.id())) {
+      copy.replicaHandle.take(placement.members(), placement.epoch().seenBy(incarnation));
+    } else if (copy.replicaHandle.isVacated()) {
+      copies.remove(shard);
+    } else if (control.isConfirmed(metadataCache.metadata())) {
+      copy.replicaHandle.leave();
+    }
+    copy.replicaHandle
+        .taken()
+        .ifPresent(
+            taken -> {
+              reconfigure(shard, placement, taken.log());
+              if (copy.caredFor != taken) {
+                copy.caredFor = taken;
+                new ReplicaMaintenance(
+                    shard,
+                    folder(shard),
+                    maintenance,
+                    metadataCache,
+                    copy.replicaHandle,
+                    taken,
+                    config.scrubEvery());
+                new Indexer(
+                    indexLoop,
+                    taken.machine().store(),
+                    taken.machine().index(),
+                    Indexer.Settings.of(
+                        SnapshotReader.seedOf(metadataCache.metadata()),
+                        config.budget().indexBytes()));
+              }
+            });
+    shardLeader(shard, copy).ifPresent(ShardLeader::tick);
+  }
+
+  /** The first member of a placement leads if it is fit to, and a slow node leads nothing. */
+  private void reconfigure(int shard, ReplicaPlacement placement, ReplicatedLog<?> log) {
+    List<Integer> fit = metadataCache.fitToLead(shard);
+    log.reconfigure(placement.target(), fit.contains(placement.target().getFirst()));
+    if (metadataCache.metadata().isSlow(config.id())) {
+      log.handOver(fit);
+    }
+  }
+
+  /** Begins or ends the intake, as the log's leadership comes and goes. */
+  private Optional<ShardLeader> shardLeader(int shard, Replica copy) {
+    var leading = copy.replicaHandle.taken().filter(taken -> taken.log().isLeader());
+    if (copy.shardLeader != null && (leading.isEmpty() || copy.shardLeader.hasEnded())) {
+      copy.shardLeader.end();
+      copy.shardLeader = null;
+    }
+    if (copy.shardLeader == null && leading.isPresent()) {
+      int shards = metadataCache.metadata().shards().size();
+      long maxProducers =
+          config.budget().producerBytes()
+              / Math.min(shards, ClusterMetadata.COPIES)
+              / ProducerDedupTable.bytesEach(shards);
+      copy.shardLeader =
+          new ShardLeader(
+              shard,
+              main,
+              leading.get(),
+              control,
+              new ShardLeader.Limits(CommitInterval.SHARD_MILLIS, maxProducers, room));
+    }
+    return Optional.ofNullable(copy.shardLeader);
+  }
+
+  private CompletableFuture<Saved> save(Save save) {
+    Replica copy = copies.get(save.shard());
+    if (copy == null) {
+      throw RpcException.notLeader(RpcException.NOBODY);
+    }
+    ShardLeader leader =
+        shardLeader(save.shard(), copy)
+            .orElseThrow(
+                () ->
+                    RpcException.notLeader(
+                        copy.replicaHandle
+                            .taken()
+                            .map(taken -> taken.log().leader())
+                            .orElse(RpcException.NOBODY)));
+    copy.rates.admit(save, metadataCache.metadata(), main.loop().nowMillis());
+    return leader.save(save);
+  }
+
+  private SnapshotReader reader(int shard, long watermark, long metadataVersion) {
+    ClusterMetadata metadata = metadataCache.atLeast(metadataVersion);
+    return new SnapshotReader(metadataCache, metadata, shard, machine(shard), watermark);
+  }
+
+  /**
+   * A new epoch may put other links at positions beyond the last watermark. So a reader must first
+   * make sure that this node's metadata is as new as its positions.
+   */
+  private ShardStateMachine machine(int shard) {
+    return Optional.ofNullable(copies.get(shard))
+        .flatMap(copy -> copy.replicaHandle.taken())
+        .filter(
+            taken ->
+                taken
+                    .log()
+                    .isReadableIn(metadataCache.metadata().placement(shard).epoch().number()))
+        .map(RaftReplicaHandle.Open::machine)
+        .orElseThrow(() -> RpcException.declined("this node has no replica of shard " + shard));
+  }
+
+  private Path folder(int shard) {
+    return config.data().resolve("shard-" + shard);
+  }
+}

@@ -1,0 +1,284 @@
+package io.ringstream.shard;
+
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.shard.protocol.ShardMessages.FetchRange;
+import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
+import io.ringstream.shard.read.ReadFilter;
+import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentInfo;
+import io.ringstream.shard.store.StoredChunk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks after one replica of a shard, a small step at a time: it fills gaps from the other
+ * replicas, purges what cuts have dropped and writes in what taggings have added, repacks small
+ * chunks, and scrubs for damage.
+ */
+final class ReplicaMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
+  private static final long IDLE_MILLIS = 300;
+  private static final long FETCH_RANGE_MILLIS = 20_000;
+  private static final long REINDEX_MILLIS = 3_000;
+
+  /** About half of what a quiet node manages for each of three replicas. */
+  private static final long REINDEX_LINKS_PER_MILLI = 100;
+
+  private final int shard;
+  private final Path folder;
+  private final LoopRpc maintenance;
+  private final MetadataCache metadataCache;
+  private final ReplicatedLog<?> log;
+  private final ShardStateMachine machine;
+  private final LinkStore store;
+  private final long scrubEveryMillis;
+  private final BooleanSupplier isCurrent;
+  private @Nullable Purge purge;
+  private long scrubbedTo = Long.MAX_VALUE;
+  private long nextScrubMillis;
+  private int lender;
+
+  /** The purge of the cuts and taggings among the first {@code through} orders. */
+  private static final class Purge {
+    final int through;
+    final ReadFilter rules;
+    boolean logErased;
+    long purgedTo;
+    @Nullable Long reindexedByMillis;
+
+    Purge(int through, ReadFilter rules) {
+      this.through = through;
+      this.rules = rules;
+    }
+  }
+
+  ReplicaMaintenance(
+      int shard,
+      Path folder,
+      LoopRpc maintenance,
+      MetadataCache metadataCache,
+      RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle,
+      RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken,
+      Duration scrubEvery) {
+    this.shard = shard;
+    this.folder = folder;
+    this.maintenance = maintenance;
+    this.metadataCache = metadataCache;
+    this.log = taken.log();
+    this.machine = taken.machine();
+    this.store = machine.store();
+    this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
+    this.scrubEveryMillis = scrubEvery.toMillis();
+    this.nextScrubMillis = maintenance.loop().nowMillis() + scrubEveryMillis;
+    maintenance.loop().execute(this::step);
+  }
+
+  /** Starts the most urgent piece of work, and comes back when that is done. */
+  private void step() {
+    if (!isCurrent.getAsBoolean()) {
+      return;
+    }
+    ClusterMetadata metadata = metadataCache.metadata();
+    List<Integer> others =
+        metadata.placement(shard).holders().stream()
+            .filter(node -> node != maintenance.self())
+            .toList();
+    List<PositionRange> gaps = store.gaps();
+    if (!gaps.isEmpty() && !others.isEmpty()) {
+      fetchRange(
+          others.get(Math.floorMod(lender, others.size())),
+          gaps.get(Math.floorMod(lender / others.size(), gaps.size())));
+    } else if (log.isCaughtUp() && machine.purgedThrough() < metadata.endedJobs()) {
+      purge(metadata);
+    } else {
+      if (!store.compactOnce()) {
+        scrub();
+      }
+      store.discardDamaged();
+      discardAside(metadata);
+      rest();
+    }
+  }
+
+  private int epoch() {
+    return metadataCache.metadata().placement(shard).epoch().number();
+  }
+
+  private void rest() {
+    maintenance.loop().after(IDLE_MILLIS, this::step);
+  }
+
+  private void fetchRange(int from, PositionRange gap) {
+    maintenance
+        .loop()
+        .when(
+            maintenance.call(
+                from, new FetchRange(shard, epoch(), gap.from(), gap.to()), FETCH_RANGE_MILLIS),
+            rangeResponse -> fill(gap, rangeResponse),
+            _ -> {
+              lender++;
+              rest();
+            });
+  }
+
+  private void fill(PositionRange gap, RangeResponse rangeResponse) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    if (!isCurrent.getAsBoolean()
+        || metadata.version() < rangeResponse.metadataVersion()
+        || !log.isReadableIn(epoch())) {
+      rest();
+      return;
+    }
+    // The lender may not have purged as far as this replica says it has.
+    List<StoredChunk> chunks = rangeResponse.chunks();
+    for (int purged = rangeResponse.purgedThrough(); purged < metadata.endedJobs(); ) {
+      ReadFilter rules =
+          ReadFilter.toPurge(metadata, metadataCache.history(), shard, purged).orElse(null);
+      if (rules == null) {
+        lender++;
+        rest();
+        return;
+      }
+      chunks = chunks.stream().flatMap(chunk -> rules.purged(chunk).stream()).toList();
+      purged = rules.jobsThrough();
+    }
+    var span = new PositionRange(gap.from(), Math.min(gap.to(), chunks.getLast().to()));
+    store.fill(span, chunks);
+    step();
+  }
+
+  private void purge(ClusterMetadata metadata) {
+    if (purge == null) {
+      purge =
+          ReadFilter.toPurge(metadata, metadataCache.history(), shard, machine.purgedThrough())
+              .map(rules -> new Purge(rules.jobsThrough(), rules))
+              .orElse(null);
+    }
+    if (purge == null) {
+      rest();
+      return;
+    }
+    Purge now = purge;
+    long end = now.rules.end();
+    if (store.end() < end) {
+      rest();
+    } else if (end > 0 && (!now.logErased || store.closedEnd() < end)) {
+      // This also closes the open segment. It comes first, so that no replay can undo the rest.
+      maintenance
+          .loop()
+          .when(
+              log.erase(),
+              _ -> {
+                now.logErased = true;
+                step();
+              },
+              _ -> rest());
+    } else if (purgeNextSegment(now, end)) {
+      maintenance.loop().execute(this::step);
+    } else if (!purgeIndex(now)) {
+      rest();
+    } else if (end > 0 && !store.discardDamaged()) {
+      // A damaged file may hold dropped links, and also the last copy of others. So it stays, and
+      // the cut is not purged, until another replica has replaced it or an operator has removed it.
+      rest();
+    } else {
+      // Only a cut is a reason to delete what may be the last of the shard's links.
+      if (now.rules.cutsEnd() > 0) {
+        DurableFiles.deleteTree(folder.resolve(RaftReplicaHandle.ASIDE));
+      }
+      machine.notePurged(now.through);
+      purge = null;
+      rest();
+    }
+  }
+
+  /** False once there is none left. */
+  private boolean purgeNextSegment(Purge now, long end) {
+    Optional<SegmentInfo> next =
+        store.segments().stream()
+            .filter(
+                segment ->
+                    segment.span().to() > now.purgedTo
+                        && segment.span().from() < end
+                        && now.rules.mayChange(segment))
+            .findFirst();
+    next.ifPresent(
+        segment -> {
+          try {
+            store.replaceChunks(segment, now.rules::purged);
+            now.purgedTo = segment.span().to();
+          } catch (MissingLinksException _) {
+            LOG.warn(
+                "Shard {} has a damaged segment at {}, which another replica will replace",
+                shard,
+                segment.span());
+          }
+        });
+    return next.isPresent();
+  }
+
+  /**
+   * True once the index holds no dropped name. Its obsolete runs serve questions while they are
+   * built again, but a node that is too busy for that must not keep the names for long.
+   */
+  private boolean purgeIndex(Purge now) {
+    long obsolete =
+        machine
+            .index()
+            .purge(
+                now.through,
+                run ->
+                    now.rules.mayDrop(run.span().from(), run.earliestMillis(), run.latestMillis()));
+    long nowMillis = maintenance.loop().nowMillis();
+    if (now.reindexedByMillis == null) {
+      now.reindexedByMillis = nowMillis + REINDEX_MILLIS + obsolete / REINDEX_LINKS_PER_MILLI;
+    } else if (nowMillis >= now.reindexedByMillis) {
+      machine.index().deleteObsolete();
+    }
+    return obsolete == 0;
+  }
+
+  private void scrub() {
+    if (scrubbedTo == Long.MAX_VALUE && maintenance.loop().nowMillis() >= nextScrubMillis) {
+      scrubbedTo = 0;
+      nextScrubMillis = maintenance.loop().nowMillis() + scrubEveryMillis;
+    }
+    if (scrubbedTo < Long.MAX_VALUE) {
+      Optional<SegmentInfo> next =
+          store.segments().stream().filter(segment -> segment.span().to() > scrubbedTo).findFirst();
+      scrubbedTo = next.map(segment -> segment.span().to()).orElse(Long.MAX_VALUE);
+      next.filter(segment -> !store.scrub(segment))
+          .ifPresent(
+              segment ->
+                  LOG.warn(
+                      "Shard {} has a damaged segment at {}, which another replica will replace",
+                      shard,
+                      segment.span()));
+    }
+  }
+
+  /** What was set aside is not needed once this replica has all that the ring has taken in. */
+  private void discardAside(ClusterMetadata metadata) {
+    if (log.isCaughtUp()
+        && store.end() > 0
+        && store.gaps().isEmpty()
+        && store.end() >= metadata.serving().base().positions()[shard]) {
+      DurableFiles.deleteTree(folder.resolve(RaftReplicaHandle.ASIDE));
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.ringstream.shard.index;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.FileIo;
+import io.ringstream.shard.store.PositionRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * The bytes of a run: a B+ tree that is written once, from its leaves up.
+ *
+ * <pre>
+ * block | block | ... | footer
+ *
+ * block   = zstd(entries) | CRC32C of the run's serial, the block's offset and those bytes
+ * entry   = bytes shared with the previous key | length of the rest | length of the value
+ *           | the rest of the key | value                                (lengths are varints)
+ * value   = in a leaf: ascending buckets, each as a varint difference from the one before
+ *           otherwise: offset i64 | length i32 of the block whose last key this is
+ * footer  = serial i64 | from i64 | to i64 | purged through i32 | earliest i64 | latest i64
+ *           | offset of the root i64 | height i32 | magic i32 | version i32 | CRC32C
+ * </pre>
+ *
+ * A long list of buckets continues in further entries with the same key. A second key (see {@link
+ * io.ringstream.model.search.SearchKeys}) has no buckets. A file of another version counts as
+ * damaged, since the index can always be built again.
+ */
+public final class IndexRunFile implements AutoCloseable {
+  static final String SUFFIX = ".index";
+
+  /** A block ends with the first entry that takes it past this size. */
+  static final int BLOCK_BYTES = 8192;
+
+  static final int MAX_VALUE_BYTES = 2048;
+  static final int MAX_KEY_BYTES = 1024;
+  static final int MAX_BLOCK_BYTES = BLOCK_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + 16;
+
+  private static final int MAGIC = 0x52534958; // "RSIX"
+  private static final int VERSION = 1;
+  private static final int FOOTER_BYTES = 68;
+  private static final int MAX_STORED_BYTES = MAX_BLOCK_BYTES + 512;
+
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private final Path path;
+  private final FileChannel channel;
+  private final ByteBuffer stored = ByteBuffer.allocate(MAX_STORED_BYTES);
+  private final IndexRun run;
+  private final long rootOffset;
+  private final int rootBytes;
+  private final int height;
+
+  private IndexRunFile(Path path, FileChannel channel) throws IOException {
+    this.path = path;
+    this.channel = channel;
+    long footerOffset = channel.size() - FOOTER_BYTES;
+    ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES);
+    if (footerOffset < 0
+        || !FileIo.read(channel, footerOffset, footer)
+        || footer.getInt(FOOTER_BYTES - 4) != FileIo.checksum(footer, 0, FOOTER_BYTES - 4)
+        || footer.getInt(FOOTER_BYTES - 8) != VERSION
+        || footer.getInt(FOOTER_BYTES - 12) != MAGIC) {
+      throw new CorruptFileException(path, "its footer is wrong");
+    }
+    footer.flip();
+    run =
+        new IndexRun(
+            footer.getLong(),
+            new PositionRange(footer.getLong(), footer.getLong()),
+            footer.getInt(),
+            footer.getLong(),
+            footer.getLong());
+    rootOffset = footer.getLong();
+    rootBytes = (int) (footerOffset - rootOffset);
+    height = footer.getInt();
+  }
+
+  static IndexRunFile open(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path);
+    try {
+      return new IndexRunFile(path, channel);
+    } catch (IOException failure) {
+      channel.close();
+      throw failure;
+    }
+  }
+
+  /** Whether the file is named as a run. */
+  public static boolean isRun(Path path) {
+    return path.toString().endsWith(SUFFIX);
+  }
+
+  /** Verifies every byte of a run, or throws {@link CorruptFileException}. For tools. */
+  public static void check(Path path) throws IOException {
+    try (IndexRunFile file = open(path)) {
+      var cursor = new IndexRunCursor(file);
+      boolean more = cursor.seek(new byte[0]);
+      while (more) {
+        more = cursor.next();
+      }
+    }
+  }
+
+  /** Appends a block to {@code out}, which must have room for twice the largest. */
+  static void putBlock(ByteBuffer out, long serial, long offset, byte[] entries, int length) {
+    int start = out.position();
+    int bytes =
+        COMPRESSOR.get().compressByteArray(out.array(), start, out.remaining(), entries, 0, length);
+    out.position(start + bytes).putInt(checksum(serial, offset, out.array(), start, bytes));
+  }
+
+  static void putFooter(ByteBuffer out, IndexRun run, long rootOffset, int height) {
+    int start = out.position();
+    out.putLong(run.serial()).putLong(run.span().from()).putLong(run.span().to());
+    out.putInt(run.purgedThrough()).putLong(run.earliestMillis()).putLong(run.latestMillis());
+    out.putLong(rootOffset).putInt(height).putInt(MAGIC).putInt(VERSION);
+    out.putInt(FileIo.checksum(out, start, out.position()));
+  }
+
+  IndexRun run() {
+    return run;
+  }
+
+  /** The number of blocks from the root to a leaf, both included. */
+  int height() {
+    return height;
+  }
+
+  int readRoot(byte[] into) throws IOException {
+    return readBlock(rootOffset, rootBytes, into);
+  }
+
+  /** Puts a block's entries into an array of {@link #MAX_BLOCK_BYTES}, and returns their length. */
+  int readBlock(long offset, int storedBytes, byte[] into) throws IOException {
+    int bytes = storedBytes - Integer.BYTES;
+    if (bytes < 0
+        || storedBytes > MAX_STORED_BYTES
+        || !FileIo.read(channel, offset, stored.clear().limit(storedBytes))
+        || stored.getInt(bytes) != checksum(run.serial(), offset, stored.array(), 0, bytes)) {
+      throw new CorruptFileException(path, "the block at " + offset + " has a wrong checksum");
+    }
+    try {
+      return DECOMPRESSOR.get().decompressByteArray(into, 0, into.length, stored.array(), 0, bytes);
+    } catch (ZstdException _) {
+      throw new CorruptFileException(path, "the block at " + offset + " is malformed");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** It covers the block's place, so that a write that landed elsewhere is found out. */
+  private static int checksum(long serial, long offset, byte[] bytes, int from, int length) {
+    var crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(serial).putLong(offset).array());
+    crc.update(bytes, from, length);
+    return (int) crc.getValue();
+  }
+}

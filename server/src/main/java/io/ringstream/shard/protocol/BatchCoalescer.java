@@ -1,0 +1,102 @@
+package io.ringstream.shard.protocol;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.protocol.ShardMessages.AllSaved;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.SaveAll;
+import io.ringstream.shard.protocol.ShardMessages.SaveResult;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Takes batches to one shard, and lets small ones share a message. A message costs both nodes more
+ * than such a batch does, and the shard writes its log only so often anyway. After a quiet spell a
+ * batch leaves at once. One loop uses it.
+ */
+public final class BatchCoalescer {
+  private static final long GATHER_MILLIS = 40;
+  private static final long SMALL_BYTES = 4 * 1024;
+  private static final int MAX_BATCHES = 64;
+
+  private final LoopRpc endpoint;
+  private List<QueuedBatch> waiting = new ArrayList<>();
+  private int destination = RpcException.NOBODY;
+  private long leftMillis = Long.MIN_VALUE / 2;
+
+  private record QueuedBatch(Save save, CompletableFuture<Saved> reply) {}
+
+  public BatchCoalescer(LoopRpc endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  public CompletableFuture<Saved> send(int node, Save save) {
+    if (save.fragment().bytes() > SMALL_BYTES) {
+      return endpoint.peers().call(node, save, save.timeoutMillis());
+    }
+    if (node != destination || waiting.size() == MAX_BATCHES) {
+      leave(waiting);
+      destination = node;
+    }
+    if (waiting.isEmpty()) {
+      List<QueuedBatch> party = waiting;
+      endpoint
+          .loop()
+          .after(
+              Math.max(0, leftMillis + GATHER_MILLIS - endpoint.loop().nowMillis()),
+              () -> leave(party));
+    }
+    waiting.add(new QueuedBatch(save, new CompletableFuture<>()));
+    return waiting.getLast().reply();
+  }
+
+  /** Unless that party has left already. */
+  @SuppressWarnings("ReferenceEquality")
+  private void leave(List<QueuedBatch> party) {
+    if (party != waiting || party.isEmpty()) {
+      return;
+    }
+    waiting = new ArrayList<>();
+    leftMillis = endpoint.loop().nowMillis();
+    List<Save> saves = party.stream().map(QueuedBatch::save).toList();
+    long timeoutMillis = saves.stream().mapToLong(Save::timeoutMillis).max().orElseThrow();
+    endpoint
+        .loop()
+        .when(
+            endpoint.peers().call(destination, new SaveAll(saves), timeoutMillis),
+            all -> {
+              for (int i = 0; i < party.size(); i++) {
+                all.fates().get(i).tell(party.get(i).reply());
+              }
+            },
+            failure ->
+                party.forEach(queuedBatch -> queuedBatch.reply().completeExceptionally(failure)));
+  }
+
+  /**
+   * The other end: has each batch saved as if it had come alone, and replies when all are through.
+   */
+  public static CompletableFuture<AllSaved> arrive(
+      SaveAll all, Function<Save, CompletableFuture<Saved>> save) {
+    List<CompletableFuture<SaveResult>> fates =
+        all.saves().stream().map(one -> attempt(one, save).handle(SaveResult::of)).toList();
+    return Futures.all(fates).thenApply(AllSaved::new);
+  }
+
+  /** A refusal concerns one batch only. A broken invariant must reach the loop, and stop it. */
+  private static CompletableFuture<Saved> attempt(
+      Save one, Function<Save, CompletableFuture<Saved>> save) {
+    try {
+      return save.apply(one);
+    } catch (Refusal | RpcException refused) {
+      return failedFuture(refused);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.ringstream.shard.protocol;
+
+import io.ringstream.api.Link;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.rpc.ErrorResponse;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** All that can be asked of a shard. */
+public final class ShardMessages {
+  private static final long BULK_BYTES = 64 * 1024;
+
+  private ShardMessages() {}
+
+  /** To the leader. Only the reply to a batch's last fragment has a watermark. */
+  public record Save(int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis)
+      implements RpcRequest<Saved> {
+    @Override
+    public boolean bulk() {
+      return fragment.bytes() > BULK_BYTES;
+    }
+  }
+
+  public record Saved(long watermark) {}
+
+  /** To the leader: small batches that share a message and nothing else. */
+  public record SaveAll(List<Save> saves) implements RpcRequest<AllSaved> {
+    @Override
+    public boolean bulk() {
+      return saves.stream().mapToLong(save -> save.fragment().bytes()).sum() > BULK_BYTES;
+    }
+  }
+
+  public record AllSaved(List<SaveResult> fates) {}
+
+  /** A batch's watermark, or else why it has none. */
+  record SaveResult(long watermark, @Nullable ErrorResponse failure) {
+    static SaveResult of(@Nullable Saved saved, Throwable thrown) {
+      return saved != null
+          ? new SaveResult(saved.watermark(), null)
+          : new SaveResult(0, ErrorResponse.of(thrown));
+    }
+
+    void tell(CompletableFuture<Saved> reply) {
+      if (failure == null) {
+        reply.complete(new Saved(watermark));
+      } else {
+        reply.completeExceptionally(failure.toException());
+      }
+    }
+  }
+
+  /**
+   * To any replica: the next links from {@code from}, as that layout's generation is to see them.
+   *
+   * @param epoch of the shard, when the controller gave out {@code to}
+   * @param live answers wait for these links; otherwise they are history, and give way
+   * @param retired their labels are to be resolved through this many stages of the directory
+   * @param maxLabels about how many labels the reply may have
+   */
+  public record Feed(
+      int shard,
+      int epoch,
+      long from,
+      long to,
+      RingEpochId ringEpoch,
+      int retired,
+      int maxLabels,
+      boolean live)
+      implements RpcRequest<FeedResponse> {
+    public static final int MAX_LINKS = 16_384;
+
+    public Feed startingAt(long position) {
+      return new Feed(shard, epoch, position, to, ringEpoch, retired, maxLabels, live);
+    }
+
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * Bundles, and what they stand for.
+   *
+   * @param links the stored links before {@code reached} that survive
+   * @param counts what the generation's last order found in them
+   * @param bundled those that are in the bundles
+   */
+  public record FeedResponse(
+      long reached, long links, JobCounts counts, int bundled, List<byte[]> bundles) {}
+
+  /**
+   * To any replica: links, with their tags as they were at that watermark.
+   *
+   * @param whole otherwise only their ends and times, since tags can be most of a link
+   */
+  public record Fetch(
+      int shard, long[] positions, boolean whole, long watermark, long metadataVersion)
+      implements RpcRequest<Fetched> {
+    /** So many of the largest links still fit one message, with room for the tags of taggings. */
+    public static final int MAX_LINKS = 1_000;
+
+    @Override
+    public boolean bulk() {
+      return positions.length > MAX_LINKS / 4;
+    }
+  }
+
+  public record Fetched(List<Link> links) {}
+
+  /** To any replica: what would a cut do at that watermark, where the shard ended at {@code to}? */
+  public record CountMatches(
+      int shard,
+      long to,
+      long watermark,
+      long metadataVersion,
+      Formula formula,
+      @Nullable Formula held,
+      long budgetMillis)
+      implements RpcRequest<CountedMatches> {}
+
+  /**
+   * Counts, scaled up from a sample unless {@code exact}.
+   *
+   * @param matching the links that the cut would drop
+   * @param held those of the others that match, and that a hold saves
+   * @param matchingTimes the times of some of the matching links, drawn at random
+   */
+  public record CountedMatches(
+      long matching, long others, long held, boolean exact, long[] matchingTimes) {
+    public CountedMatches(long matching, long others, boolean exact, long[] matchingTimes) {
+      this(matching, others, 0, exact, matchingTimes);
+    }
+  }
+
+  /** To any replica: the next links from {@code from}, for a backup at that watermark. */
+  public record Export(int shard, long from, long to, long watermark, long metadataVersion)
+      implements RpcRequest<Exported> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  public record Exported(long reached, List<PackedChunk> chunks) {}
+
+  /** From a replica that has a gap, to one that may not. */
+  public record FetchRange(int shard, int epoch, long from, long to)
+      implements RpcRequest<RangeResponse> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * The chunks may lack what cuts in that version of the metadata have dropped. They have been
+   * through at least the first {@code purgedThrough} orders.
+   */
+  public record RangeResponse(List<StoredChunk> chunks, long metadataVersion, int purgedThrough) {}
+}

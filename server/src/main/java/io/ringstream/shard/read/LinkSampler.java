@@ -1,0 +1,87 @@
+package io.ringstream.shard.read;
+
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.PositionRange;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Goes through a shard's links in slices, in a scattered order, so that whatever it has got through
+ * when time runs out is a fair sample.
+ */
+final class LinkSampler {
+  private static final long SLICE_POSITIONS = 16_384;
+
+  /** A prime larger than any number of slices, so that its multiples visit each slice once. */
+  private static final long STRIDE = 2_654_435_761L;
+
+  private final CompletableFuture<Share> result = new CompletableFuture<>();
+  private final EventLoop loop;
+  private final LinkStore store;
+  private final ReadFilter rules;
+  private final long end;
+  private final long slices;
+  private final long deadlineMillis;
+  private long slicesDone;
+  private long positionsDone;
+
+  /** How much of the store was seen. */
+  record Share(long positionsSeen, long positions) {
+    boolean isAll() {
+      return positionsSeen == positions;
+    }
+
+    long scaleUp(long count) {
+      return isAll() ? count : Math.round(count * ((double) positions / positionsSeen));
+    }
+  }
+
+  /** For the links before {@code end}. */
+  LinkSampler(EventLoop loop, LinkStore store, ReadFilter rules, long end, long budgetMillis) {
+    this.loop = loop;
+    this.store = store;
+    this.rules = rules;
+    this.end = end;
+    this.slices = Math.ceilDiv(end, SLICE_POSITIONS);
+    this.deadlineMillis = loop.nowMillis() + budgetMillis;
+  }
+
+  CompletableFuture<Share> feed(Consumer<ReadFilter.Filtered> counter) {
+    step(counter);
+    return result;
+  }
+
+  private void step(Consumer<ReadFilter.Filtered> counter) {
+    if (slicesDone == slices || hasSeenEnough()) {
+      result.complete(new Share(positionsDone, end));
+      return;
+    }
+    long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
+    long to = Math.min(end, from + SLICE_POSITIONS);
+    try {
+      for (long at = from; at < to && !hasSeenEnough(); ) {
+        var span = new PositionRange(at, to);
+        at =
+            rules.applyFilterUntil(
+                this::isOutOfTime,
+                ShardReadService.read(store, span, Integer.MAX_VALUE),
+                span,
+                counter);
+        positionsDone += at - span.from();
+      }
+      loop.execute(() -> step(counter));
+    } catch (RpcException incomplete) {
+      result.completeExceptionally(incomplete);
+    }
+  }
+
+  private boolean hasSeenEnough() {
+    return positionsDone > 0 && isOutOfTime();
+  }
+
+  private boolean isOutOfTime() {
+    return loop.nowMillis() >= deadlineMillis;
+  }
+}

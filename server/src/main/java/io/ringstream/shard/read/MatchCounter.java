@@ -1,0 +1,54 @@
+package io.ringstream.shard.read;
+
+import io.ringstream.predicate.eval.LinkPredicate;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the links that a predicate matches, among those that a {@link LinkSampler} shows it. */
+final class MatchCounter {
+  private static final int SAMPLED_TIMES = 1_000;
+
+  private final LinkPredicate predicate;
+  private final @Nullable LinkPredicate holds;
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final long[] times = new long[SAMPLED_TIMES];
+  private long matching;
+  private long others;
+  private long held;
+
+  MatchCounter(CountMatches request) {
+    this.predicate = LinkPredicate.of(request.formula());
+    this.holds = request.held() == null ? null : LinkPredicate.of(request.held());
+  }
+
+  void count(ReadFilter.Filtered filtered) {
+    BitSet rows = predicate.matches(filtered.chunk());
+    rows.and(filtered.rows());
+    if (holds != null && !rows.isEmpty()) {
+      int matched = rows.cardinality();
+      rows.andNot(holds.matches(filtered.chunk()));
+      held += matched - rows.cardinality();
+    }
+    others += filtered.rows().cardinality() - rows.cardinality();
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      long slot = matching < SAMPLED_TIMES ? matching : random.nextLong(matching + 1);
+      if (slot < SAMPLED_TIMES) {
+        times[(int) slot] = filtered.chunk().timeMillis()[row];
+      }
+      matching++;
+    }
+  }
+
+  CountedMatches result(LinkSampler.Share seen) {
+    return new CountedMatches(
+        seen.scaleUp(matching),
+        seen.scaleUp(others),
+        seen.scaleUp(held),
+        seen.isAll(),
+        Arrays.copyOf(times, (int) Math.min(matching, SAMPLED_TIMES)));
+  }
+}

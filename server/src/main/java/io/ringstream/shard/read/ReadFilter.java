@@ -1,0 +1,302 @@
+package io.ringstream.shard.read;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Link;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.eval.LinkPredicate;
+import io.ringstream.predicate.eval.RangeMatch;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentInfo;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the jobs make of a shard's stored links. Stored bytes change only in a purge, which removes
+ * what cuts have dropped and writes in what taggings have added ({@link StoredTags}). Mutes and
+ * unpurged jobs are applied here on every read, in the order of their scopes. So a cut always
+ * judges by the tags as they stood at its scope, and applying a job twice is harmless.
+ */
+public final class ReadFilter {
+  private static final long BRIEF_MILLIS = 500;
+  private static final long HISTORY_PAGE_BYTES = 4 << 20;
+
+  private final List<Rule> rules = new ArrayList<>();
+  private final List<LinkPredicate> mutes = new ArrayList<>();
+  private final int last;
+  private final long unreadableEnd;
+  private final boolean countsOnly;
+  private final long upgradedMillis;
+
+  /** {@code held} is what a cut spares. A mute is a rule only while its matches are counted. */
+  private record Rule(
+      int number, JobSpec spec, LinkPredicate predicate, @Nullable LinkPredicate held, long end) {
+    static Rule of(JobRecord job, int shard) {
+      JobSpec spec = job.spec();
+      return new Rule(
+          job.number(),
+          spec,
+          LinkPredicate.of(spec.formula()),
+          spec.held() == null ? null : LinkPredicate.of(spec.held()),
+          job.positions()[shard]);
+    }
+
+    boolean isCut() {
+      return spec.kind() == Job.Kind.CUT;
+    }
+
+    boolean mayTouch(long from, long earliestMillis, long latestMillis) {
+      return from < end && predicate.over(earliestMillis, latestMillis) != RangeMatch.NONE;
+    }
+  }
+
+  /** The rows to which a tagging has added its tag. */
+  private record Addition(int order, String tag, BitSet rows) {}
+
+  /**
+   * A stored chunk after the rules.
+   *
+   * @param chunk all its links, with the tags that were added
+   * @param rows those that are in the span that was asked for, and survive
+   * @param counts what the last job found in the span
+   */
+  record Filtered(Chunk chunk, long[] positions, BitSet rows, JobCounts counts) {}
+
+  /**
+   * The first {@code jobsThrough} orders, for a replica that has purged the first {@code
+   * purgedThrough}.
+   */
+  ReadFilter(ClusterMetadata metadata, int shard, int jobsThrough, int purgedThrough) {
+    this(
+        metadata.jobs(Math.max(purgedThrough, metadata.retiredJobs()), jobsThrough),
+        metadata,
+        shard,
+        jobsThrough,
+        purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0);
+    metadata.mutes(jobsThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.spec().formula())));
+  }
+
+  private ReadFilter(
+      List<JobRecord> jobs, ClusterMetadata metadata, int shard, int last, long unreadableEnd) {
+    this.last = last;
+    this.unreadableEnd = unreadableEnd;
+    this.countsOnly =
+        metadata
+            .currentJob()
+            .filter(job -> job.number() == last && metadata.leavesGroupsAlone(job))
+            .isPresent();
+    this.upgradedMillis = metadata.upgradedMillis();
+    jobs.stream().filter(ReadFilter::applies).forEach(job -> rules.add(Rule.of(job, shard)));
+  }
+
+  /**
+   * The next ended jobs for a purge: the rest of the metadata's, or a page of retired ones. Empty
+   * while this node's history lacks those.
+   */
+  public static Optional<ReadFilter> toPurge(
+      ClusterMetadata metadata, JobAndAuditArchive history, int shard, int purgedThrough) {
+    if (purgedThrough >= metadata.retiredJobs()) {
+      return Optional.of(new ReadFilter(metadata, shard, metadata.endedJobs(), purgedThrough));
+    }
+    try {
+      // The archive may be ahead of the metadata, and a replica must never be.
+      List<JobRecord> page =
+          history.jobsAfter(purgedThrough, HISTORY_PAGE_BYTES).stream()
+              .filter(job -> job.number() <= metadata.endedJobs())
+              .toList();
+      return page.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new ReadFilter(page, metadata, shard, page.getLast().number(), 0));
+    } catch (RpcException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean applies(JobRecord job) {
+    boolean matchedNothing =
+        job.state() instanceof JobRecord.Done done && JobCounts.NONE.equals(done.counts());
+    return job.counts()
+        && switch (job.kind()) {
+          case CUT -> true;
+          case TAGGING -> !matchedNothing;
+          case MUTE -> !job.hasEnded();
+          case UNMUTE -> false;
+        };
+  }
+
+  public int jobsThrough() {
+    return last;
+  }
+
+  /** The position up to which there may be something to drop. */
+  public long cutsEnd() {
+    return rules.stream().filter(Rule::isCut).mapToLong(Rule::end).max().orElse(0);
+  }
+
+  /** Whether every stored link survives, and, unless {@code withMuted}, is part of the graph. */
+  boolean keepAll(boolean withMuted) {
+    return unreadableEnd == 0 && cutsEnd() == 0 && (withMuted || mutes.isEmpty());
+  }
+
+  /** The position up to which there may be something to drop or to tag. */
+  public long end() {
+    return rules.stream().mapToLong(Rule::end).max().orElse(0);
+  }
+
+  public boolean mayChange(SegmentInfo segment) {
+    return segment.links() > 0
+        && mayChange(segment.span().from(), segment.earliestMillis(), segment.latestMillis());
+  }
+
+  /** What a purge stores in place of a chunk, which is the chunk itself if nothing changes. */
+  public List<StoredChunk> purged(StoredChunk stored) {
+    if (stored.links() == 0
+        || !mayChange(
+            stored.from(), stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
+      return List.of(stored);
+    }
+    Chunk links = stored.chunk().unpack();
+    var added = new ArrayList<Addition>();
+    BitSet rows = applyFilter(stored, links, stored.span(), added::add).rows();
+    for (Addition addition : added) {
+      links = StoredTags.add(links, addition.rows(), addition.order(), addition.tag());
+    }
+    if (!added.isEmpty()) {
+      return stored.rewrittenAs(links, rows);
+    }
+    rows.flip(0, stored.links());
+    return List.of(stored.without(rows));
+  }
+
+  /**
+   * Filters chunks that were read for {@code span}, and returns the position that it reached. Rules
+   * can be so costly that a few chunks outlast anyone's timeout, so it may stop after any of them.
+   */
+  long applyFilterUntil(
+      BooleanSupplier isOutOfTime,
+      List<StoredChunk> chunks,
+      PositionRange span,
+      Consumer<Filtered> taker) {
+    long reached = span.from();
+    for (StoredChunk stored : chunks) {
+      if (stored.links() > 0) {
+        taker.accept(applyFilter(stored, span));
+      }
+      reached = Math.min(span.to(), stored.to());
+      if (isOutOfTime.getAsBoolean()) {
+        break;
+      }
+    }
+    return reached;
+  }
+
+  /** For a request that may be answered in part, and whose asker will come back for the rest. */
+  long applyFilterBriefly(
+      EventLoop clock, List<StoredChunk> chunks, PositionRange span, Consumer<Filtered> taker) {
+    long untilMillis = clock.nowMillis() + BRIEF_MILLIS;
+    return applyFilterUntil(() -> clock.nowMillis() > untilMillis, chunks, span, taker);
+  }
+
+  /**
+   * The chunk must have links.
+   *
+   * @throws RpcException if this replica has yet to purge retired jobs that may concern the chunk
+   */
+  Filtered applyFilter(StoredChunk stored, PositionRange span) {
+    return applyFilter(stored, stored.chunk().unpack(), span, _ -> {});
+  }
+
+  private Filtered applyFilter(
+      StoredChunk stored, Chunk links, PositionRange span, Consumer<Addition> additions) {
+    if (span.from() < unreadableEnd && stored.from() < unreadableEnd) {
+      throw RpcException.declined("this replica has yet to purge some old jobs");
+    }
+    PackedChunk packed = stored.chunk();
+    var storedTags = new StoredTags(links);
+    Chunk chunk = storedTags.visibleAfter(last).receivedByDefaultAt(upgradedMillis);
+    long[] positions = stored.positions();
+    var rows = new BitSet();
+    rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));
+    JobCounts counts = JobCounts.NONE;
+    for (Rule rule : rules) {
+      if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
+        continue;
+      }
+      BitSet matching = rule.predicate().matches(chunk);
+      matching.clear(rowsBefore(positions, rule.end()), positions.length);
+      matching.and(rows);
+      storedTags.clearRowsPast(rule.number(), matching);
+      int matched = matching.cardinality();
+      if (rule.held() != null && matched > 0) {
+        matching.andNot(rule.held().matches(chunk));
+      }
+      int held = matched - matching.cardinality();
+      int untaggable = 0;
+      String tag = rule.spec().tag();
+      if (rule.isCut()) {
+        rows.andNot(matching);
+      } else if (tag != null && matched > 0) {
+        matching.and(rowsWhere(chunk, tags -> !tags.contains(tag)));
+        BitSet full = rowsWhere(chunk, tags -> tags.size() >= Link.MAX_TAGS_AFTER_TAGGINGS);
+        full.and(matching);
+        untaggable = full.cardinality();
+        chunk = chunk.tagged(matching, tag);
+        if (!matching.isEmpty()) {
+          additions.accept(new Addition(rule.number(), tag, matching));
+        }
+      }
+      if (rule.number() == last) {
+        counts = new JobCounts(matched, held, untaggable);
+      }
+    }
+    return new Filtered(chunk, positions, rows, counts);
+  }
+
+  /** The surviving rows that are part of the graph. A generation that only counts has no graph. */
+  BitSet unmuted(Filtered filtered) {
+    var rows = countsOnly ? new BitSet() : (BitSet) filtered.rows().clone();
+    mutes.forEach(mute -> rows.andNot(mute.matches(filtered.chunk())));
+    return rows;
+  }
+
+  public boolean mayDrop(long from, long earliestMillis, long latestMillis) {
+    return rules.stream()
+        .anyMatch(rule -> rule.isCut() && rule.mayTouch(from, earliestMillis, latestMillis));
+  }
+
+  private boolean mayChange(long from, long earliestMillis, long latestMillis) {
+    return rules.stream().anyMatch(rule -> rule.mayTouch(from, earliestMillis, latestMillis));
+  }
+
+  private static BitSet rowsWhere(Chunk chunk, Predicate<List<String>> tags) {
+    var sets = new BitSet();
+    for (int set = 0; set < chunk.tagSets().size(); set++) {
+      sets.set(set, tags.test(chunk.tagSets().get(set)));
+    }
+    var rows = new BitSet();
+    for (int row = 0; row < chunk.size() && !sets.isEmpty(); row++) {
+      rows.set(row, sets.get(chunk.tagSet()[row]));
+    }
+    return rows;
+  }
+
+  private static int rowsBefore(long[] positions, long position) {
+    int found = Arrays.binarySearch(positions, position);
+    return found >= 0 ? found : -found - 1;
+  }
+}

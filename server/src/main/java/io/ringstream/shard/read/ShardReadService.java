@@ -1,0 +1,189 @@
+package io.ringstream.shard.read;
+
+import io.ringstream.api.Link;
+import io.ringstream.forest.BundleBuilder;
+import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.LinkAddress;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import io.ringstream.shard.protocol.ShardMessages.Export;
+import io.ringstream.shard.protocol.ShardMessages.Feed;
+import io.ringstream.shard.protocol.ShardMessages.Fetch;
+import io.ringstream.shard.protocol.ShardMessages.FetchRange;
+import io.ringstream.shard.protocol.ShardMessages.Fetched;
+import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+
+/**
+ * Reads stored links for the ring, for questions and for other replicas. It relies on no state
+ * between requests, so any replica of a shard can go on where another stopped.
+ */
+public final class ShardReadService {
+  private static final int SERVE_RANGE_LINKS = 200_000;
+
+  private static final ThreadLocal<BundleBuilder> BUNDLER =
+      ThreadLocal.withInitial(() -> new BundleBuilder(Feed.MAX_LINKS + Chunk.MAX_LINKS));
+
+  private final MetadataCache metadataCache;
+  private final EventLoop clock;
+  private final int feedLabels;
+  private final IntFunction<ShardStateMachine> copies;
+  private final Map<RulesKey, ReadFilter> rulesCache = new ConcurrentHashMap<>();
+
+  private record RulesKey(long metadataVersion, int shard, int jobsThrough, int purgedThrough) {}
+
+  /**
+   * Live feeds and questions have the feed loop; whatever goes through history has the scan loop.
+   */
+  public ShardReadService(
+      LoopRpc feed,
+      LoopRpc scan,
+      MetadataCache metadataCache,
+      IntFunction<ShardStateMachine> copies,
+      ForestMemoryLimits limits) {
+    this.feedLabels = limits.feedLabels();
+    this.clock = feed.loop();
+    this.metadataCache = metadataCache;
+    this.copies = copies;
+    feed.peers()
+        .serve(
+            Feed.class,
+            new RingFeedService(feed, scan, metadataCache, this::feedSlice, limits)::feed);
+    feed.answerReadOnly(Fetch.class, this::fetch);
+    scan.answer(FetchRange.class, this::serveRange);
+    scan.answerReadOnly(Export.class, new BackupReader(scan.loop(), metadataCache, copies)::export);
+    scan.serveReadOnly(CountMatches.class, request -> countMatches(scan.loop(), request));
+    metadataCache.watch(feed.loop(), _ -> rulesCache.clear());
+  }
+
+  static List<StoredChunk> read(LinkStore store, PositionRange span, int maxLinks) {
+    try {
+      return store.read(span, maxLinks);
+    } catch (MissingLinksException missing) {
+      throw RpcException.declined(String.valueOf(missing.getMessage()));
+    }
+  }
+
+  private FeedSlice feedSlice(Feed request) {
+    long generation = request.ringEpoch().generation();
+    ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
+    ShardStateMachine copy = copies.apply(request.shard());
+    ReadFilter rules =
+        rules(metadata, request.shard(), generation(metadata, generation).jobsThrough(), copy);
+    // Addresses in a bundle are counted from its first, in 31 bits.
+    var span =
+        new PositionRange(
+            request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
+    List<StoredChunk> chunks =
+        read(
+            copy.store(),
+            span,
+            Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2));
+    // A later cut is purged only after this generation has left the metadata; so it was not, just
+    // now.
+    generation(metadataCache.metadata(), generation);
+    BundleBuilder bundler =
+        BUNDLER
+            .get()
+            .begin(
+                metadata.key(),
+                LinkAddress.of(request.shard(), span.from()),
+                chunks.stream().mapToInt(StoredChunk::links).sum());
+    var links = new LongAdder();
+    var counts = new ArrayList<JobCounts>();
+    long reached =
+        rules.applyFilterBriefly(
+            clock,
+            chunks,
+            span,
+            filtered -> {
+              bundler.add(filtered.chunk(), rules.unmuted(filtered), filtered.positions());
+              links.add(filtered.rows().cardinality());
+              counts.add(filtered.counts());
+            });
+    return new FeedSlice(reached, links.sum(), JobCounts.sum(counts), bundler.bundle().copy());
+  }
+
+  private Fetched fetch(Fetch request) {
+    ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
+    ShardStateMachine copy = copies.apply(request.shard());
+    int jobsThrough = metadata.jobsInEffectAt(request.watermark());
+    ReadFilter rules = rules(metadata, request.shard(), jobsThrough, copy);
+    var links = new ArrayList<Link>();
+    ReadFilter.Filtered filtered = null;
+    for (long position : request.positions()) {
+      if (filtered == null || Arrays.binarySearch(filtered.positions(), position) < 0) {
+        StoredChunk stored =
+            read(copy.store(), new PositionRange(position, position + 1), 1).getFirst();
+        filtered = stored.links() == 0 ? null : rules.applyFilter(stored, stored.span());
+      }
+      int row = filtered == null ? -1 : Arrays.binarySearch(filtered.positions(), position);
+      if (filtered == null || row < 0) {
+        throw RpcException.declined("a later cut has purged that link");
+      }
+      Link link = filtered.chunk().link(row);
+      links.add(
+          request.whole() ? link : new Link(link.src(), link.dst(), link.time(), "", List.of()));
+    }
+    return new Fetched(links);
+  }
+
+  private CompletableFuture<CountedMatches> countMatches(EventLoop loop, CountMatches request) {
+    ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
+    ShardStateMachine copy = copies.apply(request.shard());
+    ReadFilter rules =
+        rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), copy);
+    var surveyor = new MatchCounter(request);
+    return new LinkSampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
+        .feed(surveyor::count)
+        .thenApply(
+            seen -> {
+              if (metadataCache.metadata().cutAfter(request.watermark()).isPresent()) {
+                throw RpcException.declined("a cut has taken effect meanwhile");
+              }
+              return surveyor.result(seen);
+            });
+  }
+
+  private RangeResponse serveRange(FetchRange request) {
+    metadataCache.inEpoch(request.shard(), request.epoch());
+    ShardStateMachine copy = copies.apply(request.shard());
+    int purgedThrough = copy.purgedThrough();
+    List<StoredChunk> chunks =
+        read(copy.store(), new PositionRange(request.from(), request.to()), SERVE_RANGE_LINKS);
+    return new RangeResponse(chunks, metadataCache.metadata().version(), purgedThrough);
+  }
+
+  private ReadFilter rules(
+      ClusterMetadata metadata, int shard, int jobsThrough, ShardStateMachine copy) {
+    return rulesCache.computeIfAbsent(
+        new RulesKey(metadata.version(), shard, jobsThrough, copy.purgedThrough()),
+        key -> new ReadFilter(metadata, shard, jobsThrough, key.purgedThrough()));
+  }
+
+  private static ForestGeneration generation(ClusterMetadata metadata, long id) {
+    return metadata
+        .generation(id)
+        .orElseThrow(() -> RpcException.declined("this node's metadata has no such generation"));
+  }
+}

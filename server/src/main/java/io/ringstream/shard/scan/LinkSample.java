@@ -1,0 +1,47 @@
+package io.ringstream.shard.scan;
+
+import io.ringstream.shard.read.SnapshotReader.Rows;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Goes through a scope in slices, in a scattered order, so that any beginning is a fair sample. */
+final class LinkSample {
+  private static final long SLICE_POSITIONS = 8192;
+
+  /** A prime larger than any number of slices, so that its multiples visit each slice once. */
+  private static final long STRIDE = 2_654_435_761L;
+
+  private final LinkSource source;
+  private final long end;
+  private final long slices;
+  private long slicesDone;
+  private long positionsDone;
+
+  LinkSample(LinkSource source) {
+    this.source = source;
+    end = source.scope().end();
+    slices = Math.ceilDiv(end, SLICE_POSITIONS);
+  }
+
+  boolean isDone() {
+    return slicesDone == slices;
+  }
+
+  void step(Consumer<Rows> visitor) {
+    long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
+    long to = Math.min(end, from + SLICE_POSITIONS);
+    for (var scan = new LinkScan(source, from, to, List.of()); !scan.isDone(); ) {
+      scan.step(
+          rows -> {
+            visitor.accept(rows);
+            return LinkScan.Visitor.ALL_ROWS;
+          });
+    }
+    positionsDone += to - from;
+  }
+
+  /** The estimate, for the whole scope, of a count of links in the sample. */
+  long scaleUp(long count) {
+    return isDone() ? count : Math.round(count * ((double) end / positionsDone));
+  }
+}

@@ -1,0 +1,103 @@
+package io.ringstream.shard.scan;
+
+import io.ringstream.model.Chunk;
+import io.ringstream.shard.index.CandidateSpans;
+import io.ringstream.shard.index.NameHashSet;
+import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.BitSet;
+import java.util.List;
+
+/** Goes through a span of links in order, skipping the chunks that the index rules out. */
+final class LinkScan {
+  private static final int STEP_LINKS = 8192;
+
+  /** What one call to the index or the store counts as, in links, however little it yields. */
+  private static final int CALL_LINKS = 1024;
+
+  private final LinkSource source;
+  private final CandidateSpans candidates;
+  private final long end;
+  private long position;
+
+  /** Takes links, a chunk at a time. */
+  interface Visitor {
+    int ALL_ROWS = -1;
+
+    /** Returns {@link #ALL_ROWS} to go on, or else the first row that it has not taken. */
+    int visit(Rows rows);
+  }
+
+  /** Takes one link, as seen from an end that is among some names. */
+  interface EndVisitor {
+    /**
+     * Takes a row.
+     *
+     * @param name that end's number among the names
+     * @param other the other end's number in the chunk's dictionary
+     */
+    void visit(int row, int name, int other);
+  }
+
+  /** Only chunks that may name a member of each of the {@code sets} are visited. */
+  LinkScan(LinkSource source, long from, long end, List<NameHashSet> sets) {
+    this.source = source;
+    this.position = from;
+    this.end = end;
+    candidates =
+        new CandidateSpans(
+            source.reader().index(),
+            sets,
+            run -> source.mayMatch(run.earliestMillis(), run.latestMillis()));
+  }
+
+  /** Visits each row from each of its ends that is in {@code names}; a self-link only once. */
+  static void forEachEnd(Rows rows, NameHashSet names, EndVisitor visitor) {
+    Chunk chunk = rows.chunk();
+    int[] numbers = names.find(chunk.names());
+    BitSet live = rows.rows();
+    for (int row = live.nextSetBit(0); row >= 0; row = live.nextSetBit(row + 1)) {
+      int src = chunk.src()[row];
+      int dst = chunk.dst()[row];
+      if (numbers[src] != NameHashSet.ABSENT) {
+        visitor.visit(row, numbers[src], dst);
+      }
+      if (numbers[dst] != NameHashSet.ABSENT && dst != src) {
+        visitor.visit(row, numbers[dst], src);
+      }
+    }
+  }
+
+  /** Every link before this position has been visited or ruled out. */
+  long position() {
+    return position;
+  }
+
+  boolean isDone() {
+    return position >= end;
+  }
+
+  /** Goes on for a few chunks, or until the visitor leaves a row. */
+  void step(Visitor visitor) {
+    for (int work = 0; work < STEP_LINKS && !isDone(); work += CALL_LINKS) {
+      PositionRange next = candidates.next(position);
+      position = Math.min(end, next.from());
+      var span = new PositionRange(position, Math.min(end, next.to()));
+      if (span.length() == 0) {
+        continue;
+      }
+      for (StoredChunk stored : source.reader().read(span, STEP_LINKS - work)) {
+        // The rest of the chunk is taken too, so that no later span unpacks it again.
+        Rows rows = source.rows(stored, new PositionRange(position, end));
+        int left = rows == null ? Visitor.ALL_ROWS : visitor.visit(rows);
+        if (rows != null && left != Visitor.ALL_ROWS) {
+          position = rows.positions()[left];
+          return;
+        }
+        position = Math.min(end, stored.to());
+        work += stored.links();
+      }
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.ringstream.shard.scan;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.predicate.Formula;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a question may ask of any replica of a shard. */
+public final class ScanMessages {
+  /** What a name or a link is taken to need in memory, besides its text. */
+  private static final int OVERHEAD_BYTES = 96;
+
+  private ScanMessages() {}
+
+  public static int bytesOf(String name) {
+    return OVERHEAD_BYTES + name.length();
+  }
+
+  public static int bytesOf(Link link) {
+    return bytesOf(link.src())
+        + bytesOf(link.dst())
+        + link.sensor().length()
+        + link.kind().length()
+        + link.sender().length()
+        + bytesOf(link.tags());
+  }
+
+  private static int bytesOf(List<String> names) {
+    return names.stream().mapToInt(ScanMessages::bytesOf).sum();
+  }
+
+  /**
+   * The links that a request is about: those of one shard at one watermark that pass a filter.
+   *
+   * @param end where the shard's links end at that watermark
+   */
+  public record Scope(
+      int shard,
+      long end,
+      long watermark,
+      long metadataVersion,
+      @Nullable Formula where,
+      boolean muted) {}
+
+  /**
+   * A replica replies with what it has once it has used this much time or memory.
+   *
+   * @param optional the question can do without a reply, so a replica whose index is far behind
+   *     refuses with {@code BACKPRESSURE} and does not scan
+   */
+  public record Budget(long millis, int replyBytes, boolean optional) {}
+
+  /** A request that reads links. Its reply may be long, so it must not hold up a heartbeat. */
+  public interface Scan<R> extends RpcRequest<R> {
+    Scope scope();
+
+    Budget budget();
+
+    /** The heap that the names in the request take. */
+    default long nameBytes() {
+      return 0;
+    }
+
+    @Override
+    default boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * The first links from a position on.
+   *
+   * @param names if not empty, a link must have one of these at one end
+   * @param others if not empty, it must have one of these at the other end
+   */
+  public record FindLinks(
+      Scope scope, Budget budget, long from, List<String> names, List<String> others, int limit)
+      implements Scan<FoundLinks> {
+    @Override
+    public long nameBytes() {
+      return (long) bytesOf(names) + bytesOf(others);
+    }
+  }
+
+  /** All matching links before {@code reached}. */
+  public record FoundLinks(List<Link> links, long reached) {}
+
+  /**
+   * The neighbours of some distinct names, by the links from a position on.
+   *
+   * @param everyPair a neighbour is reported for each name that it has a link to, and not just once
+   */
+  public record Expand(Scope scope, Budget budget, long from, List<String> names, boolean everyPair)
+      implements Scan<Expanded> {
+    @Override
+    public long nameBytes() {
+      return bytesOf(names);
+    }
+  }
+
+  public record Expanded(List<Edge> edges, long reached) {}
+
+  /** The link at {@code position} joins a neighbour to the request's name number {@code name}. */
+  public record Edge(int name, String neighbor, long position) {}
+
+  /** The first neighbours of an entity whose names come after {@code after}. */
+  public record CountNeighbors(Scope scope, Budget budget, String entity, String after, int limit)
+      implements Scan<CountedNeighbors> {}
+
+  /**
+   * Neighbours in the order of their names.
+   *
+   * @param finished otherwise there are none yet, and the same request again continues the count
+   * @param more there may be further ones after these
+   */
+  public record CountedNeighbors(boolean finished, List<Answer.Neighbor> neighbors, boolean more) {}
+
+  /** The first names that match a {@link io.ringstream.model.search.NamePattern}. */
+  public record FindNames(Scope scope, Budget budget, String pattern, int limit)
+      implements Scan<FoundNames> {
+    public static final int MAX_UNVERIFIED = 1000;
+  }
+
+  /**
+   * Matching names.
+   *
+   * @param names each has a link in the scope
+   * @param unverified each has many links, of which the first few are muted or cut
+   * @param finished otherwise the time ran out
+   * @param truncated further names match, and did not fit
+   */
+  public record FoundNames(
+      List<String> names, List<String> unverified, boolean finished, boolean truncated) {}
+
+  /** The names with most distinct neighbours, in a sample of the links. */
+  public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}
+
+  /** {@code complete} if these are all the names in the scope. */
+  public record FoundHubs(Map<String, Long> neighbors, boolean complete) {}
+
+  /** The links and neighbours of some distinct names, in a sample of the links. */
+  public record MeasureHubs(Scope scope, Budget budget, List<String> names, int sketchSize)
+      implements Scan<MeasuredHubs> {}
+
+  /**
+   * Counts for each name, in the order asked.
+   *
+   * @param links scaled up from the sample
+   * @param sketches the values of a {@link DistinctSketch} of the neighbours in the sample
+   * @param complete the sample was every link
+   */
+  public record MeasuredHubs(
+      long[] links, List<long[]> sketches, long sampledLinks, boolean complete) {}
+}

@@ -1,0 +1,109 @@
+package io.ringstream.shard.scan;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.read.SnapshotReader;
+import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
+import io.ringstream.shard.scan.ScanMessages.Expand;
+import io.ringstream.shard.scan.ScanMessages.FindHubs;
+import io.ringstream.shard.scan.ScanMessages.FindLinks;
+import io.ringstream.shard.scan.ScanMessages.FindNames;
+import io.ringstream.shard.scan.ScanMessages.MeasureHubs;
+import io.ringstream.shard.scan.ScanMessages.Scan;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+
+/** Serves the {@link ScanMessages} for this node's replicas. Requests take turns, step by step. */
+public final class ScanService {
+  /** What any request needs for buffers, chunks and sets of buckets. */
+  private static final int REQUEST_BYTES = 256 * 1024;
+
+  /** Several times what waits to be indexed when all is well, and about 20 ms to scan. */
+  private static final long FAR_BEHIND_LINKS = 250_000;
+
+  private final LoopRpc endpoint;
+  private final EventLoop loop;
+  private final SnapshotReader.Factory readers;
+
+  /**
+   * In bytes. It is taken on the network's thread, so that requests cannot pile up in the loop's
+   * queue either. A request that finds none is declined, and goes to another replica.
+   */
+  private final Semaphore memory;
+
+  /** A quarter of {@code bytes} keeps the counts of busy entities' neighbours. */
+  public ScanService(LoopRpc endpoint, SnapshotReader.Factory readers, long bytes) {
+    memory = new Semaphore(Math.toIntExact(bytes - bytes / 4));
+    this.endpoint = endpoint;
+    this.loop = endpoint.loop();
+    this.readers = readers;
+    serve(FindLinks.class, FindLinksTask::new);
+    serve(Expand.class, ExpandFrontierTask::new);
+    serve(CountNeighbors.class, new NeighborCountService(bytes / 4)::task);
+    serve(FindNames.class, FindNamesTask::new);
+    serve(FindHubs.class, FindHubsTask::new);
+    serve(MeasureHubs.class, MeasureHubsTask::new);
+  }
+
+  private <R, Q extends Scan<R>> void serve(
+      Class<Q> type, BiFunction<LinkSource, Q, ScanTask<R>> newTask) {
+    endpoint
+        .peers()
+        .serve(
+            type,
+            request -> {
+              int bytes =
+                  Math.toIntExact(
+                      REQUEST_BYTES + request.nameBytes() + request.budget().replyBytes());
+              if (!memory.tryAcquire(bytes)) {
+                return CompletableFuture.failedFuture(
+                    RpcException.declined("this node is reading for too many questions"));
+              }
+              long untilMillis = loop.nowMillis() + request.budget().millis();
+              return loop.submitReadOnly(
+                      () -> {
+                        LinkSource source = LinkSource.open(readers, request.scope());
+                        refuseIfOptionalAndBehind(source, request);
+                        var reply = new CompletableFuture<R>();
+                        run(source, newTask.apply(source, request), untilMillis, reply);
+                        return reply;
+                      })
+                  .whenComplete((_, _) -> memory.release(bytes));
+            });
+  }
+
+  /** An index is behind because its node is busy, which is the worst time to scan for nothing. */
+  private static void refuseIfOptionalAndBehind(LinkSource source, Scan<?> request) {
+    if (request.budget().optional()
+        && source.reader().index().unindexed(request.scope().end()) > FAR_BEHIND_LINKS) {
+      throw new Refusal(Code.BACKPRESSURE, "The index is behind.");
+    }
+  }
+
+  /** It takes at least one step, so that a caller who asks again always makes progress. */
+  private <R> void run(
+      LinkSource source, ScanTask<R> task, long untilMillis, CompletableFuture<R> reply) {
+    try {
+      if (!task.isDone()) {
+        task.step();
+      }
+      if (task.isDone() || loop.nowMillis() >= untilMillis) {
+        source.reader().requireNoLaterCut();
+        reply.complete(task.result());
+      } else {
+        loop.execute(() -> run(source, task, untilMillis, reply));
+      }
+    } catch (UncheckedIOException diskFailed) {
+      throw diskFailed;
+    } catch (RuntimeException failure) {
+      // As in EventLoop.submitReadOnly, a question that meets a bug must not stop one node after
+      // another.
+      reply.completeExceptionally(failure);
+    }
+  }
+}

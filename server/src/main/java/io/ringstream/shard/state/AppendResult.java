@@ -1,0 +1,16 @@
+package io.ringstream.shard.state;
+
+import io.ringstream.api.Code;
+
+/** What became of a batch. */
+public sealed interface AppendResult {
+  /** It is stored up to that position, but the shard does not know its watermark yet. */
+  record Stored(long end) implements AppendResult {}
+
+  record Stamped(long watermark) implements AppendResult {}
+
+  record Refused(Code code, String why) implements AppendResult {}
+
+  /** Not all of its fragments are in the log, or not yet. */
+  record Incomplete() implements AppendResult {}
+}

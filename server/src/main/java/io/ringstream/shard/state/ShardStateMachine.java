@@ -1,0 +1,292 @@
+package io.ringstream.shard.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import io.ringstream.api.Code;
+import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.model.Batch;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.store.LinkStore;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: it moves batches from the log into the store, each once. Its snapshot
+ * holds no links, only where they end; a replica that skips ahead borrows them from the others
+ * afterwards.
+ *
+ * <pre>
+ * snapshot = zstd(end i64 | stamped through i64 | producers)
+ * </pre>
+ */
+public final class ShardStateMachine implements ReplicatedStateMachine<List<AppendResult>> {
+  public static final int PURGED_MAGIC = 0x52535047; // RSPG
+
+  private final Path folder;
+  private final ProducerDedupTable producers;
+  private @Nullable LinkStore store;
+  private @Nullable LinkIndex index;
+  private @Nullable BatchFragment partial;
+  private boolean partialHasLinks;
+  private volatile long stampedThrough;
+  private volatile int purgedThrough;
+
+  /**
+   * What the leader appends. Its outcomes are those of the merged batches' parts, and then those of
+   * the fragments.
+   *
+   * @param elapsedMillis the time since it last did
+   */
+  @StoredFormat
+  public record Entry(
+      long elapsedMillis,
+      List<WatermarkRange> stamps,
+      @JsonProperty("medleys") List<MergedBatches> mergedBatches,
+      @JsonProperty("pieces") List<BatchFragment> fragments) {}
+
+  public ShardStateMachine(Path folder, int shards) {
+    this.folder = folder;
+    this.producers = new ProducerDedupTable(shards);
+  }
+
+  /** Where the links end that a snapshot stands for. For tools. */
+  public static long endOf(byte[] snapshot) {
+    try (var in = new DataInputStream(new ZstdInputStream(new ByteArrayInputStream(snapshot)))) {
+      return in.readLong();
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
+  public LinkStore store() {
+    return requireNonNull(store);
+  }
+
+  public LinkIndex index() {
+    return requireNonNull(index);
+  }
+
+  public long stampedThrough() {
+    return stampedThrough;
+  }
+
+  /** The first so many jobs have been applied to the stored bytes. Ask before reading from it. */
+  public int purgedThrough() {
+    return purgedThrough;
+  }
+
+  public void notePurged(int through) {
+    ChecksummedFile.write(
+        folder.resolve("purged"),
+        PURGED_MAGIC,
+        ByteBuffer.allocate(Long.BYTES).putLong(through).array());
+    purgedThrough = through;
+  }
+
+  /** Null if the batch is new, and there is room to remember it. */
+  public synchronized @Nullable AppendResult recall(Batch.Origin origin, long maxProducers) {
+    return !producers.hasPlaceFor(origin.producer(), maxProducers)
+        ? new AppendResult.Refused(
+            Code.TOO_MANY_PRODUCERS,
+            "The cluster remembers as many of this token's producers as it can: use a known producer, or give the nodes more memory.")
+        : producers.recall(origin);
+  }
+
+  @Override
+  public synchronized List<AppendResult> apply(byte[] bytes) {
+    Entry entry = CborCodec.decodeStored(bytes, Entry.class);
+    producers.age(entry.elapsedMillis());
+    for (WatermarkRange stamp : entry.stamps()) {
+      if (stamp.from() == stampedThrough) {
+        producers.stamp(stamp);
+        stampedThrough = stamp.to();
+      }
+    }
+    if (entry.fragments().isEmpty()) {
+      abandon();
+    }
+    var outcomes = new ArrayList<AppendResult>();
+    entry.mergedBatches().forEach(mergedBatch -> outcomes.addAll(apply(mergedBatch)));
+    entry.fragments().forEach(fragment -> outcomes.add(apply(fragment)));
+    return outcomes;
+  }
+
+  @Override
+  public synchronized boolean canSnapshot() {
+    return partial == null;
+  }
+
+  @Override
+  public synchronized byte[] snapshot() {
+    store().closeSegment();
+    var bytes = new ByteArrayOutputStream();
+    try (var out =
+        new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(bytes, 1), 1 << 16))) {
+      out.writeLong(store().end());
+      out.writeLong(stampedThrough);
+      producers.write(out);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return bytes.toByteArray();
+  }
+
+  @Override
+  public synchronized void open(byte @Nullable [] snapshot) {
+    close();
+    Path links = folder.resolve("links");
+    long end = read(snapshot);
+    if (snapshot == null && Files.exists(links)) {
+      RaftReplicaHandle.setAside(links);
+    }
+    // Without a snapshot the log starts again from nothing, and may bring back what was purged.
+    if (snapshot == null && Files.exists(folder.resolve("purged"))) {
+      notePurged(0);
+    }
+    purgedThrough = readPurged();
+    store = LinkStore.open(links, end);
+    index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
+  }
+
+  @Override
+  public synchronized void jumpTo(byte[] snapshot) {
+    abandon();
+    store().jumpTo(read(snapshot));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (index != null) {
+      index.close();
+    }
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  /** A batch's fragments follow each other in the log, and it counts only from its last. */
+  private AppendResult apply(BatchFragment fragment) {
+    if (partial == null
+        || partial.batch() != fragment.batch()
+        || partial.index() + 1 != fragment.index()) {
+      abandon();
+      if (fragment.index() > 0) {
+        return new AppendResult.Incomplete();
+      }
+    }
+    Batch.Origin origin = fragment.origin();
+    AppendResult known = origin == null || !fragment.last() ? null : producers.recall(origin);
+    if (known != null) {
+      abandon();
+      return known;
+    }
+    fragment.chunks().forEach(store()::append);
+    partialHasLinks |= !fragment.chunks().isEmpty();
+    if (!fragment.last()) {
+      partial = fragment;
+      return new AppendResult.Incomplete();
+    }
+    if (!partialHasLinks) {
+      store().skip();
+    }
+    store().commit();
+    partial = null;
+    partialHasLinks = false;
+    if (origin != null) {
+      producers.remember(origin, store().end());
+    }
+    return new AppendResult.Stored(store().end());
+  }
+
+  /**
+   * A retry may have caught up with its first try, even in this merged batch. Its links are left
+   * out.
+   */
+  private List<AppendResult> apply(MergedBatches mergedBatch) {
+    abandon();
+    var outcomes = new ArrayList<AppendResult>();
+    var fresh = new BitSet();
+    int row = 0;
+    long end = store().end();
+    for (MergedBatches.Part part : mergedBatch.parts()) {
+      Batch.Origin origin = part.origin();
+      AppendResult known = origin == null ? null : producers.recall(origin);
+      if (known == null) {
+        fresh.set(row, row + part.links());
+        end += part.links();
+        if (origin != null) {
+          producers.remember(origin, end);
+        }
+      }
+      outcomes.add(known == null ? new AppendResult.Stored(end) : known);
+      row += part.links();
+    }
+    if (!fresh.isEmpty()) {
+      store().append(mergedBatch.chunk().keeping(fresh));
+      store().commit();
+    }
+    return outcomes;
+  }
+
+  private void abandon() {
+    if (partial != null) {
+      store().abandon();
+      partial = null;
+      partialHasLinks = false;
+    }
+  }
+
+  /** Takes a snapshot's state, and returns where its links end. */
+  private long read(byte @Nullable [] snapshot) {
+    if (snapshot == null) {
+      stampedThrough = 0;
+      producers.clear();
+      return 0;
+    }
+    try (var in =
+        new DataInputStream(
+            new BufferedInputStream(
+                new ZstdInputStream(new ByteArrayInputStream(snapshot)), 1 << 16))) {
+      long end = in.readLong();
+      stampedThrough = in.readLong();
+      producers.read(in);
+      return end;
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
+  private int readPurged() {
+    Path file = folder.resolve("purged");
+    try {
+      byte[] bytes = Files.exists(file) ? ChecksummedFile.read(file, PURGED_MAGIC) : new byte[0];
+      // Version 0.1 wrote four bytes, and its purges left out the taggings.
+      return bytes.length == Long.BYTES ? (int) ByteBuffer.wrap(bytes).getLong() : 0;
+    } catch (CorruptFileException _) {
+      return 0; // Purging again is harmless.
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.ringstream.shard.store;
+
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.disk.CorruptFileException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one shard's links: closed segments up to {@link #closedEnd}, then the open segment
+ * up to {@link #end}. The open segment is never synced, because the shard's log holds the same
+ * links until a snapshot, and the segment is closed before that.
+ *
+ * <p>Damage is never returned: a damaged closed segment becomes a gap. Any other failure of the
+ * disk is an {@link UncheckedIOException}, after which the store must not be used.
+ */
+public final class LinkStore implements AutoCloseable {
+  private final SegmentDirectory directory;
+  private final SegmentSet closed;
+  private final SegmentRewriter rewriter;
+
+  // Replaced under this object's lock, together with its file, so that readers see a matching pair.
+  private volatile SegmentWriter open;
+
+  // Readers share it. Closing waits for them, since the folder may be deleted next.
+  private final ReadWriteLock use = new ReentrantReadWriteLock();
+  private boolean isShut;
+
+  private LinkStore(SegmentDirectory directory, long end) {
+    this.directory = directory;
+    closed = new SegmentSet(directory, directory.recover(end));
+    rewriter = new SegmentRewriter(directory, closed);
+    rewriter.trimTo(end);
+    open = directory.startOpenSegment(end);
+  }
+
+  /**
+   * Opens or creates a store, reading only the segments' footers.
+   *
+   * @param end from the shard's last snapshot; all beyond it is removed, for the log to repeat
+   */
+  public static LinkStore open(Path directory, long end) {
+    return new LinkStore(new SegmentDirectory(directory), end);
+  }
+
+  // For the writing thread.
+
+  /** Gives the next positions to a chunk's links, tentatively. */
+  public void append(PackedChunk chunk) {
+    open.append(StoredChunk.dense(open.nextPosition(), chunk));
+  }
+
+  /** Uses up one position for an empty batch, tentatively. */
+  public void skip() {
+    long position = open.nextPosition();
+    open.append(StoredChunk.vacant(new PositionRange(position, position + 1)));
+  }
+
+  /** Shows readers all that was tentative, and moves {@link #end} past it. */
+  public void commit() {
+    open.commit();
+  }
+
+  /** Forgets all that is tentative. Its positions will be given again. */
+  public void abandon() {
+    open.abandon();
+  }
+
+  /** Makes all up to {@link #end} durable. Nothing may be tentative. */
+  public void closeSegment() {
+    if (open.nextPosition() > closedEnd()) {
+      restartAt(end());
+    }
+  }
+
+  /**
+   * Follows a snapshot from another replica: drops what is tentative, and leaves a gap up to it.
+   */
+  public void jumpTo(long end) {
+    if (end < end()) {
+      throw new IllegalArgumentException("Cannot jump back from " + end() + " to " + end);
+    }
+    abandon();
+    restartAt(end);
+  }
+
+  /** Discards the open segment, as a crash would. Maintenance must have stopped. */
+  @Override
+  public void close() {
+    use.writeLock().lock();
+    try {
+      isShut = true;
+      open.close();
+    } finally {
+      use.writeLock().unlock();
+    }
+  }
+
+  // For any thread.
+
+  /** The position after the last one committed. */
+  public long end() {
+    return open.committedSpan().to();
+  }
+
+  /** Where the open segment starts. */
+  public long closedEnd() {
+    return open.committedSpan().from();
+  }
+
+  /** The committed size of the open segment. */
+  public long openBytes() {
+    return open.committedBytes();
+  }
+
+  /** The size of all segments, the open one too. */
+  public long bytes() {
+    return closed.bytes() + openBytes();
+  }
+
+  /** The closed segments, in order. */
+  public List<SegmentInfo> segments() {
+    return closed.segments().stream().map(ClosedSegment::describe).toList();
+  }
+
+  /** What must be fetched from another replica, in order. */
+  public synchronized List<PositionRange> gaps() {
+    return closed.gapsBefore(closedEnd());
+  }
+
+  /**
+   * At least one chunk, and consecutive ones, from the start of a span on. The first may start
+   * earlier and the last may end later. It stops at the span's end, a gap or {@link #end}, or once
+   * the chunks hold {@code maxLinks} links or about 2 MB.
+   *
+   * @throws MissingLinksException if the span starts in a gap, or not before {@link #end}, or the
+   *     store has been closed
+   */
+  public List<StoredChunk> read(PositionRange span, int maxLinks) {
+    var page = new ReadResultBuilder(span, maxLinks);
+    use.readLock().lock();
+    try {
+      if (isShut) {
+        throw new MissingLinksException(span.from());
+      }
+      do {
+        readOneSegment(page);
+      } while (!page.isFull() && page.position() < end());
+    } catch (MissingLinksException missing) {
+      if (page.chunks().isEmpty()) {
+        throw missing;
+      }
+    } finally {
+      use.readLock().unlock();
+    }
+    return page.chunks();
+  }
+
+  // For the maintenance thread.
+
+  /**
+   * Writes a segment for a span in a gap, from another replica's chunks, which may reach beyond it.
+   *
+   * @throws IllegalArgumentException if it is not in a gap, or the chunks do not cover it
+   */
+  public void fill(PositionRange span, List<StoredChunk> chunks) {
+    if (span.length() == 0 || gaps().stream().noneMatch(gap -> gap.covers(span))) {
+      throw new IllegalArgumentException(span + " is not part of a gap");
+    }
+    rewriter.fill(span, chunks);
+  }
+
+  /**
+   * Replaces a segment, all at once and durably, with one that lacks some rows. The function is
+   * asked once about each chunk that has links, in order.
+   *
+   * @return false if there was nothing to drop, in which case nothing was written
+   * @throws MissingLinksException if the segment is damaged, or has been merged since it was listed
+   */
+  public boolean rewrite(SegmentInfo segment, Function<StoredChunk, BitSet> rowsToDrop) {
+    return replaceChunks(segment, chunk -> List.of(chunk.without(rowsToDrop.apply(chunk))));
+  }
+
+  /** Like {@link #rewrite}, for any change that keeps each chunk's span. */
+  public boolean replaceChunks(
+      SegmentInfo segment, Function<StoredChunk, List<StoredChunk>> change) {
+    return rewriter.rewrite(segment.span(), change);
+  }
+
+  /** Repacks one segment of small chunks, or merges a run of tiny ones. False if none is due. */
+  public boolean compactOnce() {
+    return rewriter.compactOnce();
+  }
+
+  /** Verifies every byte now stored for a segment. False if it found damage, and so made a gap. */
+  public boolean scrub(SegmentInfo segment) {
+    return rewriter.scrub(segment.span());
+  }
+
+  /**
+   * Deletes the files of damaged segments, if other replicas have replaced all their links.
+   *
+   * @return false if any is left
+   */
+  public boolean discardDamaged() {
+    // A file is listed only after its gap has opened, so the list must be read before the gaps.
+    List<Path> files = directory.damagedFiles();
+    if (!files.isEmpty() && gaps().isEmpty()) {
+      directory.deleteDamaged(files);
+    }
+    return directory.damagedFiles().isEmpty();
+  }
+
+  private void restartAt(long position) {
+    SegmentWriter old = open;
+    boolean isEmpty = old.nextPosition() == closedEnd();
+    ClosedSegment segment = isEmpty ? null : old.finish(directory.nextSerial());
+    synchronized (this) {
+      if (segment != null) {
+        directory.admit(old, segment);
+        closed.put(segment);
+      }
+      old.close();
+      open = directory.startOpenSegment(position);
+    }
+    directory.sync();
+  }
+
+  private void readOneSegment(ReadResultBuilder page) {
+    try (SegmentReader tail = openTail(page.position())) {
+      if (tail == null) {
+        closed.read(page.position(), page::addFrom);
+      } else {
+        page.addFrom(tail);
+      }
+    } catch (CorruptFileException damage) {
+      // Only the log can repair the open segment, and a restart makes it do so.
+      throw new UncheckedIOException(damage);
+    }
+  }
+
+  /** A reader of the open segment, or null if the position comes before it. */
+  private synchronized @Nullable SegmentReader openTail(long position) throws CorruptFileException {
+    if (position >= end()) {
+      throw new MissingLinksException(position);
+    }
+    return position < closedEnd() ? null : open.reader(position);
+  }
+}

@@ -1,0 +1,159 @@
+package io.ringstream.shard.store;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files of one store: how they are named, found after a crash, and removed. */
+final class SegmentDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+  private static final String OPEN_SEGMENT = "open";
+  private static final String DAMAGED_SUFFIX = ".damaged";
+
+  private final Path path;
+  private final AtomicLong lastSerial = new AtomicLong();
+  private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
+
+  SegmentDirectory(Path path) {
+    this.path = path;
+  }
+
+  /** Clears away what a crash left, and lists, in order, the segments that start before an end. */
+  List<ClosedSegment> recover(long end) {
+    DurableFiles.createDirectories(path);
+    // A merged file's name must be safe on disk before the files that it replaces are deleted.
+    sync();
+    var found = new ArrayList<ClosedSegment>();
+    for (Path file : list()) {
+      SegmentName name = SegmentName.of(file).orElse(null);
+      if (name != null && name.from() < end) {
+        inspect(file, name, found);
+      } else if (name != null || isUnfinished(file)) {
+        delete(file);
+      } else if (file.toString().endsWith(DAMAGED_SUFFIX)) {
+        damaged.add(file);
+      }
+    }
+    List<ClosedSegment> segmentSet = keepNewest(found);
+    sync();
+    return segmentSet;
+  }
+
+  SegmentWriter startOpenSegment(long from) {
+    return new SegmentWriter(path.resolve(OPEN_SEGMENT), SegmentSummary.startingAt(from, false));
+  }
+
+  /** Starts the one file that maintenance may have under way. */
+  SegmentWriter startPendingState(SegmentSummary empty) {
+    return new SegmentWriter(path.resolve("draft" + DurableFiles.TEMPORARY_SUFFIX), empty);
+  }
+
+  long nextSerial() {
+    return lastSerial.incrementAndGet();
+  }
+
+  /** Gives a finished file its name, which lasts once {@link #sync} is called. */
+  void admit(SegmentWriter finished, ClosedSegment segment) {
+    finished.moveInto(path, segment.name());
+  }
+
+  Path fileOf(ClosedSegment segment) {
+    return segment.name().in(path);
+  }
+
+  void delete(ClosedSegment segment) {
+    delete(fileOf(segment));
+  }
+
+  /** Takes a damaged file out of use, but keeps it: there may be no other replica to replace it. */
+  void condemn(Path file, CorruptFileException damage) {
+    LOG.warn("{}. Its links must come from another replica.", damage.getMessage());
+    if (!Files.exists(file)) {
+      return;
+    }
+    Path aside = file.resolveSibling(file.getFileName() + DAMAGED_SUFFIX);
+    LOG.warn("Until they do, it is kept as {}.", aside);
+    try {
+      Files.move(file, aside, REPLACE_EXISTING);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot set aside " + file, e);
+    }
+    damaged.add(aside);
+  }
+
+  /** The files that {@link #condemn} has kept, less any that an operator has removed. */
+  List<Path> damagedFiles() {
+    return damaged.stream().filter(Files::exists).toList();
+  }
+
+  void deleteDamaged(List<Path> files) {
+    files.forEach(SegmentDirectory::delete);
+    sync();
+    files.forEach(damaged::remove);
+  }
+
+  void sync() {
+    DurableFiles.syncDirectory(path);
+  }
+
+  private void inspect(Path file, SegmentName name, List<ClosedSegment> sound) {
+    lastSerial.accumulateAndGet(name.serial(), Math::max);
+    try (SegmentFile segment = SegmentFile.open(file)) {
+      SegmentFile.Footer footer = segment.readFooter();
+      sound.add(new ClosedSegment(name.serial(), footer.fileBytes(), footer.contents()));
+    } catch (CorruptFileException damage) {
+      condemn(file, damage);
+    }
+  }
+
+  /** Finishes any replacement that a crash interrupted, by deleting the files it replaced. */
+  private List<ClosedSegment> keepNewest(List<ClosedSegment> found) {
+    found.sort(Comparator.comparingLong(ClosedSegment::serial).reversed());
+    var kept = new TreeMap<Long, ClosedSegment>();
+    for (ClosedSegment segment : found) {
+      Map.Entry<Long, ClosedSegment> nearest = kept.lowerEntry(segment.span().to());
+      if (nearest != null && nearest.getValue().span().overlaps(segment.span())) {
+        delete(segment);
+      } else {
+        kept.put(segment.span().from(), segment);
+      }
+    }
+    return List.copyOf(kept.values());
+  }
+
+  private List<Path> list() {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list " + path, e);
+    }
+  }
+
+  private static boolean isUnfinished(Path file) {
+    return file.endsWith(OPEN_SEGMENT) || file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX);
+  }
+
+  private static void delete(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot delete " + file, e);
+    }
+  }
+}

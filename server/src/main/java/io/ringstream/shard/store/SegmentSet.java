@@ -1,0 +1,158 @@
+package io.ringstream.shard.store;
+
+import io.ringstream.platform.disk.CorruptFileException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The closed segments in use, in order and never overlapping. Any thread may call it.
+ *
+ * <p>A file is opened under the lock and only while it is listed, and deleted only once it is not.
+ * So a reader never finds a file missing unless it is really lost.
+ */
+final class SegmentSet {
+  private static final int CACHED_INDEXES = 16;
+
+  /** What to do with one segment's chunks. */
+  interface Reading {
+    void from(SegmentReader reader) throws CorruptFileException;
+  }
+
+  private record Opened(ClosedSegment segment, SegmentFile file) {}
+
+  private final SegmentDirectory directory;
+  private final List<ClosedSegment> segments;
+  private final SequencedMap<Long, BlockIndex> indexBySerial =
+      new LinkedHashMap<>(2 * CACHED_INDEXES, 0.75f, true);
+  private volatile long bytes;
+
+  SegmentSet(SegmentDirectory directory, List<ClosedSegment> segments) {
+    this.directory = directory;
+    this.segments = new ArrayList<>(segments);
+    bytes = bytesOf(segments);
+  }
+
+  synchronized List<ClosedSegment> segments() {
+    return List.copyOf(segments);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  synchronized List<PositionRange> gapsBefore(long end) {
+    var gaps = new ArrayList<PositionRange>();
+    long covered = 0;
+    for (ClosedSegment segment : segments) {
+      if (covered < segment.contents().from()) {
+        gaps.add(new PositionRange(covered, segment.contents().from()));
+      }
+      covered = segment.contents().to();
+    }
+    if (covered < end) {
+      gaps.add(new PositionRange(covered, end));
+    }
+    return gaps;
+  }
+
+  /** The segment that holds a position, or else {@link MissingLinksException}. */
+  synchronized ClosedSegment at(long position) {
+    int place = countEndedBy(position);
+    if (place == segments.size() || !segments.get(place).span().contains(position)) {
+      throw new MissingLinksException(position);
+    }
+    return segments.get(place);
+  }
+
+  /** Lists a segment in place of all that it overlaps, and returns those, for deleting. */
+  synchronized List<ClosedSegment> put(ClosedSegment segment) {
+    int first = countEndedBy(segment.span().from());
+    int last = first;
+    while (last < segments.size() && segments.get(last).span().overlaps(segment.span())) {
+      last++;
+    }
+    List<ClosedSegment> replaced = List.copyOf(segments.subList(first, last));
+    segments.subList(first, last).clear();
+    segments.add(first, segment);
+    bytes = bytesOf(segments);
+    return replaced;
+  }
+
+  /**
+   * Reads the segment that holds a position, from there on.
+   *
+   * @throws MissingLinksException if none does, or it turns out damaged, which makes it a gap
+   */
+  void read(long position, Reading reading) {
+    Opened opened = open(position);
+    try (SegmentFile file = opened.file()) {
+      reading.from(new SegmentReader(file, indexOf(opened), file::read, position));
+    } catch (CorruptFileException damage) {
+      condemn(opened.segment(), damage);
+      throw new MissingLinksException(position);
+    }
+  }
+
+  /** Turns a damaged segment into a gap, unless it has been replaced meanwhile. */
+  synchronized void condemn(ClosedSegment segment, CorruptFileException damage) {
+    if (segments.remove(segment)) {
+      bytes = bytesOf(segments);
+      // Under the lock, so that the file is gone before anyone sees the gap and fills it.
+      directory.condemn(directory.fileOf(segment), damage);
+      directory.sync();
+    }
+  }
+
+  private synchronized Opened open(long position) {
+    ClosedSegment segment = at(position);
+    try {
+      return new Opened(segment, SegmentFile.open(directory.fileOf(segment)));
+    } catch (CorruptFileException damage) {
+      condemn(segment, damage);
+      throw new MissingLinksException(position);
+    }
+  }
+
+  private BlockIndex indexOf(Opened opened) throws CorruptFileException {
+    long serial = opened.segment().serial();
+    synchronized (this) {
+      BlockIndex cached = indexBySerial.get(serial);
+      if (cached != null) {
+        return cached;
+      }
+    }
+    SegmentFile.Footer footer = opened.file().readFooter();
+    if (!footer.contents().equals(opened.segment().contents())) {
+      throw opened.file().damaged("another segment has taken its place");
+    }
+    BlockIndex index = opened.file().readIndex(footer);
+    synchronized (this) {
+      indexBySerial.put(serial, index);
+      if (indexBySerial.size() > CACHED_INDEXES) {
+        indexBySerial.pollFirstEntry();
+      }
+    }
+    return index;
+  }
+
+  /** How many segments lie wholly before a position. */
+  private int countEndedBy(long position) {
+    int low = 0;
+    int high = segments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (segments.get(middle).contents().to() <= position) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static long bytesOf(List<ClosedSegment> segments) {
+    return segments.stream().mapToLong(ClosedSegment::bytes).sum();
+  }
+}

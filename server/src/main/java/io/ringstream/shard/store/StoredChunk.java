@@ -1,0 +1,103 @@
+package io.ringstream.shard.store;
+
+import io.ringstream.model.Chunk;
+import io.ringstream.model.ChunkBuilder;
+import io.ringstream.model.ChunkMerger;
+import io.ringstream.model.PackedChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * All the surviving links with positions in [from, to). Plain data, which nodes send to each other.
+ *
+ * @param survivors where the links are; empty if they follow on from {@code from}
+ * @param packed the bytes of a {@link PackedChunk}; empty if there are no links
+ */
+public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
+
+  private static final PackedChunk NO_LINKS = PackedChunk.of(new ChunkBuilder().take());
+
+  /** A chunk as it is first saved: one link at each position. */
+  public static StoredChunk dense(long from, PackedChunk chunk) {
+    return new StoredChunk(from, from + chunk.links(), SurvivingPositions.DENSE, chunk.bytes());
+  }
+
+  /** A stretch of positions that hold no link. */
+  public static StoredChunk vacant(PositionRange span) {
+    return new StoredChunk(span.from(), span.to(), SurvivingPositions.DENSE, new byte[0]);
+  }
+
+  /** Those links, which may be none, given the position of each. */
+  static StoredChunk of(PositionRange span, long[] positions, PackedChunk links) {
+    if (links.links() == 0) {
+      return vacant(span);
+    }
+    byte[] survivors = SurvivingPositions.encode(span.from(), positions);
+    return new StoredChunk(span.from(), span.to(), survivors, links.bytes());
+  }
+
+  public PositionRange span() {
+    return new PositionRange(from, to);
+  }
+
+  public int links() {
+    return chunk().links();
+  }
+
+  /** The position of each row, ascending. */
+  public long[] positions() {
+    return SurvivingPositions.decode(from, survivors, links());
+  }
+
+  /** The links. If there are none, it unpacks to a chunk with no rows. */
+  public PackedChunk chunk() {
+    return packed.length == 0 ? NO_LINKS : new PackedChunk(packed);
+  }
+
+  /** The same span without some rows, and without the names and tags that only they used. */
+  public StoredChunk without(BitSet rows) {
+    return rows.isEmpty() ? this : select(span(), rows);
+  }
+
+  /**
+   * The same span with only some rows, which are taken from {@code links}: this chunk's own, with
+   * other tags. More tags may need more chunks.
+   */
+  public List<StoredChunk> rewrittenAs(Chunk links, BitSet rows) {
+    long[] positions = positions();
+    long[] kept = rows.stream().mapToLong(row -> positions[row]).toArray();
+    var chunkMerger = new ChunkMerger();
+    rows.stream().forEach(row -> chunkMerger.add(links, row));
+    var chunks = new ArrayList<StoredChunk>();
+    int first = 0;
+    for (PackedChunk packed : chunkMerger.finish()) {
+      int end = first + packed.links();
+      var span =
+          new PositionRange(first == 0 ? from : kept[first], end == kept.length ? to : kept[end]);
+      chunks.add(of(span, Arrays.copyOfRange(kept, first, end), packed));
+      first = end;
+    }
+    return chunks.isEmpty() ? List.of(vacant(span())) : chunks;
+  }
+
+  /** The part that lies in {@code span}, which must overlap this chunk. */
+  public StoredChunk within(PositionRange span) {
+    if (span.covers(span())) {
+      return this;
+    }
+    return select(
+        new PositionRange(Math.max(from, span.from()), Math.min(to, span.to())), new BitSet());
+  }
+
+  private StoredChunk select(PositionRange span, BitSet dropped) {
+    long[] positions = positions();
+    var kept = new BitSet();
+    for (int row = 0; row < positions.length; row++) {
+      kept.set(row, span.contains(positions[row]) && !dropped.get(row));
+    }
+    long[] survivors = kept.stream().mapToLong(row -> positions[row]).toArray();
+    return of(span, survivors, kept.isEmpty() ? NO_LINKS : chunk().keeping(kept));
+  }
+}

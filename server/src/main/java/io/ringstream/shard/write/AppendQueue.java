@@ -1,0 +1,143 @@
+package io.ringstream.shard.write;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.platform.fair.FairQueue;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where batches wait at a shard's leader until the log takes them. Nothing here is saved yet, so
+ * whatever nears its deadline or does not fit is turned away as backpressure.
+ */
+public final class AppendQueue {
+  /**
+   * A refusal, or the way through the log and a round, must still fit into the sender's timeout.
+   */
+  private static final long MARGIN_MILLIS = 600;
+
+  private final MemoryPool room;
+  private final FairQueue<PendingBatch> queue = new FairQueue<>();
+  private final Map<Long, Arriving> arriving = new HashMap<>();
+  private long links;
+
+  /** The memory that all of a node's lobbies share. */
+  public static final class MemoryPool {
+    private long freeBytes;
+
+    public MemoryPool(long bytes) {
+      this.freeBytes = bytes;
+    }
+  }
+
+  private record Arriving(List<BatchFragment> fragments, long deadlineMillis) {
+    long bytes() {
+      return fragments.stream().mapToLong(BatchFragment::bytes).sum();
+    }
+  }
+
+  AppendQueue(MemoryPool room) {
+    this.room = room;
+  }
+
+  public static Refusal backpressure() {
+    return new Refusal(
+        Code.BACKPRESSURE,
+        "Links arrive faster than the cluster can take them. Nothing was saved: send the batch again.");
+  }
+
+  CompletableFuture<Saved> admit(Save save, long nowMillis) {
+    BatchFragment fragment = save.fragment();
+    long deadlineMillis = nowMillis + save.timeoutMillis();
+    Arriving batch =
+        fragment.index() == 0
+            ? new Arriving(new ArrayList<>(), deadlineMillis)
+            : arriving.get(fragment.batch());
+    if (batch == null || batch.fragments().size() != fragment.index()) {
+      throw RpcException.declined("the batch's earlier pieces are gone");
+    }
+    forget(arriving.remove(fragment.batch()));
+    batch.fragments().add(fragment);
+    while (room.freeBytes < batch.bytes()) {
+      refuse(
+          queue
+              .takeFromGreedier(save.sender(), batch.bytes())
+              .orElseThrow(AppendQueue::backpressure),
+          backpressure());
+    }
+    room.freeBytes -= batch.bytes();
+    if (!fragment.last()) {
+      arriving.put(fragment.batch(), batch);
+      return completedFuture(new Saved(0));
+    }
+    var waiting =
+        new PendingBatch(
+            save.sender(),
+            batch.fragments(),
+            batch.bytes(),
+            deadlineMillis,
+            new CompletableFuture<>());
+    queue.add(waiting);
+    links += waiting.links();
+    return waiting.reply();
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  /** It keeps its room until it is {@link #release}d. */
+  PendingBatch takeNext() {
+    return queue.takeNext();
+  }
+
+  /** Senders' next batches, for as long as {@code fits} takes them. They too keep their room. */
+  List<PendingBatch> takeWhile(Predicate<PendingBatch> fits) {
+    return queue.takeWhile(fits);
+  }
+
+  void release(PendingBatch batch) {
+    room.freeBytes += batch.bytes();
+    links -= batch.links();
+  }
+
+  /** The links of all whole batches that have yet to be released. */
+  long links() {
+    return links;
+  }
+
+  void expire(long nowMillis, Supplier<RuntimeException> why) {
+    queue
+        .takeWhile(batch -> batch.deadlineMillis() - MARGIN_MILLIS < nowMillis)
+        .forEach(batch -> refuse(batch, why.get()));
+    List.copyOf(arriving.keySet()).stream()
+        .filter(batch -> requireNonNull(arriving.get(batch)).deadlineMillis() < nowMillis)
+        .forEach(batch -> forget(arriving.remove(batch)));
+  }
+
+  void clear(RuntimeException why) {
+    expire(Long.MAX_VALUE, () -> why);
+  }
+
+  private void refuse(PendingBatch batch, RuntimeException why) {
+    release(batch);
+    batch.reply().completeExceptionally(why);
+  }
+
+  private void forget(@Nullable Arriving batch) {
+    room.freeBytes += batch == null ? 0 : batch.bytes();
+  }
+}

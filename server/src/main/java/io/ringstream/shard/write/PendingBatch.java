@@ -1,0 +1,26 @@
+package io.ringstream.shard.write;
+
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.fair.FairQueue;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.protocol.ShardMessages;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A whole batch that waits for the log, and the reply that its sender waits for. */
+record PendingBatch(
+    ClientKey sender,
+    List<BatchFragment> fragments,
+    long bytes,
+    long deadlineMillis,
+    CompletableFuture<ShardMessages.Saved> reply)
+    implements FairQueue.Item {
+  @Override
+  public long weight() {
+    return bytes;
+  }
+
+  long links() {
+    return fragments.stream().mapToLong(BatchFragment::links).sum();
+  }
+}

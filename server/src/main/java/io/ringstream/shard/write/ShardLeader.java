@@ -1,0 +1,353 @@
+package io.ringstream.shard.write;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.model.Batch;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.MergedBatches;
+import io.ringstream.shard.state.ShardStateMachine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's leader, for as long as it leads without a break. It packs waiting batches into one log
+ * entry at a time, tells the controller how far the shard has got, and acknowledges each batch when
+ * a watermark covers it. The watermarks then go into the log too, for retries that come late.
+ */
+public final class ShardLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
+  private static final int FULL_ENTRY_BYTES = 1 << 20;
+  private static final long REPORT_TIMEOUT_MILLIS = 2_000;
+  private static final long STAMP_WITHIN_MILLIS = 500;
+  private static final long GIVE_UP_MILLIS = 5_000;
+
+  private final int shard;
+  private final LoopRpc endpoint;
+  private final EventLoop loop;
+  private final ReplicatedLog<List<AppendResult>> log;
+  private final ShardStateMachine machine;
+  private final ControllerClient control;
+  private final AppendQueue appendQueue;
+  private final Limits limits;
+  private final SmallBatchAllowance allowance = new SmallBatchAllowance();
+  private final Deque<Logging> logging = new ArrayDeque<>();
+  private final List<Unacknowledged> unacknowledged = new ArrayList<>();
+  private List<WatermarkRange> stamps = List.of();
+  private long coveredEnd = -1;
+  private long creditLinks;
+  private long linksSinceReport;
+  private boolean diskFull;
+  private boolean appending;
+  private boolean reporting;
+  private boolean ended;
+  private long lastEntryMillis;
+  private long lastReportMillis;
+
+  public record Limits(long paceMillis, long maxProducers, AppendQueue.MemoryPool room) {}
+
+  private record Logging(PendingBatch batch, BatchFragment fragment) {}
+
+  /**
+   * What one entry holds: batches for merged batches, and then the fragments that stay as they are.
+   */
+  private record Load(List<Logging> small, List<Logging> others) {}
+
+  private record Unacknowledged(long end, long deadlineMillis, CompletableFuture<Saved> reply) {}
+
+  public ShardLeader(
+      int shard,
+      LoopRpc endpoint,
+      RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> replicaHandle,
+      ControllerClient control,
+      Limits limits) {
+    this.shard = shard;
+    this.endpoint = endpoint;
+    this.loop = endpoint.loop();
+    this.log = replicaHandle.log();
+    this.machine = replicaHandle.machine();
+    this.control = control;
+    this.limits = limits;
+    this.appendQueue = new AppendQueue(limits.room());
+    this.lastEntryMillis = loop.nowMillis();
+    this.lastReportMillis = lastEntryMillis;
+    // An empty entry ends any batch that an earlier leader left half written.
+    appending = true;
+    append();
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public CompletableFuture<Saved> save(Save save) {
+    Batch.Origin origin = save.fragment().origin();
+    AppendResult known = origin == null ? null : recall(origin);
+    CompletableFuture<Saved> reply;
+    if (known != null) {
+      reply = new CompletableFuture<>();
+      settle(known, loop.nowMillis() + save.timeoutMillis(), reply);
+    } else {
+      reply = appendQueue.admit(save, loop.nowMillis());
+    }
+    proceed();
+    return reply;
+  }
+
+  public void tick() {
+    long now = loop.nowMillis();
+    appendQueue.expire(now, this::whyWaiting);
+    unacknowledged.removeIf(
+        batch -> now > batch.deadlineMillis() && batch.reply().completeExceptionally(inDoubt()));
+    proceed();
+  }
+
+  public void end() {
+    ended = true;
+    appendQueue.clear(RpcException.notLeader(RpcException.NOBODY));
+    abandon(List.copyOf(logging));
+    logging.clear();
+    unacknowledged.forEach(batch -> batch.reply().completeExceptionally(inDoubt()));
+    unacknowledged.clear();
+  }
+
+  private void proceed() {
+    if (ended) {
+      return;
+    }
+    long sinceEntryMillis = loop.nowMillis() - lastEntryMillis;
+    boolean hasWork =
+        !logging.isEmpty()
+            || mayTakeMore()
+            || (hasStampsToStore() && sinceEntryMillis >= STAMP_WITHIN_MILLIS);
+    if (!appending && hasWork) {
+      appending = true;
+      loop.after(
+          logging.isEmpty() ? Math.max(0, limits.paceMillis() - sinceEntryMillis) : 0,
+          this::append);
+    }
+    boolean needsLeave = !appendQueue.isEmpty() && !mayTakeMore();
+    if (!reporting && (machine.store().end() > coveredEnd || needsLeave)) {
+      reporting = true;
+      loop.after(
+          needsLeave ? Math.max(0, lastReportMillis + limits.paceMillis() - loop.nowMillis()) : 0,
+          this::report);
+    }
+  }
+
+  private boolean mayTakeMore() {
+    return !appendQueue.isEmpty() && creditLinks > linksSinceReport && !diskFull;
+  }
+
+  private boolean hasStampsToStore() {
+    return !stamps.isEmpty() && stamps.getLast().to() > machine.stampedThrough();
+  }
+
+  private void append() {
+    if (ended) {
+      return;
+    }
+    Load load = sort(takeForEntry());
+    List<Logging> taken = Stream.concat(load.small().stream(), load.others().stream()).toList();
+    List<WatermarkRange> unstored =
+        stamps.stream().filter(stamp -> stamp.to() > machine.stampedThrough()).toList();
+    var entry =
+        new ShardStateMachine.Entry(
+            loop.nowMillis() - lastEntryMillis,
+            unstored,
+            MergedBatches.of(load.small().stream().map(Logging::fragment).toList()),
+            load.others().stream().map(Logging::fragment).toList());
+    lastEntryMillis = loop.nowMillis();
+    loop.when(
+        log.append(CborCodec.encode(entry)),
+        outcomes -> applied(taken, outcomes),
+        _ -> {
+          abandon(taken);
+          end();
+        });
+  }
+
+  private List<Logging> takeForEntry() {
+    var taken = new ArrayList<Logging>();
+    for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!logging.isEmpty() || mayTakeMore()); ) {
+      if (logging.isEmpty()) {
+        PendingBatch batch = appendQueue.takeNext();
+        allowance.earn(batch.links());
+        log(batch);
+      }
+      taken.add(logging.remove());
+      BatchFragment fragment = taken.getLast().fragment();
+      bytes +=
+          MergedBatches.takes(fragment) ? MergedBatches.mostBytesFor(fragment) : fragment.bytes();
+      linksSinceReport += fragment.links();
+    }
+    return taken;
+  }
+
+  /**
+   * No merged batch may come between the fragments of a batch that the last entry began. A retry
+   * stays out of them, or each replica would have to pack the chunk again without it.
+   */
+  private Load sort(List<Logging> taken) {
+    if (taken.size() < 2 || taken.getFirst().fragment().index() > 0) {
+      return new Load(List.of(), taken);
+    }
+    var load = new Load(new ArrayList<>(), new ArrayList<>());
+    var origins = new HashSet<Batch.Origin>();
+    for (Logging next : taken) {
+      Batch.Origin origin = next.fragment().origin();
+      boolean isFirstHere = origin == null || origins.add(origin);
+      boolean joins =
+          isFirstHere
+              && MergedBatches.takes(next.fragment())
+              && (origin == null || recall(origin) == null);
+      (joins ? load.small() : load.others()).add(next);
+    }
+    return load;
+  }
+
+  private @Nullable AppendResult recall(Batch.Origin origin) {
+    return machine.recall(origin, limits.maxProducers());
+  }
+
+  private void log(PendingBatch batch) {
+    batch.fragments().forEach(fragment -> logging.add(new Logging(batch, fragment)));
+  }
+
+  private void applied(List<Logging> taken, List<AppendResult> outcomes) {
+    appending = false;
+    for (int i = 0; i < taken.size(); i++) {
+      if (taken.get(i).fragment().last()) {
+        PendingBatch batch = taken.get(i).batch();
+        appendQueue.release(batch);
+        settle(outcomes.get(i), batch.deadlineMillis(), batch.reply());
+      }
+    }
+    proceed();
+  }
+
+  private void abandon(List<Logging> fragments) {
+    for (Logging abandoned : fragments) {
+      if (abandoned.fragment().last()) {
+        appendQueue.release(abandoned.batch());
+        abandoned.batch().reply().completeExceptionally(inDoubt());
+      }
+    }
+  }
+
+  private void settle(AppendResult outcome, long deadlineMillis, CompletableFuture<Saved> reply) {
+    switch (outcome) {
+      case AppendResult.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
+      case AppendResult.Refused refused ->
+          reply.completeExceptionally(new Refusal(refused.code(), refused.why()));
+      case AppendResult.Incomplete _ -> reply.completeExceptionally(inDoubt());
+      case AppendResult.Stored stored -> {
+        var batch = new Unacknowledged(stored.end(), deadlineMillis, reply);
+        if (ended) {
+          reply.completeExceptionally(inDoubt());
+        } else if (!acknowledge(batch)) {
+          unacknowledged.add(batch);
+        }
+      }
+    }
+  }
+
+  /** False if no watermark is known to cover it yet. */
+  private boolean acknowledge(Unacknowledged batch) {
+    for (WatermarkRange stamp : stamps) {
+      if (stamp.covers(batch.end())) {
+        batch.reply().complete(new Saved(stamp.watermark()));
+        return true;
+      }
+    }
+    // Its watermark has been stored meanwhile, and the controller has forgotten it. A retry will
+    // find it.
+    return batch.end() <= coveredEnd && batch.reply().completeExceptionally(inDoubt());
+  }
+
+  private void report() {
+    if (ended) {
+      return;
+    }
+    long linksBefore = linksSinceReport;
+    lastReportMillis = loop.nowMillis();
+    long end = machine.store().end();
+    long stampedThrough = machine.stampedThrough();
+    // The log is asked last, so that the entry covers both figures.
+    LogEntryId entry = log.lastCommitted().orElse(null);
+    if (entry == null) {
+      end();
+      return;
+    }
+    var report =
+        new ReportShardProgress(
+            endpoint.self(), shard, end, stampedThrough, entry, appendQueue.links());
+    loop.when(
+        control.call(report, REPORT_TIMEOUT_MILLIS),
+        covered -> covered(covered, linksBefore),
+        _ -> {
+          reporting = false;
+          proceed();
+        });
+  }
+
+  private void covered(ShardProgressResponse covered, long linksReported) {
+    reporting = false;
+    if (covered.end() > machine.store().end()) {
+      // Either another leader has gone on, or all replicas have lost links. It must not go on from
+      // here.
+      LOG.warn(
+          "This replica of shard {} is behind, at {} of {}, and takes no links. That is usual when"
+              + " another node has taken the lead; the status would warn if any were lost",
+          shard,
+          machine.store().end(),
+          covered.end());
+      reporting = true;
+      loop.after(GIVE_UP_MILLIS, this::end);
+      return;
+    }
+    stamps = covered.stamps();
+    coveredEnd = covered.end();
+    creditLinks = covered.creditLinks();
+    linksSinceReport -= linksReported;
+    diskFull = covered.diskFull();
+    unacknowledged.removeIf(this::acknowledge);
+    if (!diskFull && !mayTakeMore()) {
+      appendQueue.takeWhile(batch -> allowance.spend(batch.links())).forEach(this::log);
+    }
+    proceed();
+  }
+
+  private RuntimeException whyWaiting() {
+    return diskFull
+        ? new Refusal(
+            Code.DISK_FULL,
+            "A disk is nearly full. Nothing was saved: order a cut or free some space, and send the batch again.")
+        : AppendQueue.backpressure();
+  }
+
+  private static RpcException inDoubt() {
+    return RpcException.unknown("the batch may or may not be saved");
+  }
+}

@@ -1,0 +1,53 @@
+package io.ringstream.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditServiceTest {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+
+  @Test
+  void aFloodOf403sMakesOneEntryAtOnceAndOneAMinuteThatHidesNoRoute(@TempDir Path data) {
+    MetadataCache metadataCache = TestMetadata.metadataCache(data, TestMetadata.founding(1));
+    NodeConfig config =
+        Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
+    var control = new ControllerClient(config, new LoopRpc(peers, loop), metadataCache);
+    var audit = new AuditService(loop, loop, metadataCache.history(), control);
+
+    for (int tries = 0; tries < 1_000; tries++) {
+      audit.recordForbidden("mallory", "GET /v1/tokens");
+    }
+    audit.recordForbidden("mallory", "GET /v1/backup");
+
+    assertThat(recordedWithin(0))
+        .extracting(RecordAudit::subject)
+        .containsExactly("GET /v1/tokens");
+    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS))
+        .extracting(RecordAudit::detail)
+        .containsExactly("GET /v1/backup: 1, GET /v1/tokens: 999");
+    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS)).isEmpty();
+  }
+
+  private List<RecordAudit> recordedWithin(long millis) {
+    loop.runFor(millis);
+    List<RecordAudit> sent = List.copyOf(peers.waiting(RecordAudit.class));
+    sent.forEach(_ -> peers.reply(RecordAudit.class, _ -> true, Done.DONE));
+    return sent;
+  }
+}

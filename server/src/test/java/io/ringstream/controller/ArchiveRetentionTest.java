@@ -1,0 +1,158 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
+import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.Formula;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The controller's state machine, and the histories of three nodes. */
+class ArchiveRetentionTest {
+  private final ControllerStateMachine machine = new ControllerStateMachine();
+  private final ArchiveRetention retention = new ArchiveRetention(_ -> true);
+  private final JobScheduler reconciler =
+      new JobScheduler(new NodeLiveness(() -> 0), new RingProgressTracker(() -> 0), () -> 0);
+  private final List<JobAndAuditArchive> histories = new ArrayList<>();
+
+  @BeforeEach
+  void found(@TempDir Path folder) {
+    machine.apply(
+        CborCodec.encode(
+            new ControllerStateMachine.Round(
+                1,
+                MetadataUpdate.of(TestMetadata.founding(3), 0),
+                ControllerState.Ledger.empty(3),
+                List.of(),
+                List.of(),
+                0)));
+    IntStream.range(0, 3)
+        .forEach(node -> histories.add(new JobAndAuditArchive(folder.resolve("n" + node))));
+  }
+
+  @Test
+  void theMetadataStaysSmallAndTaggingsNeverRunOut() {
+    for (int number = 1; number <= 700; number++) {
+      carryOut(Job.Kind.TAGGING, "t" + number);
+      if (number % 100 == 0) {
+        copyAndReconcile(0, 1, 2);
+      }
+    }
+
+    assertThat(metadata().placedJobs()).isEqualTo(700);
+    assertThat(metadata().jobs()).hasSize(ArchiveRetention.KEPT_JOBS + 1);
+    assertThat(machine.state().audit()).hasSize(1);
+    assertThat(histories.getLast().auditAfter(0, Long.MAX_VALUE))
+        .extracting(AuditEntry::number)
+        .isEqualTo(IntStream.rangeClosed(1, 1_400).mapToObj(n -> (long) n).toList());
+    assertThat(metadata().jobsInEffectAt(2 * 600))
+        .as("a backup that 100 taggings have followed")
+        .isEqualTo(600);
+    assertThatThrownBy(() -> metadata().jobsInEffectAt(2)).isInstanceOf(RpcException.class);
+    assertThat(metadata().cutAfter(2)).isPresent();
+  }
+
+  @Test
+  void nothingIsForgottenThatAMemberLacks() {
+    carryOut(Job.Kind.CUT, "week-1");
+
+    copyAndReconcile(0, 1);
+
+    assertThat(metadata().retiredJobs()).isZero();
+    assertThat(machine.state().auditArchived()).isZero();
+  }
+
+  @Test
+  void aRetiredJobKeepsItsIdAndAMuteStaysInForce() {
+    carryOut(Job.Kind.MUTE, "noise");
+    carryOut(Job.Kind.CUT, "week-1");
+    carryOut(Job.Kind.CUT, "week-2");
+    copyAndReconcile(0, 1, 2);
+    assertThat(metadata().jobs())
+        .extracting(job -> job.spec().id())
+        .containsExactly("noise", "week-2");
+    assertThat(metadata().mutes(3)).hasSize(1);
+
+    commit(pendingState -> reconciler.place(pendingState, place(Job.Kind.CUT, "week-1", "true")));
+    assertThat(metadata().placedJobs()).isEqualTo(3);
+    assertThatThrownBy(
+            () ->
+                commit(
+                    pendingState ->
+                        reconciler.place(pendingState, place(Job.Kind.CUT, "week-1", "false"))))
+        .hasMessageContaining("is taken");
+    assertThatThrownBy(
+            () ->
+                JobScheduler.find(
+                    metadata(), Job.Kind.CUT, "week-1", JobAndAuditArchive.Lookup.NOTHING))
+        .as("asked through a node with an empty disk")
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code().status()).isEqualTo(503));
+    assertThat(retention.pull(machine.state(), new PullHistory(2, 0, 0)).needsPeer()).isTrue();
+  }
+
+  private void carryOut(Job.Kind kind, String id) {
+    commit(pendingState -> reconciler.place(pendingState, place(kind, id, "true")));
+    commit(
+        pendingState -> {
+          var done = new JobRecord.Done(pendingState.nextWatermark(), 0, 0, kind == Job.Kind.CUT);
+          JobScheduler.end(pendingState, pendingState.metadata().currentJob().orElseThrow(), done);
+        });
+  }
+
+  private SubmitJob place(Job.Kind kind, String id, String cel) {
+    String tag = kind == Job.Kind.TAGGING ? "tag" : null;
+    var spec = new JobSpec(kind, id, cel, new Formula.Constant(true), tag, "root", 0);
+    return new SubmitJob(spec, Map.of(), histories.getFirst().lookUp(kind, id));
+  }
+
+  private void copyAndReconcile(int... nodes) {
+    for (int node : nodes) {
+      JobAndAuditArchive history = histories.get(node);
+      for (int pulls = 0; pulls < 2; pulls++) {
+        var pull = new PullHistory(node, history.jobs().last(), history.audit().last());
+        HistoryPage page = retention.pull(machine.state(), pull);
+        history.jobs().append(pull.jobs(), page.jobs());
+        history.audit().append(pull.audit(), page.audit());
+      }
+    }
+    commit(pendingState -> retention.reconcile(pendingState, pendingState.metadata().endedJobs()));
+  }
+
+  private void commit(Consumer<PendingState> decision) {
+    var pendingState = new PendingState(machine.state());
+    decision.accept(pendingState);
+    machine.apply(CborCodec.encode(pendingState.toRound()));
+  }
+
+  private ClusterMetadata metadata() {
+    return machine.state().metadata();
+  }
+}

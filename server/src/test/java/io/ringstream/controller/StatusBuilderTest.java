@@ -1,0 +1,222 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.forest.StageStats;
+import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.SecurityConfig;
+import io.ringstream.watch.WatchState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StatusBuilderTest {
+  private static final int BLOCKS = 40;
+  private static final int CAPACITY = 100;
+
+  private long nowMillis;
+  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final RingProgressTracker watch = new RingProgressTracker(() -> nowMillis);
+
+  @Test
+  void oneLateReportFromADeposedLeaderIsNotCalledALossOfLinks() {
+    liveness.noteShort(0, true);
+    assertThat(describe(founded()).warnings())
+        .noneMatch(text -> text.contains("lost acknowledged"));
+
+    nowMillis += 5_000;
+    liveness.noteShort(0, true);
+    assertThat(describe(founded()).warnings()).anyMatch(text -> text.contains("lost acknowledged"));
+  }
+
+  @Test
+  void aLeaderThatHasHeardFromNobodyYetDoesNotCallAnythingLost() {
+    assertThat(describe(founded()).warnings())
+        .noneMatch(warning -> warning.contains("is down") || warning.contains("trust-disk"));
+  }
+
+  @Test
+  void theClusterIsNotWholeWhileAReplicaOfTheDirectoryLacksARetiredStage() {
+    var stage =
+        new StageStats(new JournalOffset(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3, List.of());
+    ForestGeneration first = founded().serving();
+    ForestGeneration serving =
+        first
+            .with(new DirectoryAssignment(List.of(List.of(0)), 1, 1))
+            .with(first.ring().with(1, first.ring().assignment(0)))
+            .restartedFrom(first.base().withAllStats(List.of(stage, stage)));
+    ClusterMetadata metadata = running(founded().with(serving));
+
+    for (int stages = 0; stages <= 1; stages++) {
+      NodeReport healthy = nodeReport(1, 0);
+      liveness.heard(
+          0,
+          new NodeReport(
+              1,
+              1,
+              healthy.disk(),
+              CAPACITY,
+              0,
+              healthy.copies(),
+              List.of(new NodeReport.JournalStatus(serving.ringEpochId(), 1, Long.MAX_VALUE)),
+              List.of(new NodeReport.Partition(serving.id(), 0, stages, 500, false)),
+              Status.Delays.NONE));
+
+      assertThat(describe(metadata).whole()).isEqualTo(stages == 1);
+      assertThat(describe(metadata).generations().getFirst().directory())
+          .isEqualTo(new Status.Directory(1, BLOCKS, BLOCKS, 500, 1, 1 - stages));
+    }
+  }
+
+  @Test
+  void anAgingPolicyThatHasGivenUpIsReported() {
+    assertThat(warningsAfterFailedCuts(3)).noneMatch(warning -> warning.contains("given up"));
+    assertThat(warningsAfterFailedCuts(4))
+        .anyMatch(warning -> warning.startsWith("The policy aging has given up"));
+  }
+
+  @Test
+  void aNodeOnAnOlderDiskKeepsTheClusterFromBeingWholeUntilItHasPurged() {
+    ClusterMetadata metadata = running(founded().with(cut(1, true)));
+    beat(7, 1);
+    beat(1, 0);
+
+    assertThat(describe(metadata).nodes()).noneMatch(Status.Node::caughtUp);
+    assertThat(describe(metadata).whole()).isFalse();
+
+    beat(1, 1);
+
+    assertThat(describe(metadata).whole()).isTrue();
+  }
+
+  @Test
+  void theClusterStaysWholeWhileACutIsPurgedAndWhileANodeTakesUpNewMetadata() {
+    ClusterMetadata metadata = running(founded().with(cut(1, true)).with(cut(2, false)));
+
+    beat(1, 1);
+    assertThat(describe(metadata).whole()).isTrue();
+
+    beat(1, 0);
+    assertThat(describe(metadata).whole()).isTrue();
+  }
+
+  @Test
+  void aRingThatTakesOverAtACutIsNotRecoveringUnlessItIsLaidOutAgain() {
+    ForestGeneration built = founded().serving();
+    watch.committed(state(founded().withGenerations(ForestGeneration.empty(0, 0, 1), built)));
+    ForestGeneration serving = built.withFloor(built.base().watermark() + 1);
+
+    assertThat(stateOf(serving)).isEqualTo(Status.RingState.RUNNING);
+    assertThat(stateOf(serving.restartedFrom(serving.base())))
+        .isEqualTo(Status.RingState.RECOVERING);
+  }
+
+  @Test
+  void copiesAreSaidToBeMadeElsewhereOnlyIfThereIsANodeForThem() {
+    assertThat(warningsWithoutTheLastOf(3)).contains("Node 2 is down: start it again.");
+    assertThat(warningsWithoutTheLastOf(4))
+        .contains(
+            "Node 3 is down: start it again. If it stays away, its replicas are made elsewhere.");
+  }
+
+  private List<String> warningsWithoutTheLastOf(int nodes) {
+    nowMillis += NodeLiveness.SILENCE_MILLIS;
+    for (int node = 0; node < nodes - 1; node++) {
+      liveness.heard(node, nodeReport(1, 0));
+    }
+    return describe(TestMetadata.founding(nodes)).warnings();
+  }
+
+  private Status.RingState stateOf(ForestGeneration serving) {
+    return describe(running(founded().with(serving))).generations().getFirst().state();
+  }
+
+  /** Its ring stands at its base. */
+  private ClusterMetadata running(ClusterMetadata metadata) {
+    ForestGeneration serving = metadata.serving();
+    watch.committed(state(metadata));
+    watch.heard(serving.ringEpochId(), serving.base(), serving.base().watermark());
+    return metadata;
+  }
+
+  private void beat(long incarnation, int purgedThrough) {
+    liveness.heard(0, nodeReport(incarnation, purgedThrough));
+  }
+
+  /** Those of a node that holds all that it should. */
+  private static NodeReport nodeReport(long incarnation, int purgedThrough) {
+    return new NodeReport(
+        incarnation,
+        1,
+        new NodeReport.Disk(0, false),
+        CAPACITY,
+        purgedThrough,
+        founded().groups().stream()
+            .map(group -> new NodeReport.ReplicaStatus(group, true, true, Set.of(0), null))
+            .toList(),
+        List.of(new NodeReport.JournalStatus(founded().serving().ringEpochId(), 0, Long.MAX_VALUE)),
+        List.of(),
+        Status.Delays.NONE);
+  }
+
+  private static JobRecord cut(int number, boolean purged) {
+    return TestMetadata.failedAging(number, 0).in(new JobRecord.Done(number, 1, 1, purged));
+  }
+
+  private List<String> warningsAfterFailedCuts(int failures) {
+    var policy = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", 0, 0);
+    ClusterMetadata metadata = founded().withPolicies(Map.of("aging", policy));
+    for (int number = 1; number <= failures; number++) {
+      metadata = metadata.with(TestMetadata.failedAging(number, 0));
+    }
+    return describe(metadata).warnings();
+  }
+
+  private static ClusterMetadata founded() {
+    var stage =
+        new StageStats(new JournalOffset(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3, List.of());
+    var assignment = new StageAssignment(0, 1, List.of());
+    ClusterMetadata metadata = TestMetadata.founding(1);
+    return metadata.with(
+        metadata
+            .serving()
+            .restartedFrom(
+                new RingCheckpoint(
+                    5, new long[] {9}, 9, JobCounts.NONE, ForestTotals.EMPTY, List.of(stage)))
+            .with(new RingAssignment(assignment, 0, List.of(assignment))));
+  }
+
+  private static ControllerState state(ClusterMetadata metadata) {
+    return new ControllerState(
+        1,
+        metadata,
+        ControllerState.Ledger.empty(metadata.shards().size()),
+        List.of(),
+        WatchState.EMPTY);
+  }
+
+  private Status describe(ClusterMetadata metadata) {
+    var security = new SecurityConfig(null, null, false);
+    return new StatusBuilder(state(metadata), liveness, watch, new IngestCredits(1), security)
+        .describe(0, new ControllerMessages.GetStatus(0, 1), List.of());
+  }
+}

@@ -1,0 +1,136 @@
+package io.ringstream.controller.job;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.RingProgressTracker;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.StringExpr;
+import io.ringstream.watch.WatchState;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobSchedulerTest {
+  private final NodeLiveness liveness = new NodeLiveness(() -> 0);
+  private final JobScheduler reconciler =
+      new JobScheduler(liveness, new RingProgressTracker(() -> 0), () -> 0);
+  private final PendingState pendingState =
+      new PendingState(
+          new ControllerState(
+              1,
+              TestMetadata.founding(1),
+              ControllerState.Ledger.empty(1),
+              List.of(),
+              WatchState.EMPTY));
+
+  @Test
+  void jobsAreRefusedLongBeforeTheyFillALogEntry() {
+    assertThatThrownBy(() -> IntStream.range(0, 30).forEach(this::placeLargeCut))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Code.BACKPRESSURE));
+
+    assertThat(pendingState.metadata().jobs()).isNotEmpty();
+    assertThat(pendingState.metadata().jobs().getLast().scope())
+        .isEqualTo(pendingState.watermark());
+    assertThat(CborCodec.encode(pendingState.toRound()).length)
+        .isLessThan(ReplicatedLog.MAX_ENTRY_BYTES * 2 / 3);
+  }
+
+  @Test
+  void costlyTaggingsCannotAddUpButLeaveRoomForPlainOnes() {
+    var costly = new Formula.Matches(new StringExpr.Field(StringExpr.Name.SRC), ".{100}");
+
+    assertThatThrownBy(() -> IntStream.range(0, 11).forEach(number -> tag("t" + number, costly)))
+        .hasMessageContaining("cost too much");
+    tag("plain", new Formula.Before(7));
+
+    assertThat(pendingState.metadata().jobs().getLast().spec().id()).isEqualTo("plain");
+  }
+
+  @Test
+  void costlyMutesCannotAddUp() {
+    var src = new StringExpr.Field(StringExpr.Name.SRC);
+    mute("first", new Formula.Matches(src, ".{200}"));
+
+    assertThatThrownBy(() -> mute("second", new Formula.Matches(src, ".{200}")))
+        .hasMessageContaining("the mutes would cost too much");
+    assertThatThrownBy(() -> mute("alone", new Formula.Matches(src, ".{400}")))
+        .hasMessageContaining("too much for a mute");
+    mute("plain", new Formula.Before(7));
+  }
+
+  @Test
+  void aTaggingThatOnlyCountsWaitsForTheReplacementOfALostForest() {
+    pendingState.revise(pendingState.metadata().building(0));
+    ForestGeneration replacement = pendingState.metadata().building();
+    tag("plain", new Formula.Before(7));
+
+    reconciler.reconcile(pendingState, _ -> true);
+
+    assertThat(pendingState.metadata().building()).isSameAs(replacement);
+  }
+
+  @Test
+  void liftingAMuteFailsBeforeItsForestFillsTheDisks() {
+    place(new JobSpec(Job.Kind.UNMUTE, "scan", "", new Formula.Before(7), null, "desk", 0));
+    reconciler.reconcile(pendingState, _ -> true);
+    var large = new ForestTotals(1, 1_000, 1_000, 0, 1, List.of());
+    pendingState.save(
+        requireNonNull(pendingState.metadata().building()),
+        RingCheckpoint.empty(1).startingAfter(large));
+
+    reconcileWithDiskAt(0.99);
+    assertThat(pendingState.metadata().building()).isNotNull();
+    reconcileWithDiskAt(1);
+
+    assertThat(pendingState.metadata().building()).isNull();
+    assertThat(pendingState.metadata().jobs().getLast().state())
+        .isInstanceOf(JobRecord.Failed.class);
+  }
+
+  private void reconcileWithDiskAt(double fill) {
+    var disk = new NodeReport.Disk(fill, true);
+    liveness.heard(
+        0, new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+    reconciler.reconcile(pendingState, _ -> true);
+  }
+
+  private void mute(String id, Formula where) {
+    place(new JobSpec(Job.Kind.MUTE, id, "", where, null, "desk", 0));
+  }
+
+  private void tag(String id, Formula where) {
+    place(new JobSpec(Job.Kind.TAGGING, id, "", where, "tag", "desk", 0));
+  }
+
+  private void placeLargeCut(int number) {
+    place(TestMetadata.largeCut(number));
+  }
+
+  private void place(JobSpec spec) {
+    reconciler.place(
+        pendingState,
+        new ControllerMessages.SubmitJob(spec, Map.of(), JobAndAuditArchive.Lookup.NOTHING));
+  }
+}

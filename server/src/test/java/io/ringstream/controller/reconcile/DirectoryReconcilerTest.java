@@ -1,0 +1,116 @@
+package io.ringstream.controller.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.SlowNode;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.metadata.TestMetadata;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A directory of one partition, on nodes 0 to 2 of four, with five stages sealed and two retired.
+ */
+class DirectoryReconcilerTest {
+  private static final Duration REPLACE_AFTER = Duration.ofSeconds(60);
+
+  private long nowMillis;
+  private int nodeOutOfRoom = -1;
+  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final DirectoryReconciler reconciler = new DirectoryReconciler(liveness, REPLACE_AFTER);
+  private ClusterMetadata metadata = TestMetadata.laidOut(4, 0);
+  private DirectoryAssignment directory = new DirectoryAssignment(List.of(List.of(0, 1, 2)), 5, 2);
+
+  @Test
+  void aStageRetiresWhenEveryReplicaThatKeepsUpHasIt() {
+    report(5, 4, 3);
+
+    assertThat(reconcile().retired()).isEqualTo(3);
+  }
+
+  @Test
+  void retiringWaitsNeitherForAWipedReplicaNorForASlowOne() {
+    metadata = metadata.withSlow(List.of(new SlowNode(1, SlowNode.Cause.DISK)));
+    report(5, 2, 0);
+
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void retiringWaitsForAReplicaThatIsOutOfRoomUntilTheRingCanGrowNoLonger() {
+    nodeOutOfRoom = 1;
+    report(5, 2, 5);
+    assertThat(reconcile().retired()).isEqualTo(2);
+
+    StageAssignment assignment = metadata.serving().ring().assignment(0);
+    var longest =
+        new RingAssignment(assignment, 0, Collections.nCopies(metadata.maxStages(), assignment));
+    metadata = metadata.with(metadata.serving().with(longest));
+
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void nothingRetiresWhileNoReplicaHasAllEarlierStages() {
+    report(1, 0, 1);
+
+    assertThat(reconcile().retired()).isEqualTo(2);
+    assertThat(reconciler.isAvailable(metadata.serving().with(directory))).isFalse();
+  }
+
+  @Test
+  void aLostReplicaIsGivenUpOnlyWhenItsReplacementIsComplete() {
+    report(5, 5, 5);
+    nowMillis += REPLACE_AFTER.toMillis();
+    report(-1, 5, 5, 0);
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2, 0);
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2, 0);
+
+    report(-1, 5, 5, 5);
+
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2);
+  }
+
+  @Test
+  void aLeavingReplicaStaysWhileItAloneHasTheStagesThatRetire() {
+    directory = directory.withReplicas(0, List.of(0, 1, 2, 3));
+    metadata =
+        metadata.withSlow(
+            IntStream.range(0, 3)
+                .mapToObj(node -> new SlowNode(node, SlowNode.Cause.DISK))
+                .toList());
+    report(2, 2, 2, 5);
+
+    assertThat(reconcile()).isEqualTo(new DirectoryAssignment(List.of(List.of(0, 1, 2, 3)), 5, 5));
+  }
+
+  private DirectoryAssignment reconcile() {
+    directory = reconciler.reconcile(metadata, metadata.serving().with(directory));
+    return directory;
+  }
+
+  /** The stages that each node has; a node with a negative number is silent. */
+  private void report(int... stages) {
+    for (int node = 0; node < stages.length; node++) {
+      if (stages[node] >= 0) {
+        var replica =
+            new NodeReport.Partition(
+                metadata.serving().id(), 0, stages[node], 0, node == nodeOutOfRoom);
+        var disk = new NodeReport.Disk(0, false);
+        liveness.heard(
+            node,
+            new NodeReport(
+                1, 1, disk, 4, 0, List.of(), List.of(), List.of(replica), Status.Delays.NONE));
+      }
+    }
+  }
+}

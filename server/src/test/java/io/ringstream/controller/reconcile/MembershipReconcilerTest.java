@@ -1,0 +1,39 @@
+package io.ringstream.controller.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PendingState;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.watch.WatchState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipReconcilerTest {
+  private final NodeLiveness liveness = new NodeLiveness(() -> 0);
+  private final MembershipReconciler reconciler = new MembershipReconciler(liveness);
+  private final PendingState pendingState =
+      new PendingState(
+          new ControllerState(
+              1,
+              TestMetadata.laidOut(4, 0),
+              ControllerState.Ledger.empty(4),
+              List.of(),
+              WatchState.EMPTY));
+
+  @Test
+  void aNodeIsNotDrainedOntoAFullDiskButTheFullNodeItselfMayBe() {
+    var full = new NodeReport.Disk(0.99, true);
+    liveness.heard(
+        1, new NodeReport(1, 1, full, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+
+    assertThatThrownBy(() -> reconciler.drain(pendingState, 3)).hasMessageContaining("A full disk");
+    reconciler.drain(pendingState, 1);
+
+    assertThat(pendingState.metadata().draining()).containsExactly(1);
+  }
+}

@@ -1,0 +1,111 @@
+package io.ringstream.gateway.admission;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.gateway.RawHttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** How batches wait, take turns and are refused. */
+class IngestOverHttpTest extends GatewayFixture {
+  /** More than the narrowest window of parsed bodies. */
+  private static final String LARGE = LINK.repeat(20_000);
+
+  @Test
+  void aNewcomerIsParsedBeforeTheBacklogOfAFloodAndQuestionsDoNotWait() throws Exception {
+    start();
+    CompletableFuture<Void> shards = closeTheWindow();
+    List<RawHttpClient> waiting = new ArrayList<>();
+    for (String producer : List.of("flood", "flood", "flood", "flood", "newcomer")) {
+      long held = gateway.heldBytes();
+      waiting.add(send(producer, LARGE));
+      await(
+          "the body has arrived",
+          () -> gateway.heldBytes() >= held + LARGE.length() + AdmissionControl.REQUEST_BYTES);
+    }
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
+    assertThat(cluster.batches).isEmpty();
+
+    shards.complete(null);
+    for (RawHttpClient wire : waiting) {
+      assertThat(wire.read().status()).isEqualTo(200);
+    }
+    assertThat(cluster.batches)
+        .extracting(batch -> batch.sender().client())
+        .containsExactly("flood", "newcomer", "flood", "flood", "flood");
+  }
+
+  @Test
+  void aBodyThatWaitsAThirdOfItsTimeIsRefusedUnparsedButASmallOnePasses() throws Exception {
+    start(new GatewayLimits(SMALLEST_ROOM_BYTES, 100, 10, 2, NEVER_MILLIS, 9_000));
+    CompletableFuture<Void> shards = closeTheWindow();
+
+    assertThat(send("quiet", LINK).read().status()).isEqualTo(200);
+    assertThat(send("flood", LARGE).read().code()).isEqualTo("backpressure");
+    assertThat(cluster.batches).hasSize(1);
+    shards.complete(null);
+  }
+
+  @Test
+  void theClusterIsGivenOnlyWhatIsLeftOfTheDeadline() throws Exception {
+    start();
+    CompletableFuture<Void> shards = closeTheWindow();
+    RawHttpClient waiting = send("flood", LARGE);
+    await("the body has arrived", () -> gateway.heldBytes() > LARGE.length());
+    Thread.sleep(1_000);
+    shards.complete(null);
+
+    assertThat(waiting.read().status()).isEqualTo(200);
+    assertThat(cluster.lastSaveTimeoutMillis).isBetween(NEVER_MILLIS / 2, NEVER_MILLIS - 1_000);
+  }
+
+  @Test
+  void aBatchWithoutRoomHoldsNoMemoryAndIsToldOnlyAfterADelay() throws Exception {
+    start(new GatewayLimits(1 << 20, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS, 500));
+    RawHttpClient hoarder = connect().head(POST, "Content-Length: 800001").write(new byte[800_000]);
+    long hoarded = 800_000 + AdmissionControl.REQUEST_BYTES;
+    await("the room is taken", () -> gateway.heldBytes() == hoarded);
+
+    long startNanos = System.nanoTime();
+    RawHttpClient refused = send("late", LARGE);
+    assertThat(gateway.heldBytes()).isEqualTo(hoarded);
+    assertThat(refused.read().code()).isEqualTo("backpressure");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()).isGreaterThan(490);
+
+    hoarder.close();
+    await("the room is free", () -> gateway.heldBytes() == 0);
+    assertThat(refused.call(POST, LARGE).status()).isEqualTo(200);
+  }
+
+  /** Large bodies wait unparsed until the result is completed. */
+  private CompletableFuture<Void> closeTheWindow() throws Exception {
+    cluster.gate = failedFuture(new Refusal(Code.BACKPRESSURE, "The shard has no credit."));
+    for (int i = 0; i < 30; i++) {
+      assertThat(send("earlier", LARGE).read().status()).isEqualTo(429);
+    }
+    cluster.calls.clear();
+    CompletableFuture<Void> shards = cluster.gate = new CompletableFuture<>();
+    send("earlier", LARGE);
+    await("a batch fills the window", () -> !cluster.calls.isEmpty());
+    cluster.gate = completedFuture(null);
+    cluster.batches.clear();
+    return shards;
+  }
+
+  private RawHttpClient send(String producer, String body) throws Exception {
+    return connect()
+        .send(
+            POST,
+            body.getBytes(UTF_8),
+            "Ringstream-Producer: " + producer,
+            "Ringstream-Sequence: 0");
+  }
+}

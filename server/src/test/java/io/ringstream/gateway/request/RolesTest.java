@@ -1,0 +1,115 @@
+package io.ringstream.gateway.request;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Secrets;
+import io.ringstream.api.Token.Role;
+import io.ringstream.gateway.FakeCluster;
+import io.ringstream.gateway.RawHttpClient;
+import io.ringstream.gateway.admission.GatewayFixture;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RolesTest extends GatewayFixture {
+  private static final Set<Role> ALL = Set.of(Role.values());
+
+  @BeforeEach
+  void open() {
+    start();
+  }
+
+  /** Worked out from the documented rules, and not from the table that is under test. */
+  private static Set<Role> entitled(Route route) {
+    String path = route.path();
+    if (!path.startsWith("/v1/")) {
+      return ALL;
+    } else if (path.equals("/v1/links") && route.takesBody()) {
+      return Set.of(Role.SENSOR, Role.ADMIN);
+    } else if (path.matches("/v1/(tokens|audit|backup|restore).*")) {
+      return Set.of(Role.ADMIN);
+    } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
+      return Set.of(Role.VIEWER, Role.ANALYST, Role.ADMIN);
+    } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings|watches).*")) {
+      return Set.of(Role.ANALYST, Role.ADMIN);
+    }
+    return Set.of(Role.ADMIN);
+  }
+
+  @Test
+  void everyRouteServesItsRolesAndNoOthers() throws IOException {
+    for (Route route : gateway.routes().all()) {
+      for (Role role : ALL) {
+        cluster.calls.clear();
+        cluster.forbidden.clear();
+        int status = call(route, FakeCluster.SECRETS.get(role)).status();
+        if (entitled(route).contains(role)) {
+          assertThat(status).as("%s as %s", route, role).isNotIn(401, 403);
+        } else {
+          assertThat(status).as("%s as %s", route, role).isEqualTo(403);
+          assertThat(cluster.calls).isEmpty();
+          assertThat(cluster.forbidden)
+              .containsExactly(
+                  role.name().toLowerCase(Locale.ROOT) + " " + route.method() + " " + route.path());
+        }
+      }
+    }
+  }
+
+  @Test
+  void withoutAValidTokenNothingOfTheClusterIsServed() throws IOException {
+    String hashOfARealOne = Secrets.sha256(FakeCluster.SECRETS.get(Role.ADMIN));
+    for (Route route : gateway.routes().all()) {
+      if (route.path().startsWith("/v1/") || route.path().equals("/metrics")) {
+        for (String secret : Arrays.asList(null, "", hashOfARealOne, "rs_" + hashOfARealOne)) {
+          RawHttpClient.Response reply = call(route, secret);
+          assertThat(reply.status()).as("%s with %s", route, secret).isEqualTo(401);
+          assertThat(reply.headers()).containsEntry("WWW-Authenticate", "Bearer");
+        }
+      }
+    }
+    assertThat(cluster.calls).isEmpty();
+  }
+
+  @Test
+  void aBatchWaitsWhileControlIsAskedAboutItsToken() throws Exception {
+    cluster.confirmation = new CompletableFuture<>();
+    RawHttpClient wire = connect().send(POST, LINK.repeat(1000).getBytes(UTF_8));
+    await("control is asked", () -> cluster.confirmation.getNumberOfDependents() > 0);
+    assertThat(cluster.batches).isEmpty();
+    cluster.confirmation.complete(null);
+    assertThat(wire.read().json().path("links").asInt()).isEqualTo(1000);
+  }
+
+  @Test
+  void aNodeThatCannotKnowATokenDoesNotCallItWrong() throws IOException {
+    cluster.confirmation = failedFuture(RpcException.declined("no leader found"));
+    assertThat(connect().bearing(Secrets.generate()).get("/v1/summary").status()).isEqualTo(503);
+  }
+
+  @Test
+  void twoTokensThatNameOneProducerHaveTwo() throws IOException {
+    for (Role role : List.of(Role.SENSOR, Role.ADMIN)) {
+      connect()
+          .bearing(FakeCluster.SECRETS.get(role))
+          .call(POST, LINK, "Ringstream-Producer: p", "Ringstream-Sequence: 0");
+    }
+    assertThat(cluster.batches)
+        .extracting(batch -> batch.origin().producer())
+        .containsExactly("sensor/p", "admin/p");
+  }
+
+  private RawHttpClient.Response call(Route route, String secret) throws IOException {
+    try (RawHttpClient wire = connect().bearing(secret)) {
+      return wire.call(route.method() + " " + route.path().replace("{id}", "1"), "");
+    }
+  }
+}

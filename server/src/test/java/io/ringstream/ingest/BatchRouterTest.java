@@ -1,0 +1,62 @@
+package io.ringstream.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Batch;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BatchRouterTest {
+  /**
+   * On another thread, a small last fragment could take a seat in a carpool and another batch's
+   * reply.
+   */
+  @Test
+  void theNextFragmentOfABatchIsSentFromTheLoopAndNotByWhoeverBringsTheReply(@TempDir Path folder) {
+    var loop = new ManualEventLoop();
+    var peers = new ManualRpc();
+    MetadataCache metadataCache = TestMetadata.metadataCache(folder, TestMetadata.founding(1));
+    var dispatch =
+        new BatchRouter(new LoopRpc(peers, loop), metadataCache, new SplittableRandom(1));
+    var wholeFragment = new PackedChunk(new byte[400 << 10]);
+    dispatch.save(
+        new Batch(null, new ClientKey("token", "client"), List.of(wholeFragment, wholeFragment)));
+    loop.runFor(0);
+
+    peers.reply(Save.class, _ -> true, new Saved(0));
+    assertThat(peers.waiting(Save.class)).isEmpty();
+
+    loop.runFor(0);
+    assertThat(peers.waiting(Save.class)).hasSize(1);
+  }
+
+  @Test
+  void aLaterFragmentHasOnlyTheTimeThatIsLeft(@TempDir Path folder) {
+    var loop = new ManualEventLoop();
+    var peers = new ManualRpc();
+    MetadataCache metadataCache = TestMetadata.metadataCache(folder, TestMetadata.founding(1));
+    var dispatch =
+        new BatchRouter(new LoopRpc(peers, loop), metadataCache, new SplittableRandom(1));
+    var wholeFragment = new PackedChunk(new byte[400 << 10]);
+    dispatch.save(
+        new Batch(null, new ClientKey("token", "client"), List.of(wholeFragment, wholeFragment)),
+        3_000);
+    loop.runFor(1_000);
+
+    peers.reply(Save.class, first -> first.timeoutMillis() == 3_000, new Saved(0));
+    loop.runFor(0);
+    assertThat(peers.waiting(Save.class)).extracting(Save::timeoutMillis).containsExactly(2_000L);
+  }
+}

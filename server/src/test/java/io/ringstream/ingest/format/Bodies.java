@@ -1,0 +1,86 @@
+package io.ringstream.ingest.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.model.Chunks;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+
+/** Reads bodies for tests. They share one reader, so each also shows that it is left clean. */
+final class Bodies {
+  static final Instant NOW = Instant.parse("2026-05-05T05:05:05Z");
+
+  private static final BodyParser READER = new BodyParser();
+
+  private Bodies() {}
+
+  static ParseOptions as(BodyFormat format, String... extras) {
+    return new ParseOptions(
+        format, false, "probe", null, List.of(), Set.of(extras), NOW.toEpochMilli());
+  }
+
+  static ParseOptions skippingErrors() {
+    return new ParseOptions(
+        BodyFormat.LINKS, true, "probe", null, List.of(), Set.of(), NOW.toEpochMilli());
+  }
+
+  /** Spares tests the backslashes. */
+  static String json(String singleQuoted) {
+    return singleQuoted.replace('\'', '"');
+  }
+
+  /** Hands over one byte at a time, as the slowest of senders might. */
+  static InputStream trickle(byte[] body) {
+    return new ByteArrayInputStream(body) {
+      @Override
+      public synchronized int read(byte[] into, int offset, int length) {
+        return super.read(into, offset, Math.min(length, 1));
+      }
+
+      @Override
+      public synchronized int available() {
+        return 0;
+      }
+    };
+  }
+
+  static ParsedBody read(ParseOptions reading, InputStream body) {
+    return READER.read(body, null, reading, bytes -> {});
+  }
+
+  static ParsedBody read(ParseOptions reading, byte[] body) {
+    return read(reading, new ByteArrayInputStream(body));
+  }
+
+  static ParsedBody read(ParseOptions reading, String body) {
+    return read(reading, body.getBytes(UTF_8));
+  }
+
+  static Refusal refusal(ParseOptions reading, byte[] body) {
+    return catchThrowableOfType(Refusal.class, () -> read(reading, body));
+  }
+
+  static Refusal refusal(ParseOptions reading, String body) {
+    return refusal(reading, body.getBytes(UTF_8));
+  }
+
+  /** Without the sender and the arrival. */
+  static List<Link> links(ParsedBody body) {
+    return saved(body).stream().map(Link::asSent).toList();
+  }
+
+  static List<Link> saved(ParsedBody body) {
+    return body.chunks().stream().flatMap(chunk -> Chunks.linksOf(chunk).stream()).toList();
+  }
+
+  /** Each link as its two names with a space between. */
+  static List<String> pairs(ParsedBody body) {
+    return links(body).stream().map(link -> link.src() + " " + link.dst()).toList();
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.ingest.format.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EntityNameNormalizerTest {
+  @ParameterizedTest
+  @CsvSource({
+    "10.1.2.3, host:10.1.2.3",
+    "2001:0DB8:0000:0000:0001:0000:0000:0001, host:2001:db8::1:0:0:1",
+    "2001:db8::1:1:1:1:1, host:2001:db8:0:1:1:1:1:1",
+    "fe80::1%nowhere0, host:fe80::1",
+    "::ffff:10.1.2.3, host:10.1.2.3",
+    "010.1.2.3,",
+    "10.1.2,",
+    "localhost,"
+  })
+  void anAddressHasOneSpelling(String address, String entity) {
+    assertThat(EntityNameNormalizer.host(address)).isEqualTo(entity);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "WWW.Example.COM., domain:www.example.com",
+    "example.com:8080, domain:example.com",
+    "10.1.2.3:8080, host:10.1.2.3",
+    "[2001:DB8::0:1]:443, host:2001:db8::1",
+    "2001:db8::1, host:2001:db8::1",
+    "\u212aey.example, domain:\u212aey.example",
+    ".,"
+  })
+  void aServerIsADomainOrAHost(String authority, String entity) {
+    assertThat(EntityNameNormalizer.server(authority)).isEqualTo(entity);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ann/CORP.LOCAL, '', account:ann@corp",
+    "ann/CORP, '', account:ann@corp",
+    "Ann@corp.local, ELSEWHERE, account:ann@corp",
+    "ann@mail.example/CORP.LOCAL, '', account:ann@corp",
+    "CORP\\ANN, '', account:ann@corp",
+    "ann, Corp, account:ann@corp",
+    "ann, -, account:ann",
+    "host/pc.corp.local@CORP.LOCAL, '', account:host/pc.corp.local@corp",
+    "arn:aws:iam::7:user/Ann.Lee, '', account:arn:aws:iam::7:user/ann.lee",
+    "/CORP, '',",
+    "-, CORP,"
+  })
+  void anAccountHasOneSpelling(String user, String realm, String entity) {
+    assertThat(EntityNameNormalizer.account(user, realm)).isEqualTo(entity);
+  }
+}

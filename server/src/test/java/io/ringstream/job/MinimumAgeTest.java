@@ -1,0 +1,136 @@
+package io.ringstream.job;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Link;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Chunks;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.eval.LinkPredicate;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A disk that is too full, under an aging policy that keeps half and has the default minimum age.
+ */
+class MinimumAgeTest {
+  private static final Instant NOW = Instant.parse("2026-05-05T05:05:05Z");
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+  private final List<Link> stored = new ArrayList<>();
+  @TempDir private Path data;
+
+  @Test
+  void aCutSparesLinksThatAreRecentByEitherTime() {
+    store(100, "history", 20, 20);
+    store(10, "this week", 6, 6);
+    store(400, "backdated flood", 30, 0);
+    store(10, "postdated", 1, 9);
+
+    run();
+
+    Formula drop = peers.waiting(SubmitJob.class).getFirst().spec().formula();
+    assertThat(matching(drop)).hasSize(100).allMatch(link -> link.sensor().equals("history"));
+  }
+
+  @Test
+  void whereAFloodLeavesTooLittleToDropNothingIsDroppedAndItWarns() {
+    store(100, "history", 20, 20);
+    store(3_000, "flood", 30, 0);
+
+    PolicyRunner runner = run();
+
+    assertThat(peers.waiting(SubmitJob.class)).isEmpty();
+    assertThat(runner.warnings()).singleElement().asString().contains("100 of 3,100 links");
+  }
+
+  @Test
+  void aPolicyThatVersion01StoredGetsTheDefault() {
+    byte[] old =
+        CborCodec.encode(
+            List.of("Aging", Map.of("threshold", 0.8, "keep", 0.5, "exceptTags", List.of())));
+
+    assertThat(CborCodec.decode(old, Policy.class))
+        .isEqualTo(new Policy.Aging(0.8, 0.5, List.of(), 604_800L));
+  }
+
+  private void store(int links, String sensor, int daysOld, int daysSinceArrival) {
+    for (int i = 0; i < links; i++) {
+      Instant time = NOW.minus(Duration.ofDays(daysOld)).minusSeconds(i);
+      Instant received = NOW.minus(Duration.ofDays(daysSinceArrival));
+      stored.add(new Link("a", "b", time, sensor, List.of(), "", "token", received));
+    }
+  }
+
+  private List<Link> matching(Formula formula) {
+    return LinkPredicate.of(formula).matches(Chunks.of(stored)).stream()
+        .mapToObj(stored::get)
+        .toList();
+  }
+
+  /** Starts the policy, and answers its survey from the stored links. */
+  private PolicyRunner run() {
+    var policy = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", 0, 0);
+    ClusterMetadata metadata = TestMetadata.founding(1).withPolicies(Map.of("aging", policy));
+    MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
+    NodeConfig config =
+        Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
+    var endpoint = new LoopRpc(peers, loop);
+    InstantSource calendar = InstantSource.fixed(NOW);
+    var service =
+        new JobService(
+            endpoint,
+            loop,
+            metadataCache,
+            new ControllerClient(config, endpoint, metadataCache),
+            calendar);
+    var runner =
+        new PolicyRunner(
+            loop, metadataCache, service, () -> completedFuture(fullDisk()), calendar, () -> true);
+    loop.runFor(0);
+    peers.reply(ReadWatermark.class, _ -> true, new ReadResponse(9, new long[] {stored.size()}, 1));
+    loop.runFor(0);
+    long[] times =
+        matching(peers.waiting(CountMatches.class).getFirst().formula()).stream()
+            .mapToLong(link -> link.time().toEpochMilli())
+            .toArray();
+    peers.reply(
+        CountMatches.class,
+        _ -> true,
+        new CountedMatches(times.length, stored.size() - times.length, true, times));
+    loop.runFor(0);
+    return runner;
+  }
+
+  private Status fullDisk() {
+    var node = new Status.Node(0, "url", true, true, true, 0.95, false, null, Status.Delays.NONE);
+    return new Status(
+        true, 0, 0, 9, stored.size(), 0, false, List.of(), List.of(node), List.of(), List.of());
+  }
+}

@@ -1,0 +1,134 @@
+package io.ringstream.job;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full disk with 100 links, with the times 1 to 100, under a policy that keeps half. */
+class PolicyRunnerTest {
+  private static final long FAILED_AT_MILLIS = 2_000;
+
+  /** The node that took the policy has a clock that is behind. */
+  private static final long SET_AT_MILLIS = 1_000;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+  @TempDir private Path data;
+
+  @Test
+  void afterACutThatLeftTooMuchTheNextKeepsHalfOfThat() {
+    run(1, 0);
+
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(75).toString());
+  }
+
+  @Test
+  void afterFourFailuresItGivesUp() {
+    run(4, 0);
+
+    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aPolicyThatIsSetAnewIsNotHeldToTheFailuresOfTheOldOne(int failures) {
+    run(failures, failures);
+
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
+  }
+
+  @Test
+  void linksThatShareOneTimeAreNotAllDroppedForTheSakeOfAFew() {
+    long[] mostlyOneTime = LongStream.rangeClosed(1, 100).map(time -> Math.min(time, 6)).toArray();
+
+    assertThat(
+            PolicyRunner.threshold(List.of(new CountedMatches(100, 0, true, mostlyOneTime)), 0.1))
+        .hasValue(5);
+    assertThat(
+            PolicyRunner.threshold(List.of(new CountedMatches(100, 0, true, new long[100])), 0.5))
+        .isEmpty();
+  }
+
+  @Test
+  void aPolicyThatIsRefusedRestsForAMinuteBeforeItSurveysAgain() {
+    run(0, 0);
+    countMatches(new long[100]);
+
+    loop.runFor(59_000);
+    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    loop.runFor(2_000);
+    assertThat(peers.waiting(ReadWatermark.class)).hasSize(1);
+  }
+
+  private void run(int failures, int beforeThePolicy) {
+    ClusterMetadata metadata = withPolicy(beforeThePolicy);
+    for (int number = 1; number <= failures; number++) {
+      metadata = metadata.with(TestMetadata.failedAging(number, FAILED_AT_MILLIS));
+    }
+    run(metadata);
+  }
+
+  private static ClusterMetadata withPolicy(int jobsBefore) {
+    var aging = new Policy.Aging(0.8, 0.5, List.of(), 0L);
+    var policy = new StoredPolicy(aging, "desk", SET_AT_MILLIS, jobsBefore);
+    return TestMetadata.founding(1).withPolicies(Map.of("aging", policy));
+  }
+
+  private void run(ClusterMetadata metadata) {
+    MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
+    NodeConfig config =
+        Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
+    var endpoint = new LoopRpc(peers, loop);
+    var control = new ControllerClient(config, endpoint, metadataCache);
+    InstantSource calendar = InstantSource.fixed(Instant.ofEpochMilli(2 * FAILED_AT_MILLIS));
+    var service = new JobService(endpoint, loop, metadataCache, control, calendar);
+    new PolicyRunner(
+        loop, metadataCache, service, () -> completedFuture(full()), calendar, () -> true);
+    loop.runFor(0);
+  }
+
+  private String nextCut() {
+    countMatches(LongStream.rangeClosed(1, 100).toArray());
+    return peers.waiting(SubmitJob.class).getFirst().spec().predicate();
+  }
+
+  private void countMatches(long[] times) {
+    peers.reply(ReadWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
+    loop.runFor(0);
+    peers.reply(CountMatches.class, _ -> true, new CountedMatches(100, 0, true, times));
+    loop.runFor(0);
+  }
+
+  private static Status full() {
+    var node = new Status.Node(0, "url", true, true, true, 0.95, false, null, Status.Delays.NONE);
+    return new Status(true, 0, 0, 9, 100, 0, false, List.of(), List.of(node), List.of(), List.of());
+  }
+}

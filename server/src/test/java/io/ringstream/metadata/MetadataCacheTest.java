@@ -1,0 +1,36 @@
+package io.ringstream.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.platform.codec.CborCodec;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataCacheTest {
+  @Test
+  void aNewNodeGetsYearsOfJobsInInstalmentsAndActsOnNoneOfThem(@TempDir Path folder) {
+    ClusterMetadata metadata = TestMetadata.founding(1);
+    for (int number = 1; number <= 50; number++) {
+      JobRecord.State state = number < 50 ? new JobRecord.Cancelled() : new JobRecord.Queued();
+      metadata =
+          metadata.with(
+              new JobRecord(number, TestMetadata.largeCut(number), number, new long[] {0}, state));
+    }
+    var metadataCache = new MetadataCache(folder.resolve("plan"));
+
+    int instalments = 0;
+    for (; metadataCache.latest() == null && instalments < 50; instalments++) {
+      byte[] message =
+          CborCodec.encode(MetadataUpdate.instalment(metadata, metadataCache.settledJobs()));
+      assertThat(message.length).isLessThan(2 << 20);
+      // One may come from the controller, and the same again from a neighbour.
+      metadataCache.adopt(CborCodec.decode(message, MetadataUpdate.class));
+      metadataCache.adopt(CborCodec.decode(message, MetadataUpdate.class));
+    }
+
+    assertThat(instalments).isGreaterThan(1);
+    assertThat(CborCodec.encode(metadataCache.metadata())).isEqualTo(CborCodec.encode(metadata));
+    assertThat(new MetadataCache(folder.resolve("plan")).settledJobs()).isEqualTo(49);
+  }
+}

@@ -1,0 +1,31 @@
+package io.ringstream.platform.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Configurations for tests that run parts of a node without a file. */
+public final class Configs {
+  private Configs() {}
+
+  public static NodeConfig of(
+      String cluster,
+      int id,
+      List<NodeAddress> members,
+      Path data,
+      Duration replaceAfter,
+      Duration scrubEvery) {
+    return new NodeConfig(
+        cluster,
+        id,
+        members,
+        "127.0.0.1",
+        data,
+        new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 421 * MemoryBudget.MIB, 64 * 1024),
+        replaceAfter,
+        scrubEvery,
+        Long.MAX_VALUE,
+        false,
+        new SecurityConfig(null, null, false));
+  }
+}

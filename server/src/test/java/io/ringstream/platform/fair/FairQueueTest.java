@@ -1,0 +1,84 @@
+package io.ringstream.platform.fair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  private final FairQueue<Waiting> queue = new FairQueue<>();
+
+  private record Waiting(ClientKey sender, long weight, long sinceMillis)
+      implements FairQueue.Item {}
+
+  @Test
+  void sendersTakeTurnsHoweverMuchOneHasWaiting() {
+    Waiting first = add("flood", 0);
+    Waiting second = add("flood", 1);
+    Waiting third = add("flood", 2);
+    Waiting quiet = add("quiet", 3);
+    assertThat(drain()).containsExactly(first, quiet, second, third);
+  }
+
+  @Test
+  void aNewcomerDoesNotWaitBehindTheFloodsThatHaveHadTurns() {
+    for (String flood : List.of("one", "two", "one", "two")) {
+      add(flood, 0);
+    }
+    queue.takeNext();
+    queue.takeNext();
+    Waiting quiet = add("quiet", 1);
+    assertThat(queue.takeNext()).isEqualTo(quiet);
+  }
+
+  @Test
+  void theSenderWithTheMostGivesUpItsNewestButOnlyToOneThatWouldHaveLess() {
+    add("quiet", 0);
+    add("flood", 1);
+    add("flood", 2);
+    Waiting newest = add("flood", 3);
+    assertThat(queue.takeFromGreedier(client("flood"), 100)).isEmpty();
+    assertThat(queue.takeFromGreedier(client("quiet"), 100)).contains(newest);
+    assertThat(queue.takeFromGreedier(client("quiet"), 100)).isEmpty();
+  }
+
+  @Test
+  void whatHasWaitedTooLongLeavesAndNoLongerCountsAgainstItsSender() {
+    Waiting old = add("flood", 0);
+    Waiting only = add("quiet", 1);
+    Waiting young = add("flood", 9);
+    assertThat(queue.takeWhile(batch -> batch.sinceMillis() < 5)).containsExactly(old, only);
+    assertThat(queue.takeFromGreedier(client("newcomer"), 100)).isEmpty();
+    assertThat(drain()).containsExactly(young);
+  }
+
+  @Test
+  void aTokenGainsNothingByMakingUpClients() {
+    Waiting first = add("one", 0);
+    Waiting second = add("two", 1);
+    add("three", 2);
+    var other = new Waiting(new ClientKey("other", "quiet"), 100, 3);
+    assertThat(queue.takeFromGreedier(other.sender(), 100)).contains(first);
+    queue.add(other);
+    assertThat(drain()).startsWith(second, other);
+  }
+
+  private static ClientKey client(String name) {
+    return new ClientKey("sensors", name);
+  }
+
+  private Waiting add(String sender, long sinceMillis) {
+    var batch = new Waiting(client(sender), 100, sinceMillis);
+    queue.add(batch);
+    return batch;
+  }
+
+  private List<Waiting> drain() {
+    var taken = new ArrayList<Waiting>();
+    while (!queue.isEmpty()) {
+      taken.add(queue.takeNext());
+    }
+    return taken;
+  }
+}

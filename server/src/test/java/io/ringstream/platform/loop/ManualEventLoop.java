@@ -1,0 +1,40 @@
+package io.ringstream.platform.loop;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** A loop whose tasks run, and whose time passes, only when a test says so. */
+public final class ManualEventLoop implements EventLoop {
+  private record Task(long dueMillis, long order, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::order));
+  private long nowMillis;
+  private long scheduled;
+
+  /** Runs all that is due now, and all that falls due in that time. */
+  public void runFor(long millis) {
+    long endMillis = nowMillis + millis;
+    while (!tasks.isEmpty() && tasks.element().dueMillis() <= endMillis) {
+      Task next = tasks.remove();
+      nowMillis = next.dueMillis();
+      next.action().run();
+    }
+    nowMillis = endMillis;
+  }
+
+  @Override
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public void after(long millis, Runnable task) {
+    tasks.add(new Task(nowMillis + millis, scheduled++, task));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    after(0, task);
+  }
+}

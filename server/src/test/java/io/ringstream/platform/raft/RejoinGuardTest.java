@@ -1,0 +1,75 @@
+package io.ringstream.platform.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.platform.raft.RejoinGuard.TermAndConfig;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RejoinGuardTest {
+  private static final long NONCE = 42;
+  private static final Set<Integer> THREE = Set.of(0, 1, 2);
+
+  private final RejoinGuard rejoinGuard = new RejoinGuard(0, NONCE);
+
+  @Test
+  void oneOtherMemberIsNotEnoughToLearnTheTermForItMayBeTheDeposedLeader() {
+    rejoinGuard.heard(1, standing(4, THREE));
+    assertThat(rejoinGuard.review(standing(0, THREE))).containsExactly(2);
+    assertThat(rejoinGuard.knowsTerm()).isFalse();
+    assertThat(rejoinGuard.mayFollow(4)).isFalse();
+  }
+
+  @Test
+  void itFollowsNoLeaderOlderThanTheNewestTermThatItHeardOf() {
+    rejoinGuard.heard(1, standing(4, THREE));
+    rejoinGuard.heard(2, standing(5, THREE));
+    assertThat(rejoinGuard.review(standing(0, THREE))).isEmpty();
+    assertThat(rejoinGuard.mayFollow(4)).isFalse();
+    assertThat(rejoinGuard.mayFollow(5)).isTrue();
+  }
+
+  @Test
+  void itVotesFreelyOnlyAfterItsOwnEntryAndOnlyInTermsWhereItCannotHaveVoted() {
+    rejoinGuard.heard(1, standing(5, THREE));
+    rejoinGuard.heard(2, standing(5, THREE));
+    rejoinGuard.review(standing(0, THREE));
+    rejoinGuard.applied(NONCE + 1);
+    assertThat(rejoinGuard.votesFreely(6)).isFalse();
+    rejoinGuard.applied(NONCE);
+    assertThat(rejoinGuard.votesFreely(5)).isFalse();
+    assertThat(rejoinGuard.votesFreely(6)).isTrue();
+  }
+
+  @Test
+  void itAsksTheMembersOfTheNewestChangeThatAnyoneKnowsOldAndNewAlike() {
+    var changing = new TermAndConfig(5, 10, List.of(Set.of(0, 3, 4), THREE));
+    rejoinGuard.heard(1, changing);
+    rejoinGuard.heard(2, standing(5, THREE));
+    assertThat(rejoinGuard.review(standing(0, THREE))).containsExactly(3, 4);
+    rejoinGuard.heard(3, changing);
+    rejoinGuard.heard(4, standing(7, THREE));
+    assertThat(rejoinGuard.review(standing(0, THREE))).isEmpty();
+    assertThat(rejoinGuard.mayFollow(6)).isFalse();
+  }
+
+  @Test
+  void aNewcomerNeedsOnlyAMajorityOfTheGroupThatItJoins() {
+    Set<Integer> others = Set.of(1, 2, 3);
+    rejoinGuard.heard(1, standing(5, others));
+    assertThat(rejoinGuard.review(standing(0, others))).containsExactly(2, 3);
+    rejoinGuard.heard(2, standing(5, others));
+    assertThat(rejoinGuard.review(standing(0, others))).isEmpty();
+  }
+
+  @Test
+  void aMemberThatIsAloneAsksNobody() {
+    assertThat(rejoinGuard.review(standing(3, Set.of(0)))).isEmpty();
+    assertThat(rejoinGuard.knowsTerm()).isTrue();
+  }
+
+  private static TermAndConfig standing(long term, Set<Integer> members) {
+    return new TermAndConfig(term, 0, List.of(members));
+  }
+}

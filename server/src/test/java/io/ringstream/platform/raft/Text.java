@@ -1,0 +1,51 @@
+package io.ringstream.platform.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Joins its entries. */
+final class Text implements ReplicatedStateMachine<String> {
+  private volatile String text = "";
+  private volatile boolean hasJumped;
+
+  /** No entry is applied until this completes. */
+  volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+
+  String text() {
+    return text;
+  }
+
+  boolean hasJumped() {
+    return hasJumped;
+  }
+
+  @Override
+  public String apply(byte[] entry) {
+    gate.join();
+    String longer = text + new String(entry, UTF_8);
+    text = longer;
+    return longer;
+  }
+
+  @Override
+  public boolean canSnapshot() {
+    return true;
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return text.getBytes(UTF_8);
+  }
+
+  @Override
+  public void open(byte[] snapshot) {
+    text = snapshot == null ? "" : new String(snapshot, UTF_8);
+  }
+
+  @Override
+  public void jumpTo(byte[] snapshot) {
+    open(snapshot);
+    hasJumped = true;
+  }
+}

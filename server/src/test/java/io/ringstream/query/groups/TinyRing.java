@@ -1,0 +1,323 @@
+package io.ringstream.query.groups;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.jimfs.Jimfs;
+import io.ringstream.api.Link;
+import io.ringstream.directory.DirectoryMessages.LookUp;
+import io.ringstream.directory.DirectoryMessages.LookedUp;
+import io.ringstream.forest.BloomFilterCache;
+import io.ringstream.forest.Bundle;
+import io.ringstream.forest.BundleBuilder;
+import io.ringstream.forest.DirectoryEntries;
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.DirectoryRun;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.forest.SetScanner;
+import io.ringstream.forest.Stage;
+import io.ringstream.forest.StageExport;
+import io.ringstream.forest.StageFile;
+import io.ringstream.forest.StageRange;
+import io.ringstream.forest.StageReader;
+import io.ringstream.forest.StageStats;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StageAssignment;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Chunks;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
+import io.ringstream.model.NameHasher;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.ring.protocol.RingMessages.FindPath;
+import io.ringstream.ring.protocol.RingMessages.FindSets;
+import io.ringstream.ring.protocol.RingMessages.FoundPath;
+import io.ringstream.ring.protocol.RingMessages.FoundSets;
+import io.ringstream.ring.protocol.RingMessages.ListMembers;
+import io.ringstream.ring.protocol.RingMessages.ListedMembers;
+import io.ringstream.ring.protocol.RingMessages.LookUpInStage;
+import io.ringstream.ring.protocol.RingMessages.ReadView;
+import io.ringstream.ring.protocol.RingMessages.StageRef;
+import io.ringstream.shard.protocol.ShardMessages.Fetch;
+import io.ringstream.shard.protocol.ShardMessages.Fetched;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Real stages of a few blocks each, in one thread. One more link is built in before every visit to
+ * a stage, so an answer is right only if it truly looks back to where its question passed. Of the
+ * stages that were sealed at the start, half are retired to real files, and one more at each visit.
+ */
+final class TinyRing implements Rpc, EventLoop, AutoCloseable {
+  /** A tagging gives every link a tag at the watermark after this one. */
+  static final long WATERMARK = 7;
+
+  private static final Label KEY = new Label(1, 2);
+  private static final DirectoryPartitioner PARTITIONING = new DirectoryPartitioner(2);
+  private static final int MAX_STAGES = 250;
+
+  private final FileSystem disk = Jimfs.newFileSystem();
+  private final int capacity;
+  private final Iterator<Link> later;
+  private final List<Stage> stages = new ArrayList<>();
+  private final List<Link> stored = new ArrayList<>();
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<List<DirectoryRun>> runsByStage = new ArrayList<>();
+  private final BloomFilterCache filters = new BloomFilterCache(0);
+  private final MetadataCache metadataCache = new MetadataCache(disk.getPath("plan"));
+  private final int sealedAtStart;
+  private int hopsWalked;
+
+  TinyRing(int capacity, List<Link> now, List<Link> later) {
+    this.capacity = capacity;
+    this.later = later.iterator();
+    open();
+    now.forEach(this::build);
+    sealedAtStart = stages.size() - 1;
+    retireUpTo(Math.ceilDiv(sealedAtStart, 2));
+  }
+
+  int stages() {
+    return stages.size();
+  }
+
+  int hopsWalked() {
+    return hopsWalked;
+  }
+
+  GroupQueryContext queryContext() {
+    return queryContextAt(WATERMARK);
+  }
+
+  GroupQueryContext queryContextAt(long watermark) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    var endpoint = new LoopRpc(this, this);
+    RingEpochId ringEpoch = metadata.serving().ringEpochId();
+    var readView = new ReadView(watermark, false, List.of(), ringEpoch, 1, new long[1]);
+    return new GroupQueryContext(
+        endpoint,
+        metadata,
+        Set.of(0),
+        readView,
+        new StageClient(endpoint, metadataCache, ringEpoch));
+  }
+
+  GroupSizeHistogram histogram() {
+    List<StageStats> allStats = stages.stream().map(Stage::stats).toList();
+    return GroupSizeHistogram.of(ForestTotals.EMPTY.plus(allStats), stages.getLast().mark());
+  }
+
+  /** As the head would: through the directory, and then through the stages in memory. */
+  EntityLookup sight(String entity) {
+    EntityLookup seen = EntityLookup.of(new NameHasher(KEY).of(entity));
+    DirectoryEntries found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
+    for (; found.isFound(0) && !found.isRoot(0); ) {
+      seen = EntityLookup.of(found.parent(0));
+      found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
+    }
+    seen = found.isFound(0) ? EntityLookup.ofRoot(seen.label(), found, 0) : seen;
+    for (Stage stage : stages.subList(runsByStage.size(), stages.size())) {
+      seen = stage.pass(seen);
+    }
+    return seen;
+  }
+
+  <T> T await(CompletableFuture<T> answer) {
+    while (!answer.isDone()) {
+      tasks.remove().run();
+    }
+    return answer.join();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
+    if (later.hasNext()) {
+      build(later.next());
+    }
+    if (runsByStage.size() < sealedAtStart) {
+      retireUpTo(runsByStage.size() + 1);
+    }
+    return completedFuture((R) reply(request));
+  }
+
+  private Object reply(Object request) {
+    return switch (request) {
+      case ListMembers ask -> evidence(ask.stage(), evidence -> listMembers(evidence, ask));
+      case FindPath ask -> evidence(ask.stage(), evidence -> walk(evidence, ask));
+      case FindSets ask when ask.stage().retired() ->
+          onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search())));
+      case FindSets ask -> {
+        Stage stage = stages.get(ask.stage().index());
+        SetScanner sets = stage.setsAt(ask.moment() == null ? stage.mark() : ask.moment());
+        yield new FoundSets(sets.find(ask.search()).orElse(null));
+      }
+      case LookUpInStage ask -> new LookedUp(stages.get(ask.stage().index()).lookUp(ask.labels()));
+      case LookUp ask -> {
+        long[] labels = new long[ask.labels().length / Long.BYTES];
+        ByteBuffer.wrap(ask.labels()).asLongBuffer().get(labels);
+        yield new LookedUp(lookUp(labels, ask.range()).encode());
+      }
+      case Fetch ask ->
+          new Fetched(
+              LongStream.of(ask.positions()).mapToObj(at -> link(at, ask.watermark())).toList());
+      default -> throw new AssertionError(request);
+    };
+  }
+
+  private static ListedMembers listMembers(StageReader evidence, ListMembers ask) {
+    return new ListedMembers(
+        ask.runs().stream()
+            .map(part -> evidence.listMembers(part.run(), part.limit(), ask.withSeams()))
+            .toList());
+  }
+
+  private FoundPath walk(StageReader evidence, FindPath ask) {
+    var walked = new FoundPath(evidence.path(ask.from(), ask.to(), ask.limit()));
+    hopsWalked += walked.hops().size();
+    return walked;
+  }
+
+  private <T> T evidence(StageRef stage, Function<StageReader, T> read) {
+    return stage.retired()
+        ? onDisk(stage, file -> read.apply(file.evidence()))
+        : read.apply(stages.get(stage.index()).evidence());
+  }
+
+  private <T> T onDisk(StageRef stage, Function<StageFile, T> read) {
+    int index = stage.index();
+    var id = ForestFileId.ofStage(1, PARTITIONING.ofStage(index), ForestFileId.Kind.STAGE, index);
+    try (var file = new StageFile(disk.getPath(id.exportName()), id)) {
+      return read.apply(file);
+    }
+  }
+
+  private StageRange retiredStages() {
+    return StageRange.newestBefore(runsByStage.size());
+  }
+
+  private DirectoryEntries lookUp(long[] labels, StageRange range) {
+    var found = new DirectoryEntries(labels.length / 2);
+    for (List<DirectoryRun> runs : range.oldest() ? runsByStage : runsByStage.reversed()) {
+      for (DirectoryRun run : runs) {
+        int[] places =
+            IntStream.range(0, labels.length / 2)
+                .filter(i -> PARTITIONING.ofLabel(labels[2 * i + 1]) == run.id().partition())
+                .toArray();
+        run.lookUp(labels, places, range, found);
+      }
+    }
+    return found;
+  }
+
+  private void retireUpTo(int end) {
+    for (int stage = runsByStage.size(); stage < end; stage++) {
+      try (StageExport export = stages.get(stage).export(1, PARTITIONING, disk.getPath(""))) {
+        while (!export.step()) {}
+      }
+      var runs = new ArrayList<DirectoryRun>();
+      for (int partition = 0; partition < PARTITIONING.partitions(); partition++) {
+        var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, stage);
+        runs.add(new DirectoryRun(disk.getPath(id.exportName()), id, filters));
+      }
+      runsByStage.add(runs);
+    }
+    ClusterMetadata metadata = ClusterMetadata.founding(TestMetadata.members(1), KEY);
+    var assignment = new StageAssignment(0, 0, List.of());
+    ForestGeneration serving =
+        metadata
+            .serving()
+            .with(new RingAssignment(assignment, 0, Collections.nCopies(MAX_STAGES, assignment)))
+            .with(new DirectoryAssignment(List.of(List.of(0), List.of(0)), end, end));
+    metadataCache.adopt(MetadataUpdate.of(metadata.with(serving).withVersion(1 + end), 0));
+  }
+
+  private Link link(long position, long watermark) {
+    Link link = stored.get((int) position);
+    List<String> tags = watermark > WATERMARK ? List.of("later") : link.tags();
+    return link.withTags(tags);
+  }
+
+  private void build(Link link) {
+    var bundler = new BundleBuilder(1).begin(KEY, LinkAddress.of(0, stored.size()), 1);
+    bundler.add(
+        Chunks.of(List.of(link)), BitSet.valueOf(new long[] {1}), new long[] {stored.size()});
+    stored.add(link);
+    Bundle bundle = bundler.bundle();
+    for (int stage = 0; bundle.links() > 0; stage++) {
+      if (stage == stages.size()) {
+        open();
+      }
+      stages.get(stage).pass(bundle);
+    }
+  }
+
+  private void open() {
+    stages.add(
+        new Stage(stages.size(), capacity, new StageJournal(disk.getPath("j" + stages.size()))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    stages.forEach(Stage::close);
+    disk.close();
+  }
+
+  @Override
+  public int self() {
+    return 0;
+  }
+
+  @Override
+  public <R, Q extends RpcRequest<R>> void serve(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    throw new AssertionError("Questions serve nothing");
+  }
+
+  @Override
+  public void meet(Collection<NodeAddress> members) {
+    throw new AssertionError("Questions meet nobody");
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public long nowMillis() {
+    return 0;
+  }
+
+  @Override
+  public void after(long millis, Runnable task) {
+    tasks.add(task);
+  }
+}

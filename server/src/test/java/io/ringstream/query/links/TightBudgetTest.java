@@ -1,0 +1,308 @@
+package io.ringstream.query.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.query.groups.QuerySnapshot;
+import io.ringstream.shard.scan.ScanService;
+import io.ringstream.shard.state.LocalShards;
+import io.ringstream.simulation.Subgraph;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Questions whose answers do not fit their budgets, which the simulation's small graphs never ask.
+ * Part of each shard is indexed, node 0 is down, and every step on a replica takes time.
+ */
+class TightBudgetTest {
+  private static final int SHARDS = 3;
+  private static final int ENTITIES = 3_000;
+  private static final int ANY = Integer.MAX_VALUE;
+  private static final String HUB = name(0);
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Link> links = new ArrayList<>();
+  private final Rpc peers = new Loopback();
+  private MetadataCache metadataCache;
+  private LocalShards shards;
+  private Subgraph truth;
+  private Formula where;
+  private long stepMillis = 20;
+
+  @BeforeEach
+  void fill(@TempDir Path folder) {
+    metadataCache = TestMetadata.metadataCache(folder, TestMetadata.founding(SHARDS));
+    var indexLoop = new ManualEventLoop();
+    shards = new LocalShards(folder, metadataCache, indexLoop);
+    for (int batch = 0; batch < 450; batch++) {
+      List<Link> some = IntStream.range(0, 100).mapToObj(_ -> randomLink()).toList();
+      shards.append(batch % SHARDS, some);
+      links.addAll(some);
+      indexLoop.runFor(batch < 400 && batch % 10 == 0 ? 1_000 : 0);
+    }
+    truth = new Subgraph(links);
+    new ScanService(new LoopRpc(peers, new SlowLoop()), shards, 4 << 20);
+  }
+
+  @AfterEach
+  void close() {
+    shards.close();
+  }
+
+  @Test
+  void aHubsNeighboursComeOnceEachThoughEveryPageRunsOutOfTime() {
+    stepMillis = 200;
+    List<List<Answer.Neighbor>> pages =
+        pages((context, at) -> new NeighborPageBuilder(context, HUB, 300, at).fill());
+
+    assertThat(pages.getFirst()).isEmpty();
+    assertThat(pages.stream().flatMap(List::stream).toList())
+        .hasSizeGreaterThan(2_000)
+        .isEqualTo(List.copyOf(truth.neighborsOf(HUB).values()));
+  }
+
+  @Test
+  void aHubsLinksComeOnceEach() {
+    List<List<Link>> pages =
+        pages(
+            (context, at) -> new LinkPageBuilder(context, List.of(HUB), List.of(), 500, at).fill());
+
+    assertThat(pages.stream().flatMap(List::stream).map(Link::toString).sorted().toList())
+        .isEqualTo(
+            links.stream()
+                .filter(link -> link.src().equals(HUB) || link.dst().equals(HUB))
+                .map(Link::toString)
+                .sorted()
+                .toList());
+  }
+
+  @Test
+  void aReachWithTooManyPairsForOneRequestIsStillComplete() {
+    int completed = 0;
+    for (int maxDegree : List.of(5, 12, 30, ANY)) {
+      for (long bytes : List.of(20_000L, 400_000L)) {
+        ReachSearch.Result found =
+            await(new ReachSearch(context(ANY, bytes), 3, maxDegree, 10_000).from(name(1)));
+
+        Map<String, Integer> fewest = truth.hopsFrom(name(1), maxDegree);
+        fewest.values().removeIf(hops -> hops > 3);
+        found.rows().forEach(row -> assertThat(fewest.get(row.entity())).isEqualTo(row.hops()));
+        assertThat(found.complete()).isEqualTo(found.rows().size() == fewest.size());
+        completed += found.complete() ? 1 : 0;
+      }
+    }
+    assertThat(completed).isBetween(4, 7);
+  }
+
+  @Test
+  void aSearchThatOutgrowsItsMemoryNeverCallsALongerChainShortest() {
+    where = PredicateCompiler.compile("time < timestamp('1970-01-01T00:00:00.1Z')", Instant.EPOCH);
+    truth = new Subgraph(links.stream().filter(link -> link.time().toEpochMilli() < 100).toList());
+    var outcomes = new ArrayList<Class<?>>();
+    for (int i = 0; i < 60; i++) {
+      String a = name(1 + random.nextInt(ENTITIES / 2));
+      String b = name(ENTITIES / 2 + 1 + random.nextInt(ENTITIES / 2 - 1));
+      Integer fewest = truth.hopsFrom(a, ANY).get(b);
+
+      ShortestPathSearch.Result result =
+          await(new ShortestPathSearch(context(ANY, 1_500), a, b, 100).find(ANY));
+
+      outcomes.add(result.getClass());
+      switch (result) {
+        case ShortestPathSearch.Found found -> assertThat(found.links()).hasSize(fewest);
+        case ShortestPathSearch.NoChain _ -> assertThat(fewest).isNull();
+        case ShortestPathSearch.GaveUp gaveUp ->
+            assertThat(gaveUp.fewestLinks()).isLessThanOrEqualTo(fewest == null ? ANY : fewest);
+      }
+    }
+    assertThat(outcomes)
+        .contains(
+            ShortestPathSearch.Found.class,
+            ShortestPathSearch.NoChain.class,
+            ShortestPathSearch.GaveUp.class);
+  }
+
+  @Test
+  void aDirectLinkBetweenTwoHubsNeedsNoMemory() {
+    assertThat(await(new ShortestPathSearch(context(ANY, 1), HUB, name(1), 100).find(1)))
+        .isInstanceOfSatisfying(
+            ShortestPathSearch.Found.class, found -> assertThat(found.links()).hasSize(1));
+  }
+
+  @Test
+  void anOptionalSearchDoesNotScanAShardWhoseIndexIsFarBehind() {
+    List<Link> burst = Collections.nCopies(4_000, new Link("x", "y", Instant.EPOCH, "", List.of()));
+    IntStream.range(0, 70).forEach(_ -> shards.append(1, burst));
+
+    var optional = new ShortestPathSearch(context(ANY, 1).optional(), HUB, "x", 100).find(1);
+    var needed = new ShortestPathSearch(context(ANY, 1), HUB, "x", 100).find(1);
+
+    assertThat(await(needed)).isEqualTo(new ShortestPathSearch.GaveUp(2));
+    assertThat(optional.exceptionNow()).hasMessage("The index is behind.");
+  }
+
+  @Test
+  void aNetworkIsFoundInTheRunsAndInTheLinksBeyondThem() {
+    shards.append(0, List.of(new Link("host:10.0.1.255", "x", Instant.EPOCH, "", List.of())));
+    List<String> expected =
+        IntStream.range(256 + 224, 512).mapToObj(TightBudgetTest::name).toList();
+
+    Answer.Search all = await(search("10.0.1.224/27", 32));
+    Answer.Search first = await(search("10.0.1.224/27", 5));
+
+    assertThat(all.entities()).isEqualTo(expected);
+    assertThat(all.complete()).isTrue();
+    assertThat(first.entities()).isEqualTo(expected.subList(0, 5));
+    assertThat(first.complete()).isFalse();
+  }
+
+  @Test
+  void aSearchThatOutlastsOneRequestGetsAllTheTimeThatIsLeft() {
+    where = new Formula.Constant(true);
+    Answer.Search all = await(search("10.0.", 10_000));
+
+    assertThat(all.entities()).hasSize(ENTITIES);
+    assertThat(all.complete()).isTrue();
+  }
+
+  @Test
+  void aBusyNameIsFoundByItsOneMatchingLinkAndNotWithout() {
+    shards.append(0, List.of(new Link(HUB, "x", Instant.EPOCH, "rare", List.of())));
+    where = PredicateCompiler.compile("sensor == 'rare'", Instant.EPOCH);
+    assertThat(await(search(HUB, 5)).entities()).containsExactly(HUB);
+
+    where = new Formula.Constant(false);
+    assertThat(await(search(HUB, 5)).entities()).isEmpty();
+  }
+
+  @Test
+  void hubsAreRankedByNeighboursAndNotByLinks() {
+    var beacon = new Link("victim", "attacker", Instant.EPOCH, "", List.of());
+    for (int batch = 0; batch < 30; batch++) {
+      shards.append(batch % SHARDS, IntStream.range(0, 1_000).mapToObj(_ -> beacon).toList());
+    }
+
+    List<Answer.Hub> hubs = await(new HubRanking(context(ANY, 1 << 20), 3).find()).hubs();
+
+    assertThat(hubs)
+        .extracting(Answer.Hub::entity)
+        .startsWith(HUB)
+        .doesNotContain("victim", "attacker");
+    assertThat(hubs.getFirst().neighbors() / (double) truth.neighborsOf(HUB).size())
+        .isBetween(0.9, 1.1);
+  }
+
+  private CompletableFuture<Answer.Search> search(String pattern, int limit) {
+    return new NameSearch(context(ANY, 2 << 20), pattern, limit).find(_ -> null, true);
+  }
+
+  /** Each page has no time at all, and so gets the least that a request may have. */
+  private <T> List<List<T>> pages(
+      BiFunction<LinkQueryContext, LinkPageCursor, CompletableFuture<ResultPage<T>>> fill) {
+    var pages = new ArrayList<List<T>>();
+    LinkPageCursor at = LinkPageCursor.first(context(0, 0).snapshot(), 0, false);
+    while (at != null) {
+      ResultPage<T> page = await(fill.apply(context(0, 100_000), at));
+      pages.add(page.rows());
+      assertThat(pages).hasSizeLessThan(1_000);
+      at = page.next();
+    }
+    return pages;
+  }
+
+  private LinkQueryContext context(long millis, long bytes) {
+    var snapshot = new QuerySnapshot(1, false, List.of(), 1, shards.ends(), List.of());
+    var limits =
+        new LinkQueryContext.Limits(loop.nowMillis() + millis, Long.MAX_VALUE, bytes, false);
+    return new LinkQueryContext(
+        new LoopRpc(peers, loop), metadataCache, snapshot, where, false, limits);
+  }
+
+  private <T> T await(CompletableFuture<T> answer) {
+    loop.runFor(10_000_000);
+    return answer.getNow(null);
+  }
+
+  /** A third of the links name the hub, and the others join near numbers. */
+  private Link randomLink() {
+    int src = random.nextInt(ENTITIES);
+    int dst = random.nextInt(3) == 0 ? 0 : (src + random.nextInt(6)) % ENTITIES;
+    return new Link(
+        name(src), name(dst), Instant.ofEpochMilli(random.nextInt(1_000)), "", List.of());
+  }
+
+  private static String name(int entity) {
+    return "host:10.0." + entity / 256 + "." + entity % 256;
+  }
+
+  private final class SlowLoop implements EventLoop {
+    @Override
+    public long nowMillis() {
+      return loop.nowMillis();
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {
+      loop.after(millis + stepMillis, task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      after(0, task);
+    }
+  }
+
+  private static final class Loopback implements Rpc {
+    private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+
+    @Override
+    public int self() {
+      return 1;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+    public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
+      return node == 0
+          ? CompletableFuture.failedFuture(RpcException.declined("it is down"))
+          : (CompletableFuture<R>) handlers.get(request.getClass()).apply(request);
+    }
+
+    @Override
+    public <R, Q extends RpcRequest<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(type, request -> handler.apply(type.cast(request)));
+    }
+
+    @Override
+    public void meet(Collection<NodeAddress> members) {}
+  }
+}

@@ -1,0 +1,216 @@
+package io.ringstream.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Job;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.ElectionCandidate;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A replica that has lost its log, and so has set aside links that the ring once took from it. */
+class ReplicaMaintenanceTest {
+  private static final long FED_LINKS = 100;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  @TempDir private Path folder;
+  private RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
+  private ShardStateMachine machine;
+
+  @BeforeEach
+  void startWithoutASnapshot() throws IOException {
+    Files.createFile(Files.createDirectory(folder.resolve("links")).resolve("the-last-copy"));
+    machine = new ShardStateMachine(folder, 1);
+    replicaHandle =
+        new RaftReplicaHandle<>(
+            0, folder, Long.MAX_VALUE, ReplicaMaintenanceTest::open, loop, () -> machine);
+    replicaHandle.take(List.of(0), RaftEpoch.FIRST);
+    loop.runFor(0);
+  }
+
+  @AfterEach
+  void close() {
+    machine.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TAGGING", "MUTE"})
+  void whatWasSetAsideOutlastsAJobThatDeletesNothing(Job.Kind kind) {
+    machine.store().skip();
+    machine.store().commit();
+
+    purgeAfter(kind, 1);
+
+    assertThat(folder.resolve(RaftReplicaHandle.ASIDE)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void whatWasSetAsideGoesWithACutSinceItMayHoldDroppedLinks() {
+    machine.store().skip();
+    machine.store().commit();
+
+    purgeAfter(Job.Kind.CUT, 1);
+
+    assertThat(folder.resolve(RaftReplicaHandle.ASIDE)).doesNotExist();
+  }
+
+  @Test
+  void aCutIsNotPurgedWhileTheOnlyCopyOfADamagedSegmentIsKept() throws IOException {
+    Stores.save(machine.store(), 3, 1);
+    machine.store().closeSegment();
+    Path segment = Stores.segmentFiles(folder.resolve("links")).getFirst();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[40] ^= 1;
+    Files.write(segment, bytes);
+
+    careAfter(Job.Kind.CUT, machine.store().end());
+
+    Path kept = Path.of(segment + ".damaged");
+    assertThat(kept).hasBinaryContent(bytes);
+    assertThat(machine.purgedThrough()).isZero();
+
+    Files.delete(kept);
+    loop.runFor(1_000);
+    assertThat(machine.purgedThrough()).isEqualTo(1);
+  }
+
+  private void purgeAfter(Job.Kind kind, long scopeEnd) {
+    careAfter(kind, scopeEnd);
+    assertThat(machine.purgedThrough()).as("orders purged").isEqualTo(1);
+  }
+
+  private void careAfter(Job.Kind kind, long scopeEnd) {
+    String tag = kind == Job.Kind.TAGGING ? "tag" : null;
+    var spec = new JobSpec(kind, "id", "true", new Formula.Constant(true), tag, "desk", 0);
+    var done = new JobRecord.Done(2, 0, 0, false);
+    ClusterMetadata founding = TestMetadata.founding(1);
+    var fed =
+        new RingCheckpoint(
+            2, new long[] {FED_LINKS}, FED_LINKS, JobCounts.NONE, ForestTotals.EMPTY, List.of());
+    ClusterMetadata metadata =
+        founding
+            .with(founding.serving().restartedFrom(fed))
+            .with(new JobRecord(1, spec, 1, new long[] {scopeEnd}, done));
+    MetadataCache metadataCache = TestMetadata.metadataCache(folder, metadata);
+    var maintenance = new LoopRpc(new ManualRpc(), loop);
+
+    new ReplicaMaintenance(
+        0,
+        folder,
+        maintenance,
+        metadataCache,
+        replicaHandle,
+        replicaHandle.taken().orElseThrow(),
+        Duration.ofDays(1));
+    loop.runFor(1_000);
+  }
+
+  private static <R> ReplicatedLog<R> open(
+      int group,
+      Path folder,
+      List<Integer> members,
+      RaftEpoch epoch,
+      long snapshotBytes,
+      ReplicatedStateMachine<R> machine) {
+    machine.open(null);
+    return new LoneLog<>(machine);
+  }
+
+  /** The log of a group of one, which keeps nothing. */
+  private record LoneLog<R>(ReplicatedStateMachine<R> machine) implements ReplicatedLog<R> {
+    @Override
+    public CompletableFuture<R> append(byte[] entry) {
+      return completedFuture(machine.apply(entry));
+    }
+
+    @Override
+    public CompletableFuture<Done> erase() {
+      machine.snapshot();
+      return completedFuture(Done.DONE);
+    }
+
+    @Override
+    public boolean isLeader() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Done> confirmLeadership() {
+      return completedFuture(Done.DONE);
+    }
+
+    @Override
+    public Optional<LogEntryId> lastCommitted() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<ElectionCandidate> candidacy() {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean isReadableIn(int epoch) {
+      return true;
+    }
+
+    @Override
+    public int leader() {
+      return 0;
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+      return true;
+    }
+
+    @Override
+    public Set<Integer> members() {
+      return Set.of(0);
+    }
+
+    @Override
+    public void reconfigure(List<Integer> wanted, boolean firstIsReady) {}
+
+    @Override
+    public boolean isAlive() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,50 @@
+package io.ringstream.shard.state;
+
+import io.ringstream.api.Link;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Chunks;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.shard.index.Indexer;
+import io.ringstream.shard.read.SnapshotReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One indexed replica of each shard, without logs, for tests that read them. */
+public final class LocalShards implements SnapshotReader.Factory, AutoCloseable {
+  private final MetadataCache metadataCache;
+  private final List<ShardStateMachine> replicas;
+
+  public LocalShards(Path folder, MetadataCache metadataCache, EventLoop indexLoop) {
+    this.metadataCache = metadataCache;
+    int shards = metadataCache.metadata().shards().size();
+    replicas =
+        IntStream.range(0, shards)
+            .mapToObj(shard -> new ShardStateMachine(folder.resolve("shard-" + shard), shards))
+            .toList();
+    for (ShardStateMachine replica : replicas) {
+      replica.open(null);
+      new Indexer(indexLoop, replica.store(), replica.index(), Indexer.Settings.of(1, 100_000));
+    }
+  }
+
+  public void append(int shard, List<Link> links) {
+    replicas.get(shard).store().append(Chunks.pack(links));
+    replicas.get(shard).store().commit();
+  }
+
+  public long[] ends() {
+    return replicas.stream().mapToLong(replica -> replica.store().end()).toArray();
+  }
+
+  @Override
+  public SnapshotReader open(int shard, long watermark, long metadataVersion) {
+    return new SnapshotReader(
+        metadataCache, metadataCache.metadata(), shard, replicas.get(shard), watermark);
+  }
+
+  @Override
+  public void close() {
+    replicas.forEach(ShardStateMachine::close);
+  }
+}

@@ -1,0 +1,102 @@
+package io.ringstream.simulation;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How often each thing happened that the simulation exists to bring about. */
+final class EventCounts {
+  private final long[] counts = new long[Event.values().length];
+
+  enum Event {
+    CRASH,
+    POWER_LOSS,
+    PAUSE,
+    LONG_ABSENCE,
+    WIPE,
+    ROLL_BACK,
+    DAMAGED_FILE,
+    DAMAGED_INDEX,
+    DAMAGED_JOURNAL,
+    DAMAGED_FOREST_FILE,
+    FULL_DISK,
+    PARTITION,
+    CONNECTION_LOST,
+    RELAY,
+    SLOWDOWN,
+    SLOW_LEADER_REPLACED,
+    LOG_STOPPED,
+    LOST_FOR_GOOD,
+    RESTART_AFTER_LOSS,
+    POWER_CUT_AFTER_LOSS,
+    ROLL_BACK_DURING_ABSENCE,
+    NODE_DRAINED,
+    ELECTION,
+    APPEND_TO_DEPOSED_LEADER,
+    FAILED_APPEND_COMMITTED,
+    FAILED_APPEND_DROPPED,
+    SNAPSHOT_JUMP,
+    MEMBERS_CHANGED,
+    NEW_EPOCH,
+    COPY_DISCARDED,
+    SEGMENT_BORROWED,
+    SEAL,
+    GENERATION_STARTED,
+    NEW_RING_EPOCH,
+    JOURNAL_RECOVERED,
+    EXPORT_FETCHED,
+    STAGE_RETIRED,
+    REPLICA_REPAIRED,
+    DEEP_LOOKUP,
+    PATH_ON_DISK,
+    STAGE_LOST,
+    FOREST_REPLACED,
+    BATCH_SAVED,
+    BATCH_IN_FRAGMENTS,
+    BATCH_REPEATED,
+    FRESH_ANSWER,
+    STALE_ANSWER,
+    LATER_PAGE,
+    LATER_PAGE_OF_LINKS,
+    LONG_PATH,
+    SHORTEST_PATH,
+    ALERT_RAISED,
+    ALERT_RAISED_AGAIN,
+    CUT_DONE,
+    HISTORY_COPIED,
+    LINKS_HELD,
+    CUT_CANCELLED_BY_HOLD,
+    CUT_OVER_ITS_LIMIT,
+    JOB_FAILED,
+    JOB_CANCELLED,
+    TAGGING_DONE,
+    MUTE_DONE,
+    MUTE_LIFTED
+  }
+
+  void count(Event event) {
+    counts[event.ordinal()]++;
+  }
+
+  void add(EventCounts other) {
+    Arrays.setAll(counts, event -> counts[event] + other.counts[event]);
+  }
+
+  List<Event> neverSeen() {
+    return Stream.of(Event.values()).filter(event -> counts[event.ordinal()] == 0).toList();
+  }
+
+  @Override
+  public String toString() {
+    return Stream.of(Event.values())
+        .map(
+            event ->
+                "%,12d %s"
+                    .formatted(
+                        counts[event.ordinal()],
+                        event.name().toLowerCase(Locale.ROOT).replace('_', ' ')))
+        .collect(Collectors.joining("\n"));
+  }
+}
