@@ -54,7 +54,16 @@ public record ForestFolders(Path data) {
     }
   }
 
-  static void delete(Path file) {
+  /** Makes a folder that need not survive a power loss. */
+  public static void create(Path folder) {
+    try {
+      Files.createDirectories(folder);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  public static void delete(Path file) {
     try {
       Files.deleteIfExists(file);
     } catch (IOException failure) {

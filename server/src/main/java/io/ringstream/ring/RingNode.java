@@ -31,6 +31,7 @@ import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.stage.StageReplica;
 import io.ringstream.ring.stage.StageRunner;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,12 +163,33 @@ public final class RingNode {
     replicas.values().forEach(StageReplica::close);
     replicas.clear();
     replicas.putAll(kept);
-    ForestFolders.retain(context.folders().stages(), files);
-    generationsOnDisk =
-        metadata.generations().stream().map(ForestGeneration::id).collect(Collectors.toSet());
+    deleteOtherFiles(files, metadata);
     arrangedVersion = metadata.version();
     secondSteps.forEach(Runnable::run);
     arrangeHeads(metadata);
+  }
+
+  /**
+   * A journal is deleted at once, because its name may be needed again. Exports, which are large,
+   * and the sync are left to the maintenance loop, so that no parcel waits for the disk.
+   */
+  private void deleteOtherFiles(Set<Path> wanted, ClusterMetadata metadata) {
+    Path folder = context.folders().stages();
+    List<Path> others =
+        ForestFolders.list(folder).stream().filter(path -> !wanted.contains(path)).toList();
+    others.stream().filter(Files::isRegularFile).forEach(ForestFolders::delete);
+    Set<Long> generations =
+        metadata.generations().stream().map(ForestGeneration::id).collect(Collectors.toSet());
+    if (!others.isEmpty() || !generations.equals(generationsOnDisk)) {
+      context
+          .maintenance()
+          .execute(
+              () -> {
+                others.stream().filter(Files::isDirectory).forEach(DurableFiles::deleteTree);
+                DurableFiles.syncDirectory(folder);
+                generationsOnDisk = generations;
+              });
+    }
   }
 
   private void arrangeHeads(ClusterMetadata metadata) {

@@ -6,7 +6,6 @@ import io.ringstream.forest.Stage;
 import io.ringstream.forest.StageExport;
 import io.ringstream.forest.journal.CorruptJournalException;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.ring.protocol.RingContext;
 import java.nio.file.Files;
@@ -54,7 +53,7 @@ final class StageExporter {
   /** A file that a replica found damaged has been deleted, and then all are written again. */
   void ensureExported() {
     if (running == null && !isComplete()) {
-      DurableFiles.createDirectories(folder);
+      ForestFolders.create(folder);
       running = stage.export(generation, partitioning, folder);
       step(running, 0);
     }
