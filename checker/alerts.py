@@ -1,0 +1,67 @@
+"""Checks alerts and webhooks against the graph."""
+
+from bisect import bisect_right
+from collections import defaultdict
+
+
+def collect(events, findings):
+    """Returns the alerts by number, having checked that all nodes and the webhook always gave the same."""
+    alerts, reads = {}, [event for event in events["alerts"] if event["status"] == 200]
+    for event in reads:
+        numbers, first = [alert["number"] for alert in event["reply"]["alerts"]], event["query"]["after"] + 1
+        findings.require("ALERTS_NUMBERED", numbers == list(range(first, first + len(numbers))), "a gap", event)
+    posted = [event["alert"] for event in events["webhook"]]
+    for alert in [alert for event in reads for alert in event["reply"]["alerts"]] + posted:
+        known = alerts.setdefault(alert["number"], alert)
+        findings.require("ALERTS_NUMBERED", known == alert, "two alerts have one number", [known, alert])
+    if events["end"] and reads:
+        findings.require("ALERTS_NUMBERED", reads[-1]["query"]["after"] == len(alerts), "alerts were lost", reads[-1])
+        hooked = {id for id, watch in watches(events).items() if watch.get("webhook")}
+        due = sorted(number for number, alert in alerts.items() if alert["watch"] in hooked)
+        arrived = list(dict.fromkeys(alert["number"] for alert in posted))
+        if due or arrived:
+            findings.require("WEBHOOKS", arrived == due, "posts are missing or out of order", set(due) - set(arrived))
+    return alerts
+
+
+def watches(events):
+    return {event["path"].rpartition("/")[2]: event["request"] for event in events["watch"] if event["status"] == 200}
+
+
+def matching(graph, watches):
+    """Returns the pairs of a watch and a name that match in this graph."""
+    pairs = set()
+    for id, watch in watches.items():
+        targets = {graph.root(name) for name in watch.get("b", [])}
+        pairs |= {(id, name) for name in watch["a"]
+                  if graph.root(name) is not None and ("b" not in watch or graph.root(name) in targets)}
+    return pairs
+
+
+def check_truth(graph, alert, watches, findings):
+    watch = watches.get(alert["watch"], {"a": []})
+    is_watched = alert["a"] in watch["a"] and alert["b"] in watch.get("b", [None])
+    findings.require("ALERTS_TRUE", is_watched and graph.connected(alert["a"], alert["b"] or alert["a"]),
+                     "a false alert", alert)
+
+
+def check_once(alerts, starts, matches, watched_from, findings):
+    """Demands one alert for each unbroken time in which a name matched.
+
+    `starts` has the first watermark of each period between cuts and mutes, and `matches` has what
+    matched at the first and at the last watermark of each. No alert is due before `watched_from`.
+    """
+    raised, alerted = defaultdict(list), set()
+    for alert in alerts.values():
+        raised[bisect_right(starts, alert["watermark"]) - 1].append(alert)
+    for period, (_, at_end) in enumerate(matches):
+        for alert in raised[period]:
+            pair = (alert["watch"], alert["a"])
+            findings.require("ALERTS_ONCE", pair not in alerted, "a repeated alert", alert)
+            alerted.add(pair)
+        is_last = period + 1 == len(starts)
+        goes_on = set() if is_last else matches[period + 1][0]
+        if watched_from is not None and (is_last or starts[period + 1] > watched_from):
+            for pair in at_end - goes_on:
+                findings.require("ALERTS_ONCE", pair in alerted, "no alert", [pair, starts[period:period + 2]])
+        alerted &= goes_on

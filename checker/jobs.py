@@ -1,0 +1,97 @@
+"""Checks what was said about jobs and holds, and applies the jobs to the history of the links."""
+
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from math import inf
+
+from predicates import evaluator
+
+ENDED = ("done", "cancelled", "failed")
+
+
+def outcomes(events, findings):
+    """Returns the last word on each job, by its kind and path."""
+    last, accepted = {}, set()
+    for event in events["job"]:
+        path, reply = event["path"], event["reply"]
+        if event["status"] in (200, 202):
+            before = last.get((reply["kind"], path), reply)
+            fixed = ["scope"] + (["state", "watermark", "dropped"] if before["state"] in ENDED else [])
+            is_stable = all(before.get(key) == reply.get(key) for key in fixed) and reply["purged"] >= before["purged"]
+            findings.require("JOBS", is_stable, "a job changed", [before, reply])
+            last[reply["kind"], path] = reply
+            accepted.add(path)
+        elif event["status"] == 404:
+            findings.require("JOBS", path not in accepted, "an accepted job is unknown", event)
+    return last
+
+
+def check_holds(events, last, findings):
+    cancelled = {event["path"] for event in events["job"] if event["method"] == "DELETE"}
+    for event in events["hold"]:
+        if event["status"] != 200:
+            continue
+        in_force = {"/v1/holds/" + id for id in event["reply"]["holds"]}
+        findings.require("HOLDS", in_force == set(event["expected"]), "the wrong holds are in force", event)
+        if event["method"] != "PUT":
+            continue
+        listed = {"/v1/cuts/" + id for id in event["reply"]["cancelled"]}
+        cancelled |= listed
+        for path in listed:
+            findings.require("HOLDS", last["cut", path]["state"] == "cancelled", "a listed cut went on", event)
+        earlier = {job["path"] for job in events["job"] if job["at"] < event["sent"]}
+        for job in events["job"]:
+            if job["sent"] > event["at"] and job["path"] in earlier and job["status"] == 200:
+                has_ended = job["reply"]["kind"] != "cut" or job["reply"]["state"] in ENDED
+                findings.require("HOLDS", has_ended, "a cut outlived a new hold", job)
+    for (_, path), job in last.items():
+        if job["state"] == "cancelled":
+            findings.require("JOBS", path in cancelled, "nobody cancelled this job", job)
+
+
+def apply(events, last, history, findings):
+    intents, latest, states = {event["path"]: event for event in events["intent"]}, 0, defaultdict(Counter)
+    for (kind, path), job in sorted(last.items(), key=lambda item: item[1]["scope"]):
+        intent, scope, watermark = intents[path], job["scope"], job.get("watermark")
+        states[kind][job["state"]] += 1
+        if job["state"] == "done":
+            findings.require("JOBS", watermark >= max(scope, latest), "a job took effect out of turn", job)
+            latest = watermark
+        elif job["state"] == "failed" and kind != "cut":
+            findings.remarks.append(f"A job failed, which only cuts promise not to: {job}")
+        if kind == "cut" and job["state"] in ("done", "failed"):
+            _cut(intent, job, history, findings)
+        elif kind in ("tagging", "mute") and job["state"] == "done":
+            selected = history.select(intent["tree"], scope)
+            if not intent["legacy"]:
+                findings.require("COUNTS", job["matched"] == len(selected), f"{len(selected)} matched", job)
+            if kind == "tagging":
+                history.tag(selected, intent["tag"], scope, watermark)
+            else:
+                lifted_at = last.get(("unmute", path), {}).get("watermark") or inf
+                history.mute(job["id"], intent["tree"], watermark, lifted_at)
+    findings.remarks.append(f"Jobs: { {kind: dict(counts) for kind, counts in states.items()} }")
+
+
+def _cut(intent, job, history, findings):
+    selected = history.select(intent["tree"], job["scope"])
+    dropped = history.unheld(selected, intent["holds"], job["scope"])
+    must_fail = len(dropped) > intent.get("max_dropped", inf)
+    findings.require("MAX_DROPPED", must_fail == (job["state"] == "failed"), f"it would drop {len(dropped)}", job)
+    if job["state"] == "done":
+        held = len(selected) - len(dropped)
+        findings.require("COUNTS", job["dropped"] == len(dropped), f"{len(dropped)} were dropped", job)
+        if not intent["legacy"]:
+            findings.require("COUNTS", job["held"] == held, f"{held} were held", job)
+        history.cut(dropped, job["watermark"])
+
+
+def check_dry_run(event, history, findings):
+    reply, test = event["reply"], evaluator(event["where"])
+    watermark = reply["watermark"]
+    stored = [index for index in range(bisect_right(history.saved_at, watermark))
+              if history.dropped_at[index] > watermark]
+    selected = [index for index in stored if test(history.tagged(index, watermark=watermark))]
+    dropped = len(history.unheld(selected, event["holds"], watermark))
+    expected = {"would_drop": dropped, "would_keep": len(stored) - dropped, "held": len(selected) - dropped}
+    findings.require("COUNTS", all(reply[key] == expected[key] for key in expected), f"not {expected}", event)
