@@ -40,7 +40,7 @@ class AlertsTest {
   @Test
   void catchesASecondAlertUnlessAJobEndedTheFirst() {
     Instruction mute = Instruction.mute("first", FIRST_BATCH);
-    Story lifted = connected().done(mute, 3, 4, 0).done(mute.lifting(), 5, 6, 0);
+    Story lifted = connected().done(mute, 3, 4, 2).done(mute.lifting(), 5, 6, 0);
 
     assertThat(lifted.read(0, 2, alert(1, 2), alert(2, 6)).broken()).isEmpty();
     assertThat(connected().read(0, 2, alert(1, 2), alert(2, 2)).broken())
