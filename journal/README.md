@@ -24,11 +24,12 @@ A hash beside a failure or a design that lost is a commit that has it; one besid
 - [The seconds after a loss](after-a-loss.md), and [which copy the head asks](sources.md)
 - [Getting round a broken link](detours.md)
 - [Scrubbing a log that is being written](scrub.md), and [one that its snapshot has overtaken](overtaken-log.md)
-- [The bugs that only reading found](reading.md)
+- [The bugs that only reading found](reading.md), and [the checks of version 0.1](checks-0.1.md)
 - [The oracle](oracle.md), [the fault suite](faults.md) and [the seeded simulation](simulation.md)
 
 **Speed**
 
+- [The measurements of version 0.1](performance-0.1.md)
 - [Where a node's one core goes](cost-of-a-link.md)
 - [Measuring losses, swarms and billions of links](measuring.md)
 - [Keeping up with a scan](scans.md)

@@ -43,7 +43,7 @@ exactly when the load was highest.
 
 A station now has one turn in the queue at a time, and a keeper gets up to 2 MiB (`52592b2`). On the slower machine the
 ring was then 1.7 million links behind after the kill, and fresh answers were back after 6.1 s. The builder pays for its
-copies at once instead of after its seal, so a scan's ceiling may be lower; [the measurements](../docs/performance.md)
+copies at once instead of after its seal, so a scan's ceiling may be lower; [the measurements](performance-0.1.md)
 have the rates that it holds.
 
 ## What is left

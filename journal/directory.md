@@ -2,7 +2,7 @@
 
 - **Decision:** the ring keeps only its newest stages. A sealed stage becomes sorted runs in a directory that is partitioned by hash over all nodes, and shards resolve labels there before links enter the ring.
 - **Stands:** yes, since version 0.2.
-- **Evidence:** before and after, against `2b18123`. The rival design was measured as a prototype, in another entry.
+- **Evidence:** before and after, against `2b18123`. The rival design was measured as a prototype, in [another entry](retire-or-homes.md).
 - **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --rate 900k`, `bin/bench flood --help` and `bin/simulate 1 3000`.
 
 ## The problem
@@ -39,7 +39,9 @@ is no index to search. An absent label costs one cache miss a run, and a present
 Filters are paged in on demand. A restarted node therefore answers at once, the second and third replica take no memory,
 and too little memory makes lookups slower but stops nothing.
 
-**Stages are small: two million blocks at most.** One loads in about a third of a second, which made standbys needless.
+**Stages are small: two million blocks at most.** One loads in about a third of a second on an idle core, so we deleted the standbys.
+That figure flattered the design. With 900,000 links a second arriving, a follower whose JIT compiler had not yet seen the code needed 4.6 s.
+Loading now goes before the node's other work.
 
 **A stage also seals after twice as many links as it has blocks.** Without that, repeats between entities of the builder
 would pass through the head for ever. With it, they are dropped by the shards a few seconds later, which replaces the sieve and the atlas.
@@ -63,3 +65,46 @@ on the newest plan at once, which might never have happened. They now wait for t
 
 **The head's stall timer was needless.** It took a stage that loaded for over 20 s for a lost parcel, and started again for
 ever. Every message round the ring is acknowledged on arrival, so its sender already notices a loss. The timer is deleted.
+
+## Would the simulation notice a bug?
+
+We planted ten bugs, one at a time, and ran sixty seeds on each.
+
+| Planted bug | Seeds that failed |
+|---|--:|
+| A stage is freed while links that need it are in flight | 7 |
+| A stage is freed while questions that need it are in flight | 7 |
+| An older stage overwrites the size of a label that is further on | **0** |
+| A cached root never expires | 29 |
+| A replica that is behind answers a lookup | 18 |
+| A stage counts as final before a checkpoint has it | 15 |
+| Ring messages that wait behind the last stage are not reported | 9 |
+| Pages of the directory are not verified | 2 |
+| Old generations stay on disk | 45 |
+| A lost forest is never replaced | 6 |
+
+The third also passes `RetiredStagesTest`, which was written for that case. On reflection it changes no result: the ring message goes on
+through the later stage too, and that stage writes the right size again.
+
+## What separate machines showed
+
+On one machine the design worked at once. On sixteen machines with one pinned core each, the first version took only about
+300,000 links a second of a flood of new names, where the prototype had promised a million.
+
+| Version | Links a second | What limited it |
+|---|--:|---|
+| Every replica fetches from the sealed stage's host, and each stage goes to a new node | About 300,000 | The host sent 456 MB a stage through a network of 100 to 200 MB/s, on the loop that also relabels. Each new builder ran code that was not yet compiled. |
+| Replicas fetch from one another in a chain, in small pieces, behind ring messages; stages stay on the same few hosts | About 1,050,000 | All replicas merged the same runs at the same moment, and retiring stopped for some 10 s. |
+| Merges give way to fetches | 1,200,000 to 1,300,000 | The head and the builder, each on one core. |
+
+With the last version, 300,000 a second had a p99 of 245 ms. At 900,000 a second from a cold start, the p99 was 15.9 s in the first
+minute and 7.9 s in the second, while the backlog drained; after that the ring stayed within 250,000 links. Pauses of 3 to 5 s remained
+whenever a stage opened on a node that had never hosted one. One run of the second version went 10 s without an answer, and we did not find why.
+The forest took 228 bytes an entity for its three copies.
+
+**Our wrong guesses.**
+
+- We expected lookups on disk to be the limit. In a flood nearly every name is new, and the Bloom filters answer those.
+  The limit was the bytes that leave one node when a stage retires.
+- We spread stages over all nodes to share the work. That made every builder a cold one.
+- We took loopback for a network. No run on one machine showed either problem.

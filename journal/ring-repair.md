@@ -44,4 +44,4 @@ Repair was far slower than worked out. With stages of 20 million blocks and a sc
 already behind, fresh answers took 37 and 43 s to come back. Two causes were found by reading. Replay waited
 for memory once for each block. And a ring that is behind let the shards have three quarters of its
 speed, so that it needed four times its outage to catch up; that is now a quarter (`6e41657`). See
-[the measurements](../docs/performance.md).
+[the measurements](performance-0.1.md).

@@ -36,7 +36,7 @@ costs 12 to 16.
 
 These were not timed one by one on a cluster. Together, on eight pinned nodes, a scan that had been
 20 s behind and not gaining went to about 1.25 million links a second while it caught up, and then held
-900,000. [The measurements](../docs/performance.md) have the alternating runs.
+900,000. [The measurements](performance-0.1.md) have the alternating runs.
 
 ## The compiler
 

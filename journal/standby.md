@@ -1,6 +1,6 @@
 # Repairing a stage without loading it
 
-**This no longer stands.** Version 0.2 replaced it by small stages, which load in a third of a second; see [the directory](directory.md). `2b18123` has the code.
+**This no longer stands.** Version 0.2 replaced it by small stages, which load in a third of a second on an idle core; see [the directory](directory.md). `2b18123` has the code.
 
 ## The problem
 

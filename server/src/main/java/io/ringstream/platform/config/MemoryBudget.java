@@ -19,7 +19,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final long MIN_FOREST_BYTES = 4 * MIB;
   public static final int STAGES_PER_NODE = 4;
 
-  /** A stage of two million blocks loads in a third of a second, and retires in about two. */
+  /** On an idle core, a stage of this size loads in a third of a second and retires in two. */
   private static final long MAX_STAGE_BYTES = 62 * MIB;
 
   private static final long MAX_LABEL_CACHE_BYTES = 96 * MIB;
