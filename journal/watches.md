@@ -3,7 +3,7 @@
 - **Decision:** control's leader polls the forest for the watched names, and control's log holds the watches and the alerts.
 - **Stands:** yes.
 - **Evidence:** reasoned; the cost and the delay were measured with and without a watch.
-- **Repeat:** `bin/bench --nodes 8 --pin 0 --rate 900k --watch 100k`, and the same without `--watch`.
+- **Repeat:** `bin/bench --nodes 11 --pin 0 --rate 900k --warm-up 35 --duration 30 --analysts 20 --watch 100k`, and the same without `--watch`.
 
 ## The problem
 
@@ -52,3 +52,31 @@ one pass on each side of the switch. Only acknowledgements wait, and for a secon
 Each watch consumes the alert log with its own committed offset, as a Kafka consumer does. So there is no
 queue to bound or to recover, and a dead webhook costs one timer. The signature follows Standard Webhooks, so that
 receivers can use a library.
+
+## What it costs
+
+The target was an alert within 2 s, with 100,000 names at 900,000 links/s, for under 5% of the fresh rate.
+**It is met on `office`, as far as CPU time shows the cost, and missed on `scan`.** The fresh rate itself was not searched for.
+
+Each row is one run at `ec0c668`. Two clusters of 11 pinned nodes ran side by side on one machine of 32 cores, one with the
+watch and one without, and were offered 900,000 links/s. An alert's delay counts from when its batch was due, and includes
+a client that polls every 100 ms. The `office` runs timed 167 alerts each, and the `scan` runs about 2,000.
+
+| Workload | Batches in flight | Alert p50, p99 (ms) | Send-to-answer p99 with, without (ms) | CPU ns a link with, without | Links/s with, without |
+|---|--:|--:|--:|--:|--:|
+| `office` | 3 | 666, 1,485 | 576, 386 | 8,344, 8,194 | all |
+| `office`, on a host that was short of CPU | 3 | 1,284, 7,177 | 3,939, 6,162 | 9,207, 9,065 | all |
+| `office` | 10 | 659, 1,182 | 704, 484 | 8,480, 8,476 | all |
+| `office` | 10 | 678, 1,236 | 578, 566 | 8,473, 8,281 | all |
+| `scan` | 3 | 11,539, 26,189 | 25,600, 24,370 | 11,347, 10,525 | 756,000, 851,000 |
+| `scan` | 10 | 7,964, 25,958 | 24,533, 26,986 | 10,832, 10,286 | 742,000, 789,000 |
+
+On `office` the watch added 0 to 2.3% of CPU time. On `scan` these clusters could not take the rate even without it, so
+alerts waited as long as the links did. The cluster with the watch then took 6 and 11% fewer links. The likely cause is that
+every label passes through the coordinator and the builder, which a scan saturates; that was not profiled.
+
+Ten batches in flight, with a larger limit at the coordinator, may save 0.3 s at the 99th percentile. One clean run of three batches
+is too little to show that, so three remain, and the limit that protects the coordinator's memory is unchanged.
+
+**A wrong guess:** that the lookups would be the cost. In a first, rough profile of three nodes, encoding and decoding the labels as
+CBOR records took over a quarter of all samples. They now travel as 17 bytes each (`PackedSightings`), as they did in the runs above.
