@@ -79,4 +79,4 @@ Ten batches in flight, with a larger limit at the coordinator, may save 0.3 s at
 is too little to show that, so three remain, and the limit that protects the coordinator's memory is unchanged.
 
 **A wrong guess:** that the lookups would be the cost. In a first, rough profile of three nodes, encoding and decoding the labels as
-CBOR records took over a quarter of all samples. They now travel as 17 bytes each (`PackedSightings`), as they did in the runs above.
+CBOR records took over a quarter of all samples. They now travel as 17 bytes each (`EntityLookupCodec`), as they did in the runs above.
