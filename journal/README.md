@@ -1,49 +1,96 @@
 # Journal
 
-One file for each decision that shaped Ringstream: the problem, the options and their numbers, what
-failed, and the wrong guesses. Where an option was only reasoned about, the entry says so.
-A hash beside a failure or a design that lost is a commit that has it; one beside a cure is the commit that made it.
+Each file records one decision: the problem, the options and their numbers, what failed, and the wrong guesses.
+A hash beside a failure or a design that lost is a commit that has it, and one beside a fix is the commit that made it.
+Older entries use the words of their time, which [the glossary](../docs/glossary.md#names-that-version-01-used) translates.
 
-**The shape of the system**
+**Read these five first:**
 
-- [Why a cluster, and why links live on disk](cluster-and-disk.md)
-- [How the forest outgrows memory: retired stages, or a home for every entity](retire-or-homes.md)
-- [Which engine replicates the logs](engine.md)
-- [How entities and groups are named](names.md)
-- [Retiring stages into a directory on disk](directory.md)
-- [Segments](segments.md), and [an index of the stored links](index.md)
-- [Predicates](predicates.md)
+1. [Why a cluster, and why links live on disk](cluster-and-disk.md)
+2. [How the forest outgrows memory](retire-or-homes.md), which measures two designs against each other
+3. [Retiring stages into a directory on disk](directory.md), which builds the winner
+4. [Repairing the ring](ring-repair.md)
+5. [A member that comes back with an old disk](old-disks.md), and its sequel, [healing after a loss and a restart](shard-epochs.md)
 
-**Failures**
+The evidence is *rivals* if competing designs were measured, *before and after* if only the change was, *measured* if the
+result was measured alone, *tests* if failures were reproduced, and *reasoned* otherwise.
 
-- [A member that comes back with an old disk](old-disks.md), and [healing after a loss and a restart](shard-epochs.md)
-- [Telling a dead node from a busy one, and starting under load](failure-detection.md)
-- [Stored names are pinned, and unknown ones are refused](stored-names.md)
-- [Repairing the ring, and filling it](ring-repair.md), and [repairing a stage without loading it](standby.md)
-- [A cut that the stream has outrun](outrun-cut.md)
-- [The seconds after a loss](after-a-loss.md), and [which copy the head asks](sources.md)
-- [Getting round a broken link](detours.md)
-- [Scrubbing a log that is being written](scrub.md), and [one that its snapshot has overtaken](overtaken-log.md)
-- [The bugs that only reading found](reading.md), and [the checks of version 0.1](checks-0.1.md)
-- [The oracle](oracle.md), [the fault suite](faults.md) and [the seeded simulation](simulation.md)
+## The forest
 
-**Speed**
+| Decision | Stands | Evidence |
+|---|---|---|
+| [Links are on three disks, and the forest is derived](cluster-and-disk.md) | Yes | Reasoned |
+| [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | Yes | Rivals |
+| [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |
+| [An entity is a keyed hash of its name](names.md) | Yes | Reasoned |
+| [The whole ring returns to one checkpoint](ring-repair.md) | In part | Reasoned |
+| [A stage has an ordered index and short journal records](scans.md) | Yes | Before and after |
+| [Listings of groups read the builder as it was](shape.md) | Yes | Measured |
+| [Each shard cached the entities that it had joined](sieve.md) | No | Before and after |
+| [Shards shared a cache of joined entities](atlas.md) | No | Before and after |
+| [A follower kept each stage loaded](standby.md) | No | Rivals |
+| [A cut took effect even if the ring then filled](outrun-cut.md) | No | Tests |
 
-- [The measurements of version 0.1](performance-0.1.md)
-- [Where a node's one core goes](cost-of-a-link.md)
-- [Measuring losses, swarms and billions of links](measuring.md)
-- [Keeping up with a scan](scans.md)
-- [The sieve](sieve.md) and [the atlas](atlas.md)
-- [Admitting requests at the gateway](admission.md), and [refusing them slowly](refusals.md)
-- [Overload: one deadline, one queue, and refusals that come late](overload.md)
-- [Forty thousand small senders](swarm.md)
+## Storage and replication
 
-**Sensors, analysts and operators**
+| Decision | Stands | Evidence |
+|---|---|---|
+| [Apache Ratis replicates the logs](engine.md) | Yes | Rivals |
+| [Only small chunks are packed again](segments.md) | Yes | Rivals |
+| [Each replica indexes its own links](index.md) | Yes | Rivals |
+| [Stored names are pinned, and unknown ones are refused](stored-names.md) | Yes | Reasoned |
+| [Every link records its sender and its time of arrival](link-provenance.md) | Yes | Before and after |
+| [Finished jobs move to disk](order-history.md) | Yes | Before and after |
+| [The scrubber asks the log what it is writing](scrub.md) | Yes | Tests |
+| [A snapshot trims the entries that it has overtaken](overtaken-log.md) | Yes | Tests |
 
-- [Reading what sensors send](formats.md), [sending files](sending-files.md), [Kafka and the shippers](shippers.md)
-- [The shape of the graph](shape.md) and [the console](console.md)
-- [Recording who sent each link, and when](link-provenance.md), and [a minimum age for aging](minimum-age.md)
-- [Watches, alerts and webhooks](watches.md)
-- [Tokens and the audit log](tokens.md), [TLS](tls.md) and [metrics](metrics.md)
-- [Holds and the limit of a cut](holds.md), and [where finished orders go](order-history.md)
-- [Starting and stopping nodes](launcher.md), and [changing the members, and backups](growing.md)
+## Failures
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [A restarted member is suspect until it has caught up](old-disks.md) | Yes | Tests |
+| [The controller lets two members of a shard begin a new epoch](shard-epochs.md) | Yes | Tests |
+| [A late heartbeat prompts a probe](failure-detection.md) | Yes | Before and after |
+| [Batches wait out a loss at their shard](after-a-loss.md) | In part | Before and after |
+| [The head avoids replicas that fail slowly](sources.md) | Yes | Tests |
+| [A third node relays requests round a broken connection](detours.md) | Yes | Before and after |
+
+## Load
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [A batch has one deadline and one queue](overload.md) | Yes | Rivals |
+| [Senders share the gateway's memory](admission.md) | In part | Rivals |
+| [Refusals are delayed](refusals.md) | Yes | Rivals |
+| [Log entries are few and large](cost-of-a-link.md) | Yes | Before and after |
+| [Small batches share a message and a chunk](swarm.md) | Yes | Rivals |
+
+## Sensors, analysts and operators
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [A scanner finds each record before it is parsed](formats.md) | Yes | Measured |
+| [`send` splits files and does not parse them](sending-files.md) | Yes | Reasoned |
+| [The Kafka consumer commits a batch before it sends it](shippers.md) | Yes | Tests |
+| [Our own code evaluates CEL predicates](predicates.md) | Yes | Rivals |
+| [Each cut carries the holds in force](holds.md) | Yes | Reasoned |
+| [Aging spares young links](minimum-age.md) | Yes | Reasoned |
+| [The controller polls the forest for watched names](watches.md) | Yes | Before and after |
+| [The console's canvas grows as a tree](console.md) | Yes | Before and after |
+| [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |
+| [BoringSSL handles TLS](tls.md) | Yes | Rivals |
+| [The Prometheus client exports the metrics](metrics.md) | Yes | Measured |
+| [A node is one process](launcher.md) | Yes | Reasoned |
+| [Membership is one list, and a backup is pages of links](growing.md) | Yes | Reasoned |
+
+## Testing and measuring
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [The oracle makes batches again from a seed](oracle.md) | Yes | Measured |
+| [Fault tests use real processes and no switches](faults.md) | Yes | Reasoned |
+| [A seeded simulation runs real nodes on one thread](simulation.md) | Yes | Reasoned |
+| [Outsiders read the code for bugs](reading.md) | Yes | Tests |
+| [The benchmark times each batch and each producer](measuring.md) | Yes | Measured |
+| [The checks of version 0.1](checks-0.1.md) | History | Tests |
+| [The measurements of version 0.1](performance-0.1.md) | History | Before and after |

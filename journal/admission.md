@@ -1,5 +1,10 @@
 # Admitting requests at the gateway
 
+- **Decision:** the gateway counts bytes as they arrive, and lets a sender hold a multiple of the memory that it leaves free.
+- **Stands:** for memory and slow clients. [A simpler design](overload.md) replaced the sharing of the parser's time.
+- **Evidence:** rivals measured, and some only calculated.
+- **Repeat it:** no command repeats the figures. `AdmissionControlTest` checks the behaviour.
+
 ## The problem
 
 A 1 GB node has 80 MiB for all request bodies and the batches made of them, and one core. A single

@@ -1,5 +1,10 @@
 # The seconds after a loss
 
+- **Decision:** after a node's loss, batches wait at their shard instead of being refused, and the shard with the longest queue gets more credit.
+- **Stands:** yes, but [one deadline](overload.md) has replaced the fixed waiting times.
+- **Evidence:** before and after.
+- **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --rate 450k --kill head`.
+
 ## The problem
 
 When a node dies, every producer should be acknowledged again within 5 s, and fresh answers be back within 10. With

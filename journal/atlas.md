@@ -1,6 +1,9 @@
 # The atlas: what all shards have told the ring
 
-**This no longer stands.** Version 0.2 replaced it by [the directory](directory.md). `2b18123` has the code.
+- **Decision:** shards looked both ends of a link up in a shared cache, the *atlas*, to keep repeated links out of the ring.
+- **Stands:** no. [The directory](directory.md) replaced it in version 0.2.
+- **Evidence:** before and after; two rivals were reasoned.
+- **Repeat it:** check out `2b18123`, and run `bin/bench`.
 
 ## The problem
 

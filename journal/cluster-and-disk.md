@@ -1,5 +1,10 @@
 # Why a cluster, and why links live on disk
 
+- **Decision:** links are stored on three disks, and the forest is derived from them.
+- **Stands:** yes. The forest has since [moved to disk](directory.md) too.
+- **Evidence:** reasoned, with one measurement of Neo4j.
+- **Repeat it:** the arithmetic is below, and the Neo4j program is in `neo4j/`.
+
 ## The problem
 
 A desk has 2.5 billion links a day, keeps 37 days of them just before a weekly cut, and has 64

@@ -3,7 +3,7 @@
 - **Decision:** the canvas draws real neighbours as a tree that grows, and an investigation is a small state in the address.
 - **Stands:** yes.
 - **Evidence:** screenshots, and frame times before and after.
-- **Repeat:** `RINGSTREAM_SCREENSHOTS=/tmp/shots`, with `ConsoleCanvasIT` and `ConsoleDeskIT` run as CONTRIBUTING.md shows, saves each view in both themes. `ConsoleBenchmark`, run the same way, prints the times.
+- **Repeat it:** `RINGSTREAM_SCREENSHOTS=/tmp/shots`, with `ConsoleCanvasIT` and `ConsoleDeskIT` run as CONTRIBUTING.md shows, saves each view in both themes. `ConsoleBenchmark`, run the same way, prints the times.
 
 ## Drawing a group
 

@@ -1,5 +1,10 @@
 # Where a node's one core goes
 
+- **Decision:** write fewer and larger log entries, and parse usual links on a fast path.
+- **Stands:** yes.
+- **Evidence:** profiles, and before and after.
+- **Repeat it:** `bin/bench --nodes 8 --pin 0 --warm-up 45 --rate 1.6M`.
+
 ## The problem
 
 Eight nodes must take two million links a second, which is 4 µs of CPU a link for everything. The first

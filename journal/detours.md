@@ -1,5 +1,10 @@
 # Getting round a broken link
 
+- **Decision:** if two live nodes cannot reach each other, a third relays each request.
+- **Stands:** yes.
+- **Evidence:** before and after; the rivals were reasoned.
+- **Repeat it:** `BadNetworkIT` and `RequestRelayTest`.
+
 ## The problem
 
 The independent check cut the link between two nodes, and left all others alone (`f418c88`). If one was control's

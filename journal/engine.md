@@ -1,5 +1,10 @@
 # Which engine replicates the logs
 
+- **Decision:** Apache Ratis replicates the logs, over our own connections.
+- **Stands:** yes.
+- **Evidence:** rivals measured, in programs that were not committed.
+- **Repeat it:** no command repeats the figures. `RatisLogTest` checks the behaviour.
+
 ## The problem
 
 Links and watermarks need three synced copies, with a new leader within seconds, on nodes of one core

@@ -3,7 +3,7 @@
 - **Decision:** control's leader asks a node whose heartbeat is late, and takes a refused connection as proof that the process is gone. A fresh read is confirmed by a majority and writes nothing. A log is opened with precedence.
 - **Stands:** yes. It does not meet every target, and the misses are below.
 - **Evidence:** before and after, in single runs on separate machines; the earlier figures are from other days.
-- **Repeat:** `bin/bench --nodes 8 --pin 0 --rate 900k --warm-up 52 --duration 25 --kill builder` (also `head`, `control-leader`), and `--warm-up 0` for a cold start.
+- **Repeat it:** `bin/bench --nodes 8 --pin 0 --rate 900k --warm-up 52 --duration 25 --kill builder` (also `head`, `control-leader`), and `--warm-up 0` for a cold start.
 
 ## The problem
 

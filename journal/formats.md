@@ -1,5 +1,10 @@
 # Reading what sensors send
 
+- **Decision:** a small scanner finds each record before Jackson parses it, so a bad record costs only itself.
+- **Stands:** yes.
+- **Evidence:** measured alone; the rival was not built.
+- **Repeat it:** `FormatBenchmark` and `bin/fuzz`.
+
 ## The problem
 
 A body is up to 64 MiB of someone else's bytes, on a node with one core and about 320 MB of heap.

@@ -1,5 +1,10 @@
 # Changing the members, and backups
 
+- **Decision:** a change of membership only edits one list, and a backup reads pages of links at one watermark.
+- **Stands:** yes.
+- **Evidence:** reasoned, with the bugs that tests found.
+- **Repeat it:** `GrowingIT` and `BackupUnderLoadIT`.
+
 ## Membership is one list
 
 **Problem.** Nodes must be added, drained and removed under load. Control's stewards already moved

@@ -3,7 +3,7 @@
 - **Decision:** every shard replica keeps its own sorted runs of `name → positions`, as a hint that is checked against the stored links.
 - **Stands:** yes.
 - **Evidence:** the rivals were measured as prototypes, in another form than was built; the result was measured with and without the index.
-- **Repeat:** `bin/bench index --nodes 8 --pin 0 --links 300M`. The figures below came from other generators, through `--stdin`.
+- **Repeat it:** `bin/bench index --nodes 8 --pin 0 --links 300M`. The figures below came from other generators, through `--stdin`.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Starting and stopping nodes
 
+- **Decision:** a script asks Java for the JVM's options and then replaces itself with the node, so that one process holds the whole memory budget.
+- **Stands:** yes.
+- **Evidence:** reasoned, with one measurement of start-up time.
+- **Repeat it:** no command repeats the figures. `LocalCommandIT` checks the behaviour.
+
 **The problem.** `--memory` must bound one process, whose JVM options follow from its settings; and
 `local restart|stop` must find their own processes again with nothing left running to watch them.
 

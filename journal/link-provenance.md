@@ -1,9 +1,9 @@
 # Recording who sent each link, and when
 
-**Decision:** every chunk has columns for `kind`, `sender` and `received`. The gateway fills in the last two.
-**Status:** it stands.
-**Evidence:** before and after, on a busy machine; the alternatives were only reasoned about.
-**Repeat:** `SensorTokensIT` and `UpgradeIT` for the behaviour, `PackedChunkTest` for the size, and
+- **Decision:** every chunk has columns for `kind`, `sender` and `received`. The gateway fills in the last two.
+- **Stands:** yes.
+- **Evidence:** before and after, on a busy machine; the alternatives were only reasoned about.
+- **Repeat it:** `SensorTokensIT` and `UpgradeIT` for the behaviour, `PackedChunkTest` for the size, and
 `FormatBenchmark` for the speed of parsing.
 
 ## The problem

@@ -1,5 +1,10 @@
 # Measuring losses, swarms and billions of links
 
+- **Decision:** the benchmark times each batch and each producer, and makes its links again from a seed instead of storing them.
+- **Stands:** yes.
+- **Evidence:** measured alone, with the mistakes that earlier versions made.
+- **Repeat it:** `bin/bench --help`.
+
 **The problem.** A figure is only as good as the generator behind it. Each part below is a way in which
 `bin/bench` fell short, or measured something else than it claimed.
 

@@ -1,9 +1,9 @@
 # A minimum age for aging
 
-**Decision:** each cut that aging orders spares links whose `time` or `received` is under seven days old.
-**Status:** it stands.
-**Evidence:** reasoned, from one reproduced attack.
-**Repeat:** `MinimumAgeTest`, and `PoliciesIT`.
+- **Decision:** each cut that aging orders spares links whose `time` or `received` is under seven days old.
+- **Stands:** yes.
+- **Evidence:** reasoned, from one reproduced attack.
+- **Repeat it:** `MinimumAgeTest`, and `PoliciesIT`.
 
 ## The problem
 

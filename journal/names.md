@@ -1,5 +1,10 @@
 # How entities and groups are named
 
+- **Decision:** an entity is a keyed 128-bit hash of its name, a group's id is its smallest hash, and the forest holds addresses of links instead of names.
+- **Stands:** yes.
+- **Evidence:** reasoned.
+- **Repeat it:** `NameHasherTest` and `ForestTest`.
+
 ## The problem
 
 A name has up to 512 bytes, a block may take 32, and attackers choose the names. A group's id must

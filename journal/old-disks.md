@@ -1,5 +1,10 @@
 # A member that comes back with an old disk
 
+- **Decision:** every restarted Raft member is suspect until it has caught up, and an election then needs a vote to spare.
+- **Stands:** yes. [Shard epochs](shard-epochs.md) have since removed its cost on five nodes or more.
+- **Evidence:** reasoned, and shown by fault tests.
+- **Repeat it:** `ForgetfulVoterIT` and `WrongDiskIT`.
+
 ## The problem
 
 Raft assumes that a member never forgets. One that returns with an empty disk, or a restored copy,

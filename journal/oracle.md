@@ -1,5 +1,10 @@
 # A judge that can follow five billion links
 
+- **Decision:** the oracle makes every batch again from a seed, and keeps a union-find of twelve bytes an entity.
+- **Stands:** yes.
+- **Evidence:** measured alone.
+- **Repeat it:** no command repeats the figures. `OracleTest` checks the behaviour.
+
 **The problem.** Every answer of every test and benchmark is to be checked, up to runs of five billion
 links and half a billion entities. A judge that remembers links, or keys a map by names, stops far
 short of that. And it must not share the server's ideas, or it would share its mistakes.

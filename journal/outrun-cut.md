@@ -1,6 +1,9 @@
 # A cut that the stream has outrun
 
-**This no longer stands.** Version 0.2 replaced it by [the directory](directory.md), with which a ring is never full. `2b18123` has the code.
+- **Decision:** a cut took effect if it fitted the ring at its scope, even if later links filled the ring.
+- **Stands:** no. With [the directory](directory.md), a ring is never full.
+- **Evidence:** two rules were built, and one failed its fault test.
+- **Repeat it:** check out `2b18123`, and run `FullRingIT`.
 
 ## The problem
 

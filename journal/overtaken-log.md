@@ -1,5 +1,10 @@
 # A log that its snapshot has overtaken
 
+- **Decision:** a replica trims the entries that a snapshot has overtaken, before it installs the snapshot and before it opens its log.
+- **Stands:** yes.
+- **Evidence:** failures reproduced by tests.
+- **Repeat it:** `DeposedLeaderTest` and `IncomingSnapshotTest`.
+
 ## The problem
 
 The hour of faults at `841e74b` failed at the last of its 456. Node 2 had been given an older disk, and its copy of one shard never caught up.

@@ -1,5 +1,10 @@
 # Predicates: dev.cel checks them, and our own code runs them
 
+- **Decision:** the CEL library checks a predicate, and our own code evaluates it a column at a time.
+- **Stands:** yes.
+- **Evidence:** rivals measured.
+- **Repeat it:** `PredicateBenchmark`.
+
 ## The problem
 
 A cut must get through 2 million stored links a second on each one-core node: 500 ns a link for

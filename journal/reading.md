@@ -1,5 +1,10 @@
 # The bugs that only reading found
 
+- **Decision:** people who wrote none of the code read it for bugs, each with one question.
+- **Stands:** yes.
+- **Evidence:** the bugs that they found, most of them reproduced.
+- **Repeat it:** `6bd79f7` has all of those bugs.
+
 ## The problem
 
 At `6bd79f7` everything passed: 3,000 simulated seeds, the fault suite, an hour of faults, and an independent check of

@@ -1,5 +1,10 @@
 # Refusing slowly
 
+- **Decision:** a node delays its refusals, so that retries cannot take its core, and raises the gateway's priority while many clients wait.
+- **Stands:** yes. [The design for overload](overload.md) extends it.
+- **Evidence:** rivals measured, on separate machines.
+- **Repeat it:** the client of those runs was not kept. `EventLoopPriorityBoostTest` checks the priority.
+
 ## The problem
 
 After power had failed on eight slow one-core machines, thousands of replies took longer than the promised five seconds, and there was no fresh answer for a minute

@@ -1,7 +1,7 @@
 # How the forest outgrows memory: retired stages, or a home for every entity
 
 - **Decision:** keep a short ring, and retire its sealed stages to a directory on disk (design R).
-- **Status:** it stands. R passed the rule that was set beforehand, but its rival H is up to eight times as fast on a scan.
+- **Stands:** yes. R passed the rule that was set beforehand, but its rival H is up to eight times as fast on a scan.
 - **Evidence:** rivals measured, as prototypes on 4 to 64 machines, with every answer checked.
 - **Repeat it:** `experiments/forest-on-disk/run compare workload=sprawl links=32M nodes=8 pin=0 turns=3`
 

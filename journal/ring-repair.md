@@ -1,5 +1,10 @@
 # Repairing the ring, and filling it
 
+- **Decision:** after any failure, every stage of the ring returns to one committed checkpoint.
+- **Stands:** for repair. The part about a full ring is history, since [stages now retire](directory.md).
+- **Evidence:** reasoned.
+- **Repeat it:** `KillIT` and `bin/simulate 1 3000`.
+
 ## The problem
 
 A stage's labels depend on the exact point at which each stage before it sealed. A replay can seal

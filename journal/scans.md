@@ -1,5 +1,10 @@
 # Keeping up with a scan
 
+- **Decision:** a stage keeps an ordered index and short journal records, and the JIT compiler inlines less.
+- **Stands:** yes. The figures are for the large stages of version 0.1.
+- **Evidence:** before and after.
+- **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --warm-up 60 --rate 900k`.
+
 ## The problem
 
 Eight nodes took only 780,000 to 880,000 links a second of a scan, while their cores were half idle on

@@ -1,5 +1,10 @@
 # Scrubbing a log that is being written
 
+- **Decision:** the scrubber asks the log which entries are being written, and demands only the others.
+- **Stands:** yes.
+- **Evidence:** failures reproduced by a test.
+- **Repeat it:** `RatisLogTest`.
+
 ## The problem
 
 In four runs of five, the independent check saw a node call a sound log damaged and write it anew (`ce3f8a9`). No harm was seen, and

@@ -1,5 +1,10 @@
 # Segments: small batches, and files that change under readers
 
+- **Decision:** a shard stores chunks as they arrive, and packs again only those of under 256 links.
+- **Stands:** yes.
+- **Evidence:** rivals measured, in single runs.
+- **Repeat it:** no command repeats the figures. `LinkStoreTest` checks the behaviour.
+
 ## The problem
 
 A shard stores each chunk exactly as the gateway packed it, so saving costs a copy and a checksum.

@@ -1,5 +1,10 @@
 # Sending files
 
+- **Decision:** `send` only finds where records end, and the nodes parse them.
+- **Stands:** yes.
+- **Evidence:** reasoned, with one measurement.
+- **Repeat it:** no command repeats the figures. `SplitterTest` checks the behaviour.
+
 **The problem.** A file is larger than a batch, a batch from the middle of a Zeek log does not say
 what its columns are, and a node's error counts lines within the batch, which means nothing to
 the person who has the file.

@@ -1,5 +1,10 @@
 # The shape of the graph
 
+- **Decision:** a builder notes a set's size before its first change after a question, so that a listing stays at one watermark.
+- **Stands:** yes. Retired stages are read from [their files](directory.md).
+- **Evidence:** reasoned, and then measured alone.
+- **Repeat it:** `bin/bench investigate --nodes 10 --memory 1g --forest-memory 176m`.
+
 ## The problem
 
 No stage knows the groups. Each has sets, and a set is a group only if no later stage has it as a

@@ -3,7 +3,7 @@
 - **Decision:** control has five members, of which any four can start again. It records the log entry that each shard has acknowledged, and on that evidence lets two members of a shard go on in a new epoch.
 - **Stands:** yes.
 - **Evidence:** reasoned, checked by planted bugs in the simulation, and run on eight separate machines.
-- **Repeat:** `bin/simulate 1 3000`, the unit test `RaftEpochTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
+- **Repeat it:** `bin/simulate 1 3000`, the unit test `RaftEpochTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Kafka, and the shippers
 
+- **Decision:** the Kafka consumer commits each batch's offsets and sequence before it sends the batch, so that a message counts once.
+- **Stands:** yes.
+- **Evidence:** reasoned, and shown by fault tests.
+- **Repeat it:** `KafkaIT` and `SyslogNgIT`.
+
 ## Counting a message from Kafka once
 
 A cluster knows a retry by its producer, its sequence and a hash of its body. A consumer that is

@@ -1,6 +1,9 @@
 # The sieve: keeping redundant links out of the ring
 
-**This no longer stands.** Version 0.2 replaced it by the label cache of [the directory](directory.md). `2b18123` has the code.
+- **Decision:** each shard remembered which entities it had lately joined, in a cache called the *sieve*, and left out the links between them.
+- **Stands:** no. The label cache of [the directory](directory.md) replaced it in version 0.2.
+- **Evidence:** with and without, in one run.
+- **Repeat it:** check out `2b18123`, and run `bin/bench`.
 
 ## The problem
 

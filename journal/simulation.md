@@ -1,5 +1,10 @@
 # The seeded simulation
 
+- **Decision:** real nodes run on one thread with a seeded clock, network and disk, and a model stands in for Ratis.
+- **Stands:** yes.
+- **Evidence:** reasoned, with the bugs that it found.
+- **Repeat it:** `bin/simulate 1 3000`.
+
 **The problem.** The repairs of the ring, the switch to a new generation and the moves of copies each take
 milliseconds, and a fault test on real processes lands a few dozen faults a minute, none of them replayable.
 

@@ -1,5 +1,10 @@
 # Which copy the head asks
 
+- **Decision:** the head reads from replicas that the controller hears, and avoids for ten seconds a node that failed slowly.
+- **Stands:** yes.
+- **Evidence:** before and after, in a fault test.
+- **Repeat it:** `PartitionIT` and `ReplicaSelectorTest`.
+
 ## The problem
 
 With one node of three cut off, fresh answers sometimes never came back, though links were still acknowledged and the

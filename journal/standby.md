@@ -1,6 +1,9 @@
 # Repairing a stage without loading it
 
-**This no longer stands.** Version 0.2 replaced it by small stages, which load in a third of a second on an idle core; see [the directory](directory.md). `2b18123` has the code.
+- **Decision:** one follower of each stage kept that stage loaded in spare memory, as a *standby*.
+- **Stands:** no. The small stages of [the directory](directory.md) replaced it in version 0.2.
+- **Evidence:** rivals measured.
+- **Repeat it:** check out `2b18123`, and run `bin/bench`.
 
 ## The problem
 

@@ -1,9 +1,9 @@
 # Stored names are pinned, and unknown ones are refused
 
 - **Decision:** Records stay self-describing CBOR with Java's names. A test pins those names, the decoder refuses any that it does not know, and the files of release 0.1 are kept as a fixture.
-- **Status:** It stands.
+- **Stands:** yes.
 - **Evidence:** Reasoned. No alternative was built.
-- **Repeat:** `bin/pin-names`, and `UpgradeIT` as [CONTRIBUTING.md](../CONTRIBUTING.md) describes.
+- **Repeat it:** `bin/pin-names`, and `UpgradeIT` as [CONTRIBUTING.md](../CONTRIBUTING.md) describes.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Forty thousand small senders
 
+- **Decision:** small batches share a message to their shard, and a chunk in its log.
+- **Stands:** yes.
+- **Evidence:** rivals measured.
+- **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload swarm --connections 18000 --insist --rate 450k`.
+
 ## The problem
 
 Sixteen nodes should take 900,000 links/s from 40,000 connections, each sending a small batch every second. That is

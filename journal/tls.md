@@ -1,5 +1,10 @@
 # TLS
 
+- **Decision:** Netty with BoringSSL handles TLS on both ports, and a node limits the handshakes that run at once.
+- **Stands:** yes.
+- **Evidence:** rivals measured.
+- **Repeat it:** `bin/bench --nodes 3 --rate 50k --warm-up 30 --duration 25 --analysts 10`, with and without `--tls`.
+
 **The problem.** Links, tokens and Raft's messages cross a network that an intruder may be on, and a
 node has one core and 64 MB of direct memory.
 

@@ -1,5 +1,10 @@
 # Tokens and the audit log
 
+- **Decision:** every node has the hashes of all tokens, and trusts them under a lease of 10 s.
+- **Stands:** yes. The audit log has since [moved to disk](order-history.md).
+- **Evidence:** reasoned.
+- **Repeat it:** `AccessIT` and `AuthenticatorTest`.
+
 **The problem.** Every request needs a check that costs next to nothing, yet a new token must work at
 once on any node, and a revoked one must stop even on a node that is cut off.
 

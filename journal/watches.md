@@ -3,7 +3,7 @@
 - **Decision:** control's leader polls the forest for the watched names, and control's log holds the watches and the alerts.
 - **Stands:** yes.
 - **Evidence:** reasoned; the cost and the delay were measured with and without a watch.
-- **Repeat:** `bin/bench --nodes 11 --pin 0 --rate 900k --warm-up 35 --duration 30 --analysts 20 --watch 100k`, and the same without `--watch`.
+- **Repeat it:** `bin/bench --nodes 11 --pin 0 --rate 900k --warm-up 35 --duration 30 --analysts 20 --watch 100k`, and the same without `--watch`.
 
 ## The problem
 
