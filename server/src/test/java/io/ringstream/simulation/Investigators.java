@@ -32,6 +32,11 @@ import java.util.stream.Stream;
 
 /** The clients that ask about the stored links, and hold each answer against the oracle's. */
 final class Investigators {
+  /**
+   * After so many pages a client asks for large ones, or its own pauses would add up to minutes.
+   */
+  private static final int SMALL_PAGES = 100;
+
   private final World world;
   private final Fleet fleet;
   private final Oracle oracle;
@@ -69,7 +74,7 @@ final class Investigators {
   }
 
   private interface PageCall<A> {
-    CompletableFuture<A> ask(LinkQueries node, String cursor, Freshness freshness);
+    CompletableFuture<A> ask(LinkQueries node, int page, String cursor, Freshness freshness);
   }
 
   Investigators(World world, Fleet fleet, Oracle oracle, Analysts analysts) {
@@ -110,8 +115,8 @@ final class Investigators {
     int limit = world.oneOf(List.of(2, 10, 1_000));
     return this.<Answer.Neighbors>listing(
         "neighbors " + entity + filter,
-        (node, cursor, freshness) ->
-            node.neighbors(entity, cursor, filter.options(limit, freshness)),
+        (node, page, cursor, freshness) ->
+            node.neighbors(entity, cursor, filter.options(limitOf(page, limit), freshness)),
         Answer.Neighbors::next,
         (pages, graph) -> {
           Answer.Neighbors last = pages.getLast();
@@ -119,7 +124,7 @@ final class Investigators {
           var listed = pages.stream().flatMap(page -> page.neighbors().stream()).toList();
           assertThat(listed)
               .isEqualTo(last.next() == null ? all : all.stream().limit(listed.size()).toList());
-          assertThat(last.neighbors()).hasSizeLessThanOrEqualTo(limit);
+          assertThat(last.neighbors()).hasSizeLessThanOrEqualTo(limitOf(pages.size(), limit));
           assertThat(last.unknown()).isEqualTo(filter.unknown(graph, entity));
         });
   }
@@ -131,8 +136,8 @@ final class Investigators {
     int limit = world.oneOf(entity == null ? List.of(200, 10_000) : List.of(3, 20, 1_000));
     return this.<Answer.Links>listing(
         "links " + entity + " " + other + filter,
-        (node, cursor, freshness) ->
-            node.links(entity, other, cursor, filter.options(limit, freshness)),
+        (node, page, cursor, freshness) ->
+            node.links(entity, other, cursor, filter.options(limitOf(page, limit), freshness)),
         Answer.Links::next,
         (pages, graph) -> {
           var all = HashMultiset.<Link>create();
@@ -144,7 +149,8 @@ final class Investigators {
           pages.forEach(page -> listed.addAll(page.links()));
           listed.removeIf(Sensors::isAnonymous);
           assertThat(Multisets.difference(listed, all)).as("links too many").isEmpty();
-          assertThat(pages.getLast().links()).hasSizeLessThanOrEqualTo(limit);
+          assertThat(pages.getLast().links())
+              .hasSizeLessThanOrEqualTo(limitOf(pages.size(), limit));
           if (pages.getLast().next() == null) {
             assertThat(Multisets.difference(all, listed)).as("links left out").isEmpty();
           }
@@ -309,7 +315,7 @@ final class Investigators {
                     cursor == null ? oracle.highestSeen() : 0,
                     oracle.highestCutSeen());
             fleet.ask(
-                node -> call.ask(node.linkQueries(), cursor, freshness),
+                node -> call.ask(node.linkQueries(), before.size() + 1, cursor, freshness),
                 page -> {
                   List<A> pages = Stream.concat(before.stream(), Stream.of(page)).toList();
                   analysts.accept(
@@ -333,6 +339,10 @@ final class Investigators {
                             : Analysts.temporary(refusal)));
           }
         }.accept(List.of());
+  }
+
+  private static int limitOf(int page, int limit) {
+    return page <= SMALL_PAGES ? limit : Math.max(limit, 1_000);
   }
 
   private Filter filter() {
