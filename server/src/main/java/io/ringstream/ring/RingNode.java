@@ -17,6 +17,7 @@ import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
@@ -79,6 +80,8 @@ public final class RingNode {
       ControllerClient control,
       DirectoryServer directory,
       Counters counters) {
+    // A node that has never run a head exports this counter too.
+    counters.add(Metric.LINKS_ENTERED_TOTAL, 0);
     var endpoint = new LoopRpc(peers, loops.ring());
     var folders = new ForestFolders(config.data());
     this.context =
