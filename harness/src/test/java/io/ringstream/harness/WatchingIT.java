@@ -68,7 +68,7 @@ class WatchingIT {
     }
     assertThat(said).filteredOn(line -> line.contains("Founded")).hasSizeLessThan(2);
     assertThat(said)
-        .anyMatch(line -> line.endsWith(" leads control"))
+        .anyMatch(line -> line.endsWith(" leads the controller"))
         .anyMatch(line -> line.endsWith("The cut one has started"))
         .anyMatch(line -> line.matches(".*The cut one took effect .* dropped 1 links"))
         .noneMatch(line -> line.contains("src =="));
