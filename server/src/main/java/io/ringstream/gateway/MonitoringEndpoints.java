@@ -39,7 +39,6 @@ final class MonitoringEndpoints {
     // Prometheus cannot see the first rise of a counter that it has not seen at zero.
     counters.add(Metric.STALE_ANSWERS_TOTAL, 0);
     counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, 0);
-    counters.add(Metric.LINKS_ENTERED_TOTAL, 0);
     for (Code code : Code.values()) {
       counters.add(Metric.REFUSALS_TOTAL, 0, code);
     }
