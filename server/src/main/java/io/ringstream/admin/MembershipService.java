@@ -9,7 +9,7 @@ import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
-/** Puts changes of membership to the controller. Any thread may call. */
+/** Sends changes of membership to the controller. Any thread may call. */
 public record MembershipService(ControllerClient control) implements ClusterApi.Nodes {
   private static final long TIMEOUT_MILLIS = 3_000;
 

@@ -24,7 +24,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Knows tokens by their secrets, and puts changes to the controller. Any thread may call. */
+/**
+ * Authenticates tokens by their secrets, and sends changes of tokens to the controller. Any thread
+ * may call.
+ */
 public final class TokenService implements ClusterApi.Tokens {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long CONFIRM_MILLIS = 1_500;

@@ -74,7 +74,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The active controller, for as long as it leads without a break. It puts each request to a round.
+ * The Raft leader of the controller, for one uninterrupted term. It serves requests by passing them
+ * to the {@link CommitBatcher}.
  */
 final class ActiveController implements CommitBatcher.Listener {
   private static final long HOLD_MILLIS = 250;

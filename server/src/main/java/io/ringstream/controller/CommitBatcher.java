@@ -18,7 +18,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits one pending state at a time, and answers every request that went into it.
+ * Group commit for the controller: it commits one pending state at a time (a <i>round</i>), and
+ * then answers every request that went into it.
  *
  * <p>A read, or a round that changes nothing, writes nothing. It waits until a majority has
  * confirmed that this leader still led after the request arrived (Raft's ReadIndex). One

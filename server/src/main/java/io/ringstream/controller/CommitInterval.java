@@ -1,8 +1,9 @@
 package io.ringstream.controller;
 
 /**
- * How often a log is written to, at most. An entry costs each replica about a millisecond however
- * small it is, so a busy log waits and gathers; one that has been idle writes at once.
+ * The minimum time between two appends to a Raft log. An entry costs each replica about a
+ * millisecond however small it is, so a busy leader waits and batches its writes; an idle one
+ * appends at once.
  */
 public final class CommitInterval {
   public static final long SHARD_MILLIS = 60;

@@ -68,7 +68,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's place in the control group, if it has one: it keeps the log, and leads when elected.
+ * This node's replica of the controller, if it has one. It keeps the Raft log, and runs the {@link
+ * ActiveController} while it is the leader.
  */
 public final class ControllerReplica {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerReplica.class);

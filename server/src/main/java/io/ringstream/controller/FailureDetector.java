@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Tells a dead node from a busy one, for the active controller. A missing heartbeat cannot, since
- * it needs the main loop of both nodes. So a node whose heartbeat is late is asked directly. A
- * refused connection shows at once that its process is gone, and a reply from its network thread
+ * Distinguishes a dead node from a busy one, for the active controller. A missing heartbeat cannot,
+ * since it needs the main loop of both nodes. So a node whose heartbeat is late is asked directly.
+ * A refused connection shows at once that its process is gone, and a reply from its network thread
  * shows that it is not. Only a machine that says nothing at all is left to {@link
  * io.ringstream.controller.state.NodeLiveness}'s timeout.
  */

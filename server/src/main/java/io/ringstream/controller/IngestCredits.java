@@ -4,11 +4,12 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
- * Keeps the ring's lag bounded, by telling the shards how many links they may take.
+ * Backpressure on ingest: it bounds the ring's lag by granting each shard credit for a number of
+ * links.
  *
  * <p>The ring may be about a second behind, at its recent speed. When it is further behind, as
  * after a repair, the shards get a quarter of what it takes in, so that it gains and yet ingest
- * goes on. A ring that stands still throttles nobody, since waiting for it would not help it.
+ * goes on. A stalled ring does not throttle ingest, since waiting for it would not help it.
  */
 final class IngestCredits {
   static final long UNLIMITED = Long.MAX_VALUE;

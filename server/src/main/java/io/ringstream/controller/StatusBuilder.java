@@ -22,7 +22,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Describes the cluster to an operator. Touches nothing. */
+/** Builds the cluster status that operators see. It has no side effects. */
 record StatusBuilder(
     ControllerState state,
     NodeLiveness liveness,

@@ -5,7 +5,7 @@ import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.state.PendingState;
 import io.ringstream.metadata.AccessTokens;
 
-/** Changes the metadata's tokens. */
+/** Applies requests to create, change and revoke access tokens to the metadata. */
 public final class TokenChanges {
   private TokenChanges() {}
 

@@ -50,8 +50,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of the active controller that owns watches. It serves users' requests, and gives the
- * evaluator and the webhook dispatcher their way into the log.
+ * The part of the active controller that owns watches. It serves users' requests, and lets the
+ * evaluator and the webhook dispatcher append to the controller's log.
  */
 final class WatchCoordinator implements WatchLog {
   private static final int MAX_WATCHES = 1_000;

@@ -6,7 +6,7 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
 import org.jspecify.annotations.Nullable;
 
-/** What may be asked of a node that stores partitions of the directory. */
+/** The requests that a node serves for its partitions of the directory. */
 public final class DirectoryMessages {
   private static final int BULK_BYTES = 32 * 1024;
 

@@ -36,7 +36,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The partitions of the directory that the metadata gives this node, and the requests for them. */
+/**
+ * Hosts the partitions of the directory that the metadata assigns to this node, and serves the
+ * requests for them.
+ */
 public final class DirectoryServer {
   private static final long REPORT_EVERY_MILLIS = 50;
 

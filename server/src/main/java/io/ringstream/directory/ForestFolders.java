@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * <pre>
  * forest/G/P/F-T.run, S-T.stage   the replica of partition P of generation G
  * stages/G-S.journal              the journal of stage S, while the stage is in the ring
- * stages/G-L-S.export/            the files that the host of stage S wrote in layout L
+ * stages/G-L-S.export/            the files that the host of stage S wrote in ring epoch L
  * </pre>
  */
 public record ForestFolders(Path data) {

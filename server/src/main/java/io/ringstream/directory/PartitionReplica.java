@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one replica of a partition complete, merged and sound. It always fetches the first file
+ * Keeps one replica of a partition complete, merged and undamaged. It always fetches the first file
  * that it lacks, from whoever has it. That one rule retires a new stage, fills a new or wiped node,
  * brings an old disk up to date and replaces a damaged file.
  */

@@ -8,8 +8,9 @@ import java.util.BitSet;
 import java.util.Objects;
 
 /**
- * Links on their way round the ring. Each distinct label stands once in a table, and links point
- * into it, so a stage looks up a hub once however many links it has. A stage changes it in place.
+ * A set of links that passes through the ring. Each distinct label stands once in a table, and
+ * links point into it, so a stage looks up a hub once however many links it has. A stage changes it
+ * in place.
  *
  * <pre>
  * labels i32 | links i32 | first address i64 | sized u8

@@ -11,8 +11,8 @@ import java.util.Objects;
 
 /**
  * Makes a bundle of stored links. It keeps only a spanning forest of them, which joins exactly what
- * they all would; repeats and cycles within the bundle never enter the ring. It is costly to make
- * and cheap to use again, by one thread at a time.
+ * they all would; repeats and cycles within the bundle never enter the ring. An instance is
+ * expensive to create and should be reused. It is not thread-safe.
  */
 public final class BundleBuilder {
   private final Bundle bundle;

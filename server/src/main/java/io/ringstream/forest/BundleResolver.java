@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Does to some bundles what the retired stages would have done if they were still in the ring: it
- * gives each label that of its set, and drops the links whose ends then agree. The caller looks up
- * {@link #nextLookup} in the directory and passes the result to {@link #accept}, until there is
- * nothing more to look up. Then it calls {@link #finish}.
+ * Applies the retired stages to some bundles: it replaces each label with that of its set, and
+ * drops the links whose ends are then equal. The caller looks up {@link #nextLookup} in the
+ * directory and passes the result to {@link #accept}, until there is nothing more to look up. Then
+ * it calls {@link #finish}.
  */
 public final class BundleResolver {
   private static final int PREFETCH_LABELS = 128;

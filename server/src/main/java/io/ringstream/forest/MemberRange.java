@@ -5,7 +5,8 @@ import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 
 /**
- * Some of a group's members, while they are being worked out stage by stage, from the last back.
+ * A part of a group's member list. Ranges are expanded stage by stage, from the newest stage to the
+ * oldest, until they are single entities.
  */
 public sealed interface MemberRange {
   long size();

@@ -3,7 +3,8 @@ package io.ringstream.forest;
 import java.util.Optional;
 
 /**
- * Reads a stage's sets as they were when a histogram passed, a few milliseconds' work at a time.
+ * Reads a stage's sets as they were when a {@link GroupSizeHistogram} was taken, in steps of a few
+ * milliseconds.
  */
 public final class SetScanner {
   private static final int SLICE_BLOCKS = 1 << 19;

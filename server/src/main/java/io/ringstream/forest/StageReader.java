@@ -8,8 +8,9 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Reads members and paths out of a stage. Joins only add to what it reads, so it gives the same
- * result at any time after the watermark that is asked about, and need not ride the ring.
+ * Reads members and paths from a stage. Later joins only add to what it reads, so the result is the
+ * same at any time after the watermark of the question, and the read need not pass through the
+ * ring.
  */
 public final class StageReader {
   /** As one end of a path: the root of the set that has the other end. */

@@ -1,6 +1,9 @@
 package io.ringstream.forest;
 
-/** What members and paths need to know about a stage's blocks, in memory or on disk. */
+/**
+ * The view of a stage's blocks that listing members and finding paths need, whether the stage is in
+ * memory or on disk.
+ */
 interface StageTreeView {
   /** The join by which a block stopped being a root; for a root, later than any. */
   int joinNumber(int block);

@@ -1,7 +1,7 @@
 /**
- * One stage's union-find, the journal from which it can be made again, the bundles that pass
- * through it, and the files that replace it when it is retired. Knows no socket, thread or clock;
- * one thread at a time uses each object.
+ * One stage's union-find, the journal from which it can be rebuilt, the bundles that pass through
+ * it, and the files that replace it when it is retired. This package uses no sockets, threads or
+ * clocks, and its objects are not thread-safe.
  *
  * <p>A <i>label</i> is 128 bits, held as two longs. An entity's label is its fingerprint, and a
  * set's label is the smallest fingerprint in it. A <i>block</i> is what a stage joins: an entity

@@ -15,8 +15,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches one client's socket, and closes it if the client wastes it. It sits in front of the HTTP
- * decoder, because nothing behind the decoder can see a head that is still unfinished.
+ * Tracks one client's connection, and closes it if the client is idle or too slow. It sits in front
+ * of the HTTP decoder, because handlers behind the decoder cannot see an unfinished request head.
  */
 final class ClientConnection extends ChannelDuplexHandler {
   private static final int IDLE_TICKS = 120;

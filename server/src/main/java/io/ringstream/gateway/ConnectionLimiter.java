@@ -16,8 +16,8 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All open connections, kept within their limits. One sweep a tick takes the place of a timer for
- * each, so an idle one costs only its memory. Only the event loop touches it.
+ * Tracks all open connections and enforces their limits. One sweep on each tick replaces a timer
+ * for each connection, so an idle one costs only memory. Only the event loop uses it.
  */
 public final class ConnectionLimiter {
   /**

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * Serves the console's files. Anyone may ask for them, so they have a bound of their own, and take
- * none of the room that {@link io.ringstream.gateway.admission.AdmissionControl} shares out. Only
+ * none of the memory that {@link io.ringstream.gateway.admission.AdmissionControl} shares out. Only
  * the event loop touches it.
  */
 final class ConsoleFileServer {

@@ -3,7 +3,10 @@ package io.ringstream.gateway;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
-/** Connections that each tie up something scarce. One too many, and the oldest is hung up on. */
+/**
+ * A bounded set of connections that each hold a scarce resource. When it overflows, the oldest
+ * connection is closed.
+ */
 final class EvictOldestSet {
   private final int limit;
   private final SequencedSet<ClientConnection> members = new LinkedHashSet<>();

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Counts what the gateway does, and serves those who watch the node. */
+/** Records the gateway's metrics, and serves the endpoints that monitoring systems poll. */
 final class MonitoringEndpoints {
   private static final HttpReply YES = HttpReply.json(200, Map.of("ok", true));
 

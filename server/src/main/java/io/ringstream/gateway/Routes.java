@@ -39,7 +39,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The whole HTTP interface, as one table. A test holds {@code docs/openapi.yaml} to it. */
+/**
+ * The whole HTTP interface, as one table. A test checks that {@code docs/openapi.yaml} matches it.
+ */
 public final class Routes {
   private static final List<String> NONE = List.of();
 

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Hands each batch to the leader of its shard. */
+/** Routes each batch to the leader of its shard. */
 public final class BatchRouter implements ClusterApi.Links {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;

@@ -55,7 +55,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks jobs, and puts them to the controller. Any thread may call. */
+/** Validates jobs, and submits them to the controller. Any thread may call. */
 public final class JobService implements ClusterApi.Jobs {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long COUNT_MATCHES_MILLIS = 2_000;

@@ -35,9 +35,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Orders the cuts that standing policies call for. It runs beside the active controller, as one
- * more client; a cut's id follows from the metadata, so two nodes that both think they lead order
- * it once.
+ * Submits the cuts that stored policies call for. It runs beside the active controller, as one more
+ * client; a cut's id follows from the metadata, so two nodes that both think they lead submit the
+ * same job, which runs once.
  */
 public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);

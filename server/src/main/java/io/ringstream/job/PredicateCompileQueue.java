@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Compiles predicates one at a time, on a loop that does nothing else. Any thread may call.
  *
- * @param loop may be held up: the first predicate takes a second or so
+ * @param loop may be blocked: the first predicate takes a second or so
  */
 public record PredicateCompileQueue(EventLoop loop) {
   /** A client gets its reply within 5 s, and a job must not be placed long after that. */

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of the cluster's arrangement.
+ * One immutable version of the cluster's metadata: members, placement, tokens, holds, policies and
+ * jobs.
  *
  * @param key the secret under which names are fingerprinted
  * @param draining members that are to hold nothing, so that they can be removed
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param building the generation that the running job needs, or that replaces a lost forest
  * @param lastGenerationId the highest id that a generation has had
  * @param jobs by number: all after the retired ones, and the few of those that still matter
- * @param retiredJobs how many of the first jobs every member has purged and has in its history
+ * @param retiredJobs how many of the first jobs every member has purged and has in its archive
  * @param holds by id
  * @param slow members that lag behind their peers, from which work is kept away
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count

@@ -13,8 +13,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the settled jobs and of the audit log. The controller forgets both once
- * enough nodes have them on disk. Reads throw {@code RpcException} if they meet a damaged file.
+ * This node's archive on disk of the settled jobs and of the audit log. The controller forgets both
+ * once enough nodes have them on disk. Reads throw {@code RpcException} if they meet a damaged
+ * file.
  */
 public final class JobAndAuditArchive {
   public static final String INCOMPLETE =

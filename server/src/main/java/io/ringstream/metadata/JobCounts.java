@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 
 /**
- * What the last order of a generation found in a range of links. The shards count, the feed and the
+ * What the last job of a generation found in a range of links. The shards count, the feed and the
  * ring add the counts up, and the controller reads the sum from a checkpoint.
  *
  * @param matched the links in the job's scope that its predicate is true of

@@ -5,7 +5,7 @@ import io.ringstream.predicate.Formula;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was ordered, by whom and when.
+ * The specification of a job, and who submitted it when.
  *
  * @param predicate as it was written
  * @param formula the predicate once checked, with {@code now} fixed

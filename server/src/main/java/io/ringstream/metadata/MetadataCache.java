@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest metadata that this node knows. It is on disk before anyone acts on it, so the node's
- * files are never ahead of the metadata that it starts with. Any thread may read it.
+ * Caches the newest metadata that this node knows. Each version is written to disk before anything
+ * acts on it, so the node's files are never ahead of the metadata that it restarts with. Any thread
+ * may read it.
  */
 public final class MetadataCache {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);

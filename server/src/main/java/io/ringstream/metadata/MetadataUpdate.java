@@ -7,11 +7,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A plan for someone who has an earlier one. It leaves out the settled jobs that they have.
+ * An incremental update for a node that has an earlier metadata version. It leaves out the settled
+ * jobs that the node has.
  *
  * @param jobsLeftOut the jobs up to this number are left out
  * @param stillNeeded the numbers of those of them that are retired, and are still in the metadata
- * @param partial it is no plan to act on, but only the next settled jobs on the way to one
+ * @param partial it is only a page of settled jobs, and the node must not act on its metadata
  */
 public record MetadataUpdate(
     @JsonProperty("plan") ClusterMetadata metadata,

@@ -5,9 +5,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Which nodes keep a group's log. The two lists differ while a replica moves.
+ * The nodes that replicate a Raft group. The two lists differ while a replica moves.
  *
- * @param members those that must keep their copy for now
+ * @param members those that must keep their replica for now
  * @param target those that are to have one in the end; the first should lead
  * @param epoch always the first for the controller, which has no witness
  */

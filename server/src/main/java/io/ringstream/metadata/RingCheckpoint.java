@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * A point to which every stage can be set back together. The stages hold all links before its
- * positions, and may hold some later ones.
+ * A consistent checkpoint, to which all stages can be rolled back together. The stages hold all
+ * links before its positions, and may hold some later ones.
  *
  * @param watermark the watermark at exactly this point, or {@link #BETWEEN_WATERMARKS}
  * @param positions for each shard, how far its links have been fed
  * @param links those of them that survive the generation's cuts
- * @param counts what the generation's last order found in them
+ * @param counts what the generation's last job found in them
  * @param retired the totals of the stages before the first of {@code stages}
  * @param stages for each stage in memory; all but the last are sealed
  */

@@ -1,4 +1,7 @@
 package io.ringstream.metadata;
 
-/** One arrangement of one generation's ring. Whatever names an older one is refused. */
+/**
+ * Identifies one ring epoch of one generation. It is a fencing token: messages with an older one
+ * are refused.
+ */
 public record RingEpochId(long generation, long ringEpoch) {}

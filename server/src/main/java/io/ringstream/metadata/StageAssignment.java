@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where a stage or a head lives.
+ * The nodes assigned to a stage or a head.
  *
  * @param incarnation the run of the host's process; once that ends, so does the stage's memory
  * @param followers the other nodes that copy its journal

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The links of one request, checked and packed. It is saved whole or not at all.
+ * The links of one request, checked and packed. It is saved atomically.
  *
  * @param origin absent if the sender gave no producer and sequence
  */

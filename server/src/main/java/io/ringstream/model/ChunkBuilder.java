@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Gathers links into chunks. It checks nothing: that is for whoever read them. It is costly to make
- * and cheap to use again, by one thread at a time.
+ * Builds chunks from links. It does not validate them: the parser does. An instance is expensive to
+ * create and should be reused. It is not thread-safe.
  */
 public final class ChunkBuilder {
   /** With this much text a chunk is full, so that a packed one always fits a log entry. */

@@ -4,7 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** A label outside the hot loops. */
+/** A 128-bit label as an object. Hot loops use two longs instead. */
 public record Label(long high, long low) {
   /** Two longs a label, as the hot loops take them. */
   public static long[] flatten(List<Label> labels) {

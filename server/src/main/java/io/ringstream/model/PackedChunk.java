@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A chunk as it is sent and stored. The gateway packs it once, and the three copies keep its bytes.
+ * A chunk as it is sent and stored. The gateway packs it once, and the three replicas keep its
+ * bytes.
  *
  * <pre>
  * links u16 | earliest i64 | latest i64 | version u8 | plain length u24

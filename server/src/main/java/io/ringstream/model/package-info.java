@@ -1,5 +1,5 @@
 /**
- * The data that all components share: batches of links in columns, labels and link addresses. It
- * knows no socket, thread or clock.
+ * The data that all components share: batches of links in columns, labels and link addresses. This
+ * package uses no sockets, threads or clocks.
  */
 package io.ringstream.model;

@@ -25,7 +25,10 @@ import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** A node's folder: locked, known to be this node's own, and watched for space. */
+/**
+ * A node's data folder. This class locks it, verifies that it belongs to this node, and monitors
+ * its free space.
+ */
 final class DataFolder {
 
   private static final long MEASURE_EVERY_MILLIS = 500;

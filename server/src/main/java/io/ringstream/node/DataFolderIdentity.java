@@ -6,7 +6,10 @@ import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import java.nio.file.Path;
 
-/** Whose a data folder is. Read before all else, its version also stands for the folder's. */
+/**
+ * Identifies the owner of a data folder. It is read first, and its format version also stands for
+ * that of the folder.
+ */
 @StoredFormat
 public record DataFolderIdentity(String cluster, int node) {
   private static final int MAGIC = 0x52534944; // RSID

@@ -41,7 +41,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node, behind its gateway. Every node has all the parts; the metadata says which are at work.
+ * Assembles the components of one node, behind its gateway. Every node has all components; the
+ * metadata decides which are active.
  */
 public final class Node implements ClusterApi {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);

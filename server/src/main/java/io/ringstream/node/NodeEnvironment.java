@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * All that a node takes from the world, so that a simulation can hand in its own.
+ * A node's external dependencies, which a simulation replaces with its own.
  *
  * @param random for the main loop alone; it must be fit to make secrets
  * @param calendar the time of day, which dates jobs, tokens and the audit log, and times policies

@@ -3,7 +3,7 @@ package io.ringstream.predicate;
 import io.ringstream.model.Chunk;
 import java.util.List;
 
-/** The link that an evaluation has reached. It moves, and belongs to one thread. */
+/** A mutable cursor on the link that is being evaluated. It belongs to one thread. */
 public final class RowCursor {
   /** How deep loops over the tags may nest. */
   public static final int MAX_TAG_VARIABLES = 2;

@@ -6,8 +6,8 @@ import io.ringstream.model.StringDictionary;
 import java.util.Arrays;
 
 /**
- * A string where it lies, in well-formed UTF-8. No character's bytes occur within another's, so
- * searching the bytes is the same as searching the characters.
+ * A view of a well-formed UTF-8 string within a byte array. No character's bytes occur within
+ * another's, so searching the bytes is the same as searching the characters.
  */
 public record Utf8Slice(byte[] bytes, int start, int end) {
   public static Utf8Slice of(String text) {

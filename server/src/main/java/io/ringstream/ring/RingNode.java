@@ -48,8 +48,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's part in the rings of both generations: heads, stages and journals, as the metadata
- * says.
+ * Runs this node's heads, stages and journal replicas for the rings of both generations, as the
+ * metadata assigns them.
  */
 public final class RingNode {
   private static final long REPORT_EVERY_MILLIS = 50;

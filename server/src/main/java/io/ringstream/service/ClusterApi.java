@@ -24,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that the gateway asks of the rest of the cluster. Any thread may call it and nothing blocks.
- * Every future completes within about four seconds; a failed one holds a {@link Refusal}, or a
- * {@code RpcException} if another node gave no answer.
+ * The interface through which the gateway calls the rest of the cluster. Any thread may call it and
+ * nothing blocks. Every future completes within about four seconds; a failed one holds a {@link
+ * Refusal}, or a {@code RpcException} if another node gave no answer.
  */
 public interface ClusterApi {
   Links links();

@@ -1,2 +1,4 @@
-/** What the cluster does for its clients, without the HTTP: the seam behind the gateway. */
+/**
+ * The operations that the cluster offers its clients, independent of HTTP. The gateway calls them.
+ */
 package io.ringstream.service;

@@ -41,7 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The copies of shards that the metadata gives this node. */
+/** Opens and runs the shard replicas that the metadata assigns to this node. */
 public final class LocalShardReplicas {
   private static final long SNAPSHOT_BYTES = 16 << 20;
   private static final long TICK_MILLIS = 200;

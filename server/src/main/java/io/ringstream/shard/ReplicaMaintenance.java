@@ -26,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks after one replica of a shard, a small step at a time: it fills gaps from the other
- * replicas, purges what cuts have dropped and writes in what taggings have added, repacks small
- * chunks, and scrubs for damage.
+ * Maintains one replica of a shard, in small steps: it fills gaps from the other replicas, purges
+ * what cuts have dropped and writes in what taggings have added, repacks small chunks, and scrubs
+ * for damage.
  */
 final class ReplicaMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's line to the active controller. It sends the heartbeats, and keeps the metadata cache
+ * A node's client of the active controller. It sends the heartbeats, and keeps the metadata cache
  * current.
  */
 public final class ControllerClient {

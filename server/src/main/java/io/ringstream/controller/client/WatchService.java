@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Puts requests about watches to the controller. Any thread may call.
+ * Sends requests about watches to the controller. Any thread may call.
  *
  * @param background sorts and unpacks long lists of names
  */

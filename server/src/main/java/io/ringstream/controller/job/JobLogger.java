@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs when a cut, mute or tagging starts and ends, once that is committed. It leaves out the
- * predicate, which may name what the cut is meant to erase.
+ * Writes a log line when a cut, mute or tagging starts and ends, once that is committed. It leaves
+ * out the predicate, which may name what the cut is meant to erase.
  */
 public final class JobLogger {
   private static final Logger LOG = LoggerFactory.getLogger(JobLogger.class);

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the rate at which each token places jobs, with a token bucket for each. Every order reads
+ * Limits the rate at which each token places jobs, with a token bucket for each. Every job reads
  * all links, and stays in the archive and the audit log for good. A new leader of the controller
  * starts with full buckets.
  */

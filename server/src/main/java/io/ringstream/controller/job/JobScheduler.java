@@ -36,8 +36,8 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
- * Takes jobs, and sees them through one at a time: a new generation is built beside the serving
- * one, and a single committed round switches to it. Until then nothing has happened.
+ * Admits jobs and runs them one at a time. A new generation is built beside the serving one, and a
+ * single commit switches to it atomically. Until that commit the job has no visible effect.
  */
 public final class JobScheduler {
   private static final int MAX_WAITING = 64;

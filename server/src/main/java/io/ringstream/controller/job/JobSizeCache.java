@@ -6,9 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Each job's size and cost, worked out once, since the controller's loop has no time to go over all
- * the past again. It lasts one leadership term, within which a number is never given to a second
- * order.
+ * Caches each job's size and cost, because the controller's loop has no time to recompute them for
+ * all past jobs. The cache lasts one leadership term, within which a job number is never reused.
  */
 public final class JobSizeCache {
   private final Map<Integer, Integer> settledBytes = new HashMap<>();

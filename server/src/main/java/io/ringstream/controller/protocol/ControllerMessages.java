@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** All that can be asked of the active controller. Each request is harmless to repeat. */
+/** The requests that the active controller serves. Each is idempotent. */
 public final class ControllerMessages {
   private ControllerMessages() {}
 

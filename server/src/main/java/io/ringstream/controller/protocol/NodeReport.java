@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node says of itself in each heartbeat.
+ * The state that a node reports in each heartbeat.
  *
  * @param incarnation differs each time its process starts
  * @param stageCapacity the blocks that one of its stages holds

@@ -9,7 +9,7 @@ import io.ringstream.watch.Webhook;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What can be asked of the active controller about watches. Each request is harmless to repeat. */
+/** The requests about watches that the active controller serves. Each is idempotent. */
 public final class WatchMessages {
   private WatchMessages() {}
 

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides who is a member. That is all it takes: the other reconcilers then move copies and stages
- * off whoever is draining, and onto whoever is new.
+ * Adds, drains and removes members. It changes only the membership: the other reconcilers then move
+ * replicas and stages off draining nodes and onto new ones.
  */
 public final class MembershipReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipReconciler.class);

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps three replicas of every shard, spread evenly, and up to five of the controller. It only
- * names the target; each group's leader moves towards it, and a replica is given up once its
+ * names the target; each group's leader moves towards it, and an old replica is deleted once its
  * replacement is complete.
  */
 public final class ReplicaReconciler {

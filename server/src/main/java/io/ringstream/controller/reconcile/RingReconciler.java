@@ -19,11 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each generation's ring in one piece. There is a single remedy for every failure: a new ring
+ * Keeps each generation's ring running. There is a single remedy for every failure: a new ring
  * epoch, in which the stages in memory start again from the last checkpoint, and the shards feed
  * them from there.
  *
- * <p>It also takes a stage through its life. The stage is opened when the one before it seals. It
+ * <p>It also manages the lifecycle of stages. The stage is opened when the one before it seals. It
  * is final when a committed checkpoint has a stage after it, retired when the directory has it, and
  * freed when no ring message needs it any more.
  */

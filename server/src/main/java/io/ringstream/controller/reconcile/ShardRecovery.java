@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Begins a new {@link io.ringstream.platform.raft.RaftEpoch} for a shard that has lost one member
  * and cannot elect a leader because another has restarted.
  *
- * <p>Heartbeats only say when that is worth doing, and may be out of date. Safety rests on the
- * floor, which is committed in the same round as the fence, and which the voters enforce.
+ * <p>Heartbeats only trigger the recovery, and may be out of date. Safety rests on the floor, which
+ * is committed in the same round as the fence, and which the voters enforce.
  */
 public final class ShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);

@@ -11,7 +11,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses nodes for heads, for stages and for the replicas of their journals. Touches nothing. */
+/**
+ * Chooses nodes for heads, for stages and for the replicas of their journals. It has no side
+ * effects.
+ */
 final class StagePlacer {
   private StagePlacer() {}
 

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Works the audit log out from how the metadata changes. So nothing can change without an entry,
+ * Derives audit entries from the changes to the metadata. So nothing can change without an entry,
  * the entry is committed with the change, and a request that is repeated is recorded once.
  */
 public final class AuditEntryBuilder {

@@ -15,8 +15,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The controller's replicated state. The leader decides, and an entry is simply the outcome; so
- * followers decide nothing, and cannot come to differ from it.
+ * The controller's Raft state machine. The leader makes every decision, and a log entry holds only
+ * the outcome, so followers cannot diverge from it.
  */
 public final class ControllerStateMachine implements ReplicatedStateMachine<Boolean> {
   private volatile @Nullable ControllerState state;

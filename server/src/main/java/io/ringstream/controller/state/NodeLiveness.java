@@ -18,7 +18,10 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What the active controller has heard from the nodes. A new leader starts again from nothing. */
+/**
+ * Tracks which nodes are up, and their latest heartbeats, on the active controller. This state is
+ * not replicated: a new leader starts with none.
+ */
 public final class NodeLiveness {
   public static final long SILENCE_MILLIS = 2_000;
 

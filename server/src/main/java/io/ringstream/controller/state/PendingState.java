@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The next state, while one round works it out. */
+/** The controller's next state, which one round modifies and then commits. */
 public final class PendingState {
   private final ControllerState before;
   private final long[] positions;

@@ -13,7 +13,10 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the active controller has heard from the heads. A new leader starts again from nothing. */
+/**
+ * Tracks the progress that the heads of the rings report to the active controller. This state is
+ * not replicated: a new leader starts with none.
+ */
 public final class RingProgressTracker {
   private static final long CAUGHT_UP_MILLIS = 500;
   private static final long STUCK_REPORT_MILLIS = 3_000;

@@ -5,7 +5,8 @@ import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.RpcException;
 
 /**
- * The most that a shard's leaders have reported, in the newest epoch that has reported at all.
+ * The furthest progress that a shard's leaders have reported, in the newest epoch that has reported
+ * at all.
  *
  * @param entry a committed entry of the shard's log that covers {@code end} and {@code
  *     stampedThrough}

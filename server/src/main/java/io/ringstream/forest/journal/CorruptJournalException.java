@@ -2,7 +2,10 @@ package io.ringstream.forest.journal;
 
 import java.nio.file.Path;
 
-/** A journal's bytes are not what was written. Another copy has them, or the shards do. */
+/**
+ * A journal is corrupt. The stage can be recovered from another replica of the journal, or rebuilt
+ * from the shards.
+ */
 public final class CorruptJournalException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * All that a stage has done, in its journal: enough to do it again, and to look up any block or
- * join by its number. What only members and paths need stays here on disk, out of the stage's
- * memory.
+ * The record of a stage's blocks and joins in its journal. It is enough to replay the stage, and to
+ * look up any block or join by its number. Data that only members and paths need stays on disk, out
+ * of the stage's memory.
  */
 public final class JournalContents extends JournalIndex {
   private static final int LANDMARK_EVERY_BYTES = 2000;

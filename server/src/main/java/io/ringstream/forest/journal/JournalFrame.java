@@ -17,7 +17,7 @@ import java.nio.ByteOrder;
  * </pre>
  *
  * Labels are random, but nearly all else follows on from the record before. So a scan's link takes
- * half of the 48 bytes that plain fields would, in each of three copies and on the way there.
+ * half of the 48 bytes that plain fields would, in each of three replicas and on the way there.
  */
 public final class JournalFrame {
   private static final int MAX_RECORDS = 64;

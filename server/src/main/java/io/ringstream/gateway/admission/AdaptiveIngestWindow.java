@@ -1,9 +1,9 @@
 package io.ringstream.gateway.admission;
 
 /**
- * Limits the bodies that have been parsed and that the shards have yet to take. While they are
- * turning batches away, parsing more would only be work to throw away, and the node's stage may
- * need that time to catch up. Any thread may call.
+ * Limits the bodies that have been parsed and that the shards have not yet accepted. While the
+ * shards are refusing batches, parsing more would be wasted work, and the node's stage may need
+ * that time to catch up. Any thread may call.
  */
 public final class AdaptiveIngestWindow {
   private static final long MIN_WINDOW_BYTES = 512 << 10;

@@ -8,7 +8,7 @@ import io.ringstream.platform.fair.FairShareLimiter;
 import java.util.List;
 
 /**
- * Decides which requests the node has room for. It does no I/O, and any thread may call it.
+ * Decides which requests the node has memory for. It does no I/O, and any thread may call it.
  *
  * <p>Only bytes that are really in memory are counted. A declared length can get a request refused
  * early, but reserves nothing, so promising a large body gains a client nothing.

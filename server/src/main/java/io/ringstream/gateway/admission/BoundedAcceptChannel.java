@@ -13,10 +13,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A listening socket that leaves callers in the kernel's queue while too many sockets are open.
- * {@link io.ringstream.gateway.ConnectionLimiter} alone cannot bound them: sockets are accepted on
- * another thread, which in a storm of reconnections runs so far ahead of the event loop that the
- * process has no descriptor left for its own files.
+ * A listening socket that leaves new connections in the kernel's backlog while too many sockets are
+ * open. {@link io.ringstream.gateway.ConnectionLimiter} alone cannot bound them: sockets are
+ * accepted on another thread, which in a storm of reconnections runs so far ahead of the event loop
+ * that the process has no descriptor left for its own files.
  */
 public final class BoundedAcceptChannel extends NioServerSocketChannel {
   private static final long PAUSE_MILLIS = 5;

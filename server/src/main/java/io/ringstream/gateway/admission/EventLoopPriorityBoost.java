@@ -4,9 +4,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the event loop goes before the node's other threads: after a start, and while a
- * crowd waits to be greeted. With an even share of a busy core, it could not even refuse them in
- * five seconds. Anyone can make a crowd, so the time is rationed. Only the event loop touches it.
+ * Decides when the event loop gets priority over the node's other threads: after a start, and while
+ * many new connections wait to be served. With an even share of a busy core, it could not even
+ * refuse them in five seconds. Anyone can open many connections, so the boost is limited in time.
+ * Only the event loop uses it.
  */
 public final class EventLoopPriorityBoost {
   static final int COLD_TICKS = 30;

@@ -5,11 +5,11 @@ import io.ringstream.platform.config.MemoryBudget;
 import java.lang.management.ManagementFactory;
 
 /**
- * How much the gateway takes on, and how long it waits.
+ * The gateway's limits on memory, connections and time.
  *
  * @param roomBytes for all bodies, and the batches made of them
- * @param tickMillis the unit of timeout with clients. Ticks are counted, not read from a clock, so
- *     a node that was paused does not blame its clients for the silence.
+ * @param tickMillis the unit in which clients' timeouts are counted. Ticks are counted, not read
+ *     from a clock, so a node that was paused does not blame its clients for the silence.
  * @param replyMillis from the end of a request until it is refused for want of an answer
  * @param backpressureDelayMillis a batch gets 429 for want of room no sooner than this after it
  *     began

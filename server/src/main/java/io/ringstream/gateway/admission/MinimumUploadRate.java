@@ -1,11 +1,11 @@
 package io.ringstream.gateway.admission;
 
 /**
- * Judges whether a body arrives fast enough to be worth its room.
+ * Enforces a minimum upload rate on a request body, against slow clients that tie up memory.
  *
  * <p>The more has arrived, the more must keep arriving. With a fixed minimum, a client could send
- * nearly all of a large body and then hold that room with a trickle. An even sender always passes,
- * as long as it is done within the time limit.
+ * nearly all of a large body and then hold that memory with a trickle. An even sender always
+ * passes, as long as it is done within the time limit.
  */
 public final class MinimumUploadRate {
   private static final int WINDOW_TICKS = 5;

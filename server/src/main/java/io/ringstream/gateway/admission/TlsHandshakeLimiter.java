@@ -15,9 +15,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets TLS handshakes begin in turns, the newest first, in at most half of the event loop's time.
- * In order of arrival, a node that had fallen behind would greet only clients that had given up
- * already, and never catch up. Only the event loop touches it.
+ * Schedules TLS handshakes newest first (LIFO), in at most half of the event loop's time. In order
+ * of arrival, a node that had fallen behind would serve only clients that had already timed out,
+ * and would never catch up. Only the event loop uses it.
  */
 public final class TlsHandshakeLimiter {
   private static final int MAX_HELLO_BYTES = 16 << 10;

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns requests into the steps of a backup or a restore. */
+/** Serves the HTTP endpoints for backups and restores. */
 public record BackupEndpoints(ClusterApi cluster) {
   public static final List<String> PAGE_PARAMETERS =
       List.of("from", "to", "watermark", "plan_version");

@@ -14,7 +14,7 @@ import io.ringstream.service.ClusterApi;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns requests into questions about the graph. */
+/** Serves the HTTP endpoints for questions about groups. */
 public final class GroupQueryEndpoints {
   private static final int DEFAULT_PAGE = 1000;
   private static final int DEFAULT_GROUPS = 100;

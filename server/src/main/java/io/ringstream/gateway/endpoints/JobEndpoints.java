@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Turns requests into cuts, mutes, taggings, holds and policies. The cluster checks their
+ * Serves the HTTP endpoints for cuts, mutes, taggings, holds and policies. The cluster checks their
  * predicates.
  */
 public final class JobEndpoints {

@@ -16,7 +16,7 @@ import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Turns requests into questions about the stored links. */
+/** Serves the HTTP endpoints for questions about the stored links. */
 public record LinkQueryEndpoints(ClusterApi cluster) {
   private static final int DEFAULT_ROWS = 1000;
   private static final int DEFAULT_NAMES = 100;

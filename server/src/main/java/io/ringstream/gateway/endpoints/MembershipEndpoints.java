@@ -6,7 +6,7 @@ import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns requests into changes of membership. */
+/** Serves the HTTP endpoints that change the membership. */
 public record MembershipEndpoints(ClusterApi cluster) {
   private static final int MAX_ID = 999_999_999;
 

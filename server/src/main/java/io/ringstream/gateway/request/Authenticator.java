@@ -15,7 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
-/** Lets a request in, or not, by its token. Nothing of its body has been read yet. */
+/** Authenticates and authorizes a request by its token, before any of its body is read. */
 public final class Authenticator {
   /** Who calls an open route. No token can have this name. */
   private static final String ANYONE = "(anyone)";

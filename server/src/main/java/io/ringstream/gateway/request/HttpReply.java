@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An answer or a problem, ready for the wire. */
+/** An encoded HTTP response: a result or an error. */
 public record HttpReply(int status, Map<String, String> headers, byte[] body) {
   /** The member of a problem that lists a path's methods. It is sent as a header too. */
   public static final String ALLOW = "allow";

@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * A request's body, kept in the heap buffers in which it arrived. It can be read once, and lets go
- * of each piece as soon as that has been read. One thread fills it, and then one thread reads it.
+ * A request's body, kept in the heap buffers in which it arrived. It can be read once, and releases
+ * each buffer as soon as that has been read. One thread fills it, and then one thread reads it.
  */
 public final class RawBody extends InputStream {
   /** Pieces this small are merged, or their wrappers would outweigh the bytes that are counted. */

@@ -8,7 +8,7 @@ import static io.ringstream.api.Token.Role.VIEWER;
 import io.ringstream.api.Token;
 import java.util.Set;
 
-/** What a route needs of its caller. */
+/** The permission that a route requires of its caller. */
 public enum RoutePermission {
   /** Not even a token. */
   OPEN(Token.Role.values()),

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 
-/** The ways in which a body can spell its links. */
+/** The formats of links that a request body can have. */
 public enum BodyFormat {
   LINKS,
   ZEEK,

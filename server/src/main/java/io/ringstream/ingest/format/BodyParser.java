@@ -19,7 +19,10 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads bodies. It is costly to make and cheap to use again, by one thread at a time. */
+/**
+ * Parses request bodies into batches. An instance is expensive to create and should be reused. It
+ * is not thread-safe.
+ */
 public final class BodyParser {
   /** Hashes are stored and compared between nodes, so neither this nor the function may change. */
   private static final long HASH_SEED = 0x52696e6773L;

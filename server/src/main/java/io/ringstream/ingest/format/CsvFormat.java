@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One link on each line, with the fields of the links format as columns. A quoted cell may not span
- * lines, so a stray quote costs one row and not all that follow.
+ * Parses CSV: one link on each line, with the fields of the links format as columns. A quoted cell
+ * may not span lines, so a stray quote costs one row and not all that follow.
  */
 final class CsvFormat implements LineSplitter.Reader {
   private static final int MAX_COLUMNS = 1024;

@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a CSV file's header from a link, and works out which field each column holds. */
+/** Detects whether the first row of a CSV file is a header, and maps its columns to fields. */
 final class CsvHeader {
   static final String PROTOCOL = "protocol";
   static final String SERVER_PORT = "server port";

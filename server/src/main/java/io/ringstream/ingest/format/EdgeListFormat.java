@@ -7,7 +7,10 @@ import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.TimestampParser;
 import java.util.List;
 
-/** Two names and perhaps a time in seconds on each line, as public graph data sets come. */
+/**
+ * Parses an edge list, the usual format of public graph data sets: two names and an optional time
+ * in seconds on each line.
+ */
 final class EdgeListFormat implements LineSplitter.Reader {
   private static final Splitter WORDS =
       Splitter.on(CharMatcher.anyOf(" \t")).omitEmptyStrings().limit(4);

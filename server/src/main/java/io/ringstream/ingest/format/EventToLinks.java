@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Which links each event gives: the table in docs/formats.md. */
+/** Converts a log event into links, as the table in docs/formats.md specifies. */
 final class EventToLinks {
   private record Pair(String src, String dst) {}
 

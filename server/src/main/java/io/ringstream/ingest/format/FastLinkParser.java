@@ -13,9 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Reads a link as nearly all senders write it, straight from the body's bytes: known keys, plain
- * ASCII, no escapes, on one line. It judges nothing. At the first surprise it declines, and the
- * record goes to Jackson and {@link JsonLinksFormat}, which alone say what is valid and why not.
+ * A fast path that parses a link as nearly all senders write it, straight from the body's bytes:
+ * known keys, plain ASCII, no escapes, on one line. It rejects nothing. On any other input it
+ * declines, and the record goes to Jackson and {@link JsonLinksFormat}, which alone say what is
+ * valid and why not.
  */
 final class FastLinkParser {
   static final int DECLINED = -1;

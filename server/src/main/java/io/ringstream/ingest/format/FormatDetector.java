@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Tells a format from the first record of a file. */
+/** Detects the format of a file from its first record. */
 final class FormatDetector {
   private FormatDetector() {}
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The contract's own format: one JSON object for each link. */
+/** Parses the native format: one JSON object for each link. */
 final class JsonLinksFormat implements JsonObjectParser.Reader {
   private enum Field {
     SRC,

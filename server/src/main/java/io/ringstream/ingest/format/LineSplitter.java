@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.IntPredicate;
 
-/** Finds the records of a body that has one on each line. Blank lines are none. */
+/** Splits a body into records, one on each line. Blank lines are skipped. */
 final class LineSplitter {
   interface Reader {
     void read(String line) throws BadRecordException;

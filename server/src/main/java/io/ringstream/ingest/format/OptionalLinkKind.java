@@ -4,7 +4,10 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import java.util.Arrays;
 
-/** The further links that a log can give. Each joins much that is unrelated, so is off at first. */
+/**
+ * The optional kinds of link that a log can give. Each connects many unrelated entities, so it is
+ * off by default.
+ */
 enum OptionalLinkKind {
   /** A name to each address in its DNS answer, or to the server that a TLS or HTTP record shows. */
   NAME_TO_ADDRESS("name-to-address"),

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a body came to.
+ * The result of parsing a body.
  *
  * @param hash of the decompressed bytes and of the options, but not of the clock or the sender, so
  *     that a retry has the same hash on any node

@@ -22,7 +22,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers what the records of one body come to: labelled links, skips and problems. */
+/** Collects the results of parsing one body: labelled links, skipped records and errors. */
 final class ParsedBodyBuilder {
   static final int PROBLEMS_SHOWN = 5;
   static final int NO_SENSOR = -1;

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 
-/** Slides over a body, and keeps the current record in one piece. */
+/** A sliding buffer over a body, which keeps the current record contiguous. */
 final class RecordBuffer {
   static final int MAX_RECORD_BYTES = 1 << 20;
   static final int USUAL_BYTES = 64 << 10;

@@ -7,8 +7,8 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /**
- * The JDK's gzip, less two traps in a body of several members: it ends in silence at a damaged
- * member, which would lose links, and it calls itself once for each empty one.
+ * Decompresses gzip, avoiding two faults of the JDK's stream on a body of several members: it ends
+ * silently at a damaged member, which would lose links, and it recurses once for each empty member.
  */
 public final class StrictGzipStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 16 << 10;

@@ -7,8 +7,8 @@ import io.ringstream.model.Chunk;
 import java.util.List;
 
 /**
- * Holds a body to the limits of its token. It reads a chunk's dictionaries and not its rows, so it
- * costs nothing per link. The shards enforce the rate.
+ * Checks a body against the limits of its token. It reads a chunk's dictionaries and not its rows,
+ * so it costs nothing per link. The shards enforce the rate.
  */
 final class TokenLimitCheck {
   /** A shard lets a token overdraw its rate by one batch, so that batch must be bounded too. */

@@ -14,7 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.HexFormat;
 import java.util.List;
 
-/** Zeek's TSV: lines that begin with {@code #} describe the rows that follow. */
+/** Parses Zeek's TSV, in which lines that begin with {@code #} describe the rows that follow. */
 final class ZeekTsvParser implements LineSplitter.Reader {
   private static final int MAX_COLUMNS = 1024;
   private static final String SEPARATOR_HEADER = "#separator ";

@@ -1,8 +1,8 @@
 /**
- * Turns the body of a request into packed chunks of checked links. Knows no socket, thread or
- * clock.
+ * Turns the body of a request into packed chunks of checked links. This package uses no sockets,
+ * threads or clocks.
  *
- * <p>{@link io.ringstream.ingest.format.BodyParser} is the way in. Bytes are decompressed and
+ * <p>{@link io.ringstream.ingest.format.BodyParser} is the entry point. Bytes are decompressed and
  * hashed by {@code DecompressedBody}, split into records by {@code JsonRecordSplitter} or {@code
  * LineSplitter}, understood by one class for each format, and gathered by {@code
  * ParsedBodyBuilder}. Only one record is held at a time.

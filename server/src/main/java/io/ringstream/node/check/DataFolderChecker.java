@@ -32,12 +32,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a node's folder.
+ * Verifies a node's data folder in one pass.
  *
  * <pre>
  * identity, plan, lock, probe
  * control/log/…                      a Raft log, its vote and its snapshot
- * history/orders/…, history/audit/…  settled orders, and the audit log
+ * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * shard-N/index/…                    the index of those segments
  * stages/G-S.journal                 stage S of generation G, while it is in the ring

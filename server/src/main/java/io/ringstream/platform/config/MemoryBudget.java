@@ -3,13 +3,13 @@ package io.ringstream.platform.config;
 import java.util.List;
 
 /**
- * How a node's memory is shared out. Every limit on a queue or table follows from here.
+ * Divides a node's memory among its components. Every limit on a queue or table follows from here.
  *
  * <pre>
  *             1g     2g
  * JVM        240    240   code, classes, stacks, native libraries, and slack
  * direct      64     64   socket and log buffers
- * heap       421    507   requests, queues, producers, parcels, questions, the index
+ * heap       421    507   requests, queues, producers, ring messages, questions, the index
  * forest     299   1237   up to four stages, and two caches for each of two generations
  * </pre>
  */

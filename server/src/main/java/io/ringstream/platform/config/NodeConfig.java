@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What a node is told at start-up.
+ * A node's configuration.
  *
  * @param cluster a name that all members share, and no other cluster
  * @param members this node, and the others that it knows of; at the first start, the founders

@@ -4,11 +4,11 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a node is locked.
+ * A node's security settings.
  *
  * @param adminSha256 of the first admin token's secret
  * @param tls absent if the node talks in plain text, to clients and peers alike
- * @param plaintextBeyondLoopback the operator accepts that others may read and forge that talk
+ * @param plaintextBeyondLoopback the operator accepts that others may read and forge that traffic
  */
 public record SecurityConfig(
     @Nullable String adminSha256, @Nullable Pem tls, boolean plaintextBeyondLoopback) {

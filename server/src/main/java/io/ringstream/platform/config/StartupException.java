@@ -1,7 +1,8 @@
 package io.ringstream.platform.config;
 
 /**
- * Something the operator must put right. The message is one plain sentence that says what to do.
+ * A failure at start-up that the operator must fix. The message is one sentence that says what to
+ * do.
  */
 public final class StartupException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -6,7 +6,10 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Amounts as people write them. Bad text is an IllegalArgumentException that shows good text. */
+/**
+ * Parses amounts with units. Invalid text causes an IllegalArgumentException whose message gives a
+ * valid example.
+ */
 public final class UnitParser {
   private static final Pattern AMOUNT = Pattern.compile("(\\d{1,6})([a-z]+)");
   private static final Map<String, Long> BYTES =

@@ -6,8 +6,8 @@ import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
 
 /**
- * Whole reads and writes. They go in slices, because the JDK copies each one through a direct
- * buffer of the same size, which the calling thread then keeps.
+ * Reads and writes whole buffers. It works in slices, because the JDK copies each one through a
+ * direct buffer of the same size, which the calling thread then keeps.
  */
 public final class FileIo {
   private static final int SLICE_BYTES = 128 * 1024;

@@ -4,8 +4,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 
 /**
- * A few places, of which no sender gets all: a client may hold three for each that is free, and a
- * token four. Unlike {@link FairShareLimiter}, it gives the very last to whoever holds little.
+ * A semaphore of which no sender gets all permits: a client may hold three for each that is free,
+ * and a token four. Unlike {@link FairShareLimiter}, it gives the very last to whoever holds
+ * little.
  */
 public final class FairSemaphore {
   private static final int CLIENT_PER_FREE = 3;

@@ -8,8 +8,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Whose turn it is. A newcomer goes before those that have had a turn and still have more waiting:
- * at the back, a sender with one batch would time out behind a few floods, and start there again.
+ * Schedules senders in round-robin order. A newcomer goes before those that have had a turn and
+ * still have more waiting: at the back, a sender with one batch would time out behind a few floods,
+ * and start there again.
  */
 final class RoundRobin<V> {
   /** So that a stream of newcomers cannot shut the others out. */

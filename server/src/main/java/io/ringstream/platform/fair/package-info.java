@@ -1,2 +1,5 @@
-/** Shares room and turns among tokens, and then among their clients. Nothing here locks. */
+/**
+ * Shares memory and processing fairly among tokens, and then among their clients. No class here is
+ * thread-safe.
+ */
 package io.ringstream.platform.fair;

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One thread, and its clock. A task that throws has found a broken invariant, and stops the node.
+ * A single-threaded event loop, with its clock. A task that throws has found a broken invariant,
+ * and stops the node.
  */
 public interface EventLoop extends Executor {
   /** Only grows, and has nothing to do with the time of day, or with any other node's. */

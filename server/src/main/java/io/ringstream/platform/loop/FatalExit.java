@@ -5,7 +5,10 @@ import io.ringstream.platform.disk.NewerFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stops the node at once. Its disk is always fit to start from, so there is nothing to tidy. */
+/**
+ * Halts the process at once. The disk is always recoverable after a crash, so no clean-up is
+ * needed.
+ */
 public final class FatalExit {
   private static final Logger LOG = LoggerFactory.getLogger(FatalExit.class);
 

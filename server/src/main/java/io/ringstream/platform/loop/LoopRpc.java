@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/**
- * The network as one loop sees it: its handlers, and the futures of its calls, run on that loop.
- */
+/** RPC bound to one event loop: its handlers, and the futures of its calls, run on that loop. */
 public record LoopRpc(Rpc peers, EventLoop loop) {
   public int self() {
     return peers.self();

@@ -4,7 +4,7 @@ import io.ringstream.platform.os.LinuxSyscalls;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Says which of a node's threads gives way to which. A node has one core, and the kernel would
+ * Sets the scheduling priorities of a node's threads. A node has one core, and the kernel would
  * share it evenly between taking on new work and finishing what has been promised.
  */
 public final class ThreadPriorities {

@@ -3,7 +3,7 @@ package io.ringstream.platform.metrics;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Tells when something will be full, from how it was seen to fill in the last hour. */
+/** Estimates when something will be full, from how it was seen to fill in the last hour. */
 final class TimeToFullEstimator {
   private static final long WINDOW_SECONDS = 3_600;
   private static final long STEP_SECONDS = 30;

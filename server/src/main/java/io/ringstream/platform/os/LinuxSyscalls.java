@@ -12,7 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
-/** What Linux offers and Java does not. Ask {@link #isHere} first. */
+/** Linux system calls that Java does not offer. Check {@link #isHere} first. */
 public final class LinuxSyscalls {
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;

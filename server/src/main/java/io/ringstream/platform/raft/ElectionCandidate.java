@@ -1,7 +1,7 @@
 package io.ringstream.platform.raft;
 
 /**
- * What a member that knows no leader can bring to an election.
+ * The state that a member without a leader would bring to an election.
  *
  * @param votesFreely its vote counts like anyone's, because it is past its rejoin phase or vouched
  *     for

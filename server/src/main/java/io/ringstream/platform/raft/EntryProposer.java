@@ -17,7 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
-/** Has a group's leader put entries into the log. */
+/** Proposes entries to the Raft log, on the leader of a group. */
 final class EntryProposer {
   private final RaftServer server;
   private final RaftGroupId groupId;

@@ -13,7 +13,10 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 
-/** Has a group's leader change its members, or hand its lead over, one step at a time. */
+/**
+ * Changes the members of a Raft group, or transfers its leadership, one step at a time. It runs on
+ * the leader.
+ */
 final class GroupReconfigurer {
   private static final long HAND_OVER_EVERY_MILLIS = 10_000;
   private static final long LEAVE_EVERY_MILLIS = 2_000;

@@ -18,7 +18,10 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 
-/** A snapshot from the leader, and what Ratis leaves undone before it puts one in place. */
+/**
+ * A snapshot that is arriving from the leader. This class takes the steps that Ratis omits before
+ * it installs one.
+ */
 record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto part) {
   private static final long TRUNCATE_LIMIT_SECONDS = 60;
 

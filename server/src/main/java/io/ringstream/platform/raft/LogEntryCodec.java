@@ -5,11 +5,11 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /**
- * What stands in a log entry.
+ * Encodes the entries of a Raft log.
  *
  * <pre>
  * 'D' | the machine's bytes
- * 'N' | nonce i64             ends the probation of the member that chose the nonce
+ * 'N' | nonce i64             ends the rejoin phase of the member that chose the nonce
  * 'F' | zeros                 overfills a log file, since Ratis deletes only full ones
  * 'E'                         every member takes a snapshot, and erases its log up to here
  * </pre>

@@ -2,7 +2,10 @@ package io.ringstream.platform.raft;
 
 import java.util.Comparator;
 
-/** Names one entry of a log. The order is Raft's "at least as up to date": by term, then index. */
+/**
+ * Identifies a log entry by its term and index. The order is Raft's "at least as up to date": by
+ * term, then index.
+ */
 public record LogEntryId(long term, long index) implements Comparable<LogEntryId> {
   /** The last entry of an empty log. */
   public static final LogEntryId NONE = new LogEntryId(0, -1);

@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
-/** Asks several members at once, and waits for no more replies than it needs. */
+/**
+ * Sends a request to several members in parallel, and completes as soon as it has enough replies.
+ */
 final class MemberPoller {
   private MemberPoller() {}
 

@@ -14,8 +14,8 @@ import org.apache.ratis.metrics.Timekeeper;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Ratis insists on a metrics library, which it finds as a service. Its own keeps a dozen sampled
- * timers for each entry, and nobody reads them; this one keeps nothing.
+ * A no-op metrics library for Ratis, which requires one and finds it as a service. The default
+ * keeps a dozen sampled timers for each entry, and nobody reads them; this one keeps nothing.
  */
 public final class NoRatisMetrics extends MetricRegistries {
   private record Registry(MetricRegistryInfo getMetricRegistryInfo)

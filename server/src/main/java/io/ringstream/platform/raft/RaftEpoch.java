@@ -1,7 +1,7 @@
 package io.ringstream.platform.raft;
 
 /**
- * A range of Raft terms in which a group starts afresh, on the word of an outside witness.
+ * A range of Raft terms in which a group starts afresh, authorized by an outside witness.
  *
  * <p>Two members of three cannot rule out that one of their disks is an old copy. A witness that
  * knows the last entry that matters can let them go on all the same. It stops accepting results

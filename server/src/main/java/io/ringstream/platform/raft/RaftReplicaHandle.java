@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's membership of one group, which comes and goes with the metadata. Opening and closing a
- * log block, so they happen on the maintenance loop; one other loop asks for them, as often as it
- * likes.
+ * Opens and closes this node's replica of one Raft group, as the metadata assigns and removes it.
+ * Opening and closing a log block, so they run on the maintenance loop. One other loop requests
+ * them, and may repeat its requests.
  */
 public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   /**

@@ -25,8 +25,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 
 /**
- * Answers a group's candidates and its leader, as far as {@link RejoinGuard} and the {@link
- * RaftEpoch} allow. Each call blocks until what its reply promises is on disk.
+ * Handles Raft requests from a group's candidates and its leader, as far as {@link RejoinGuard} and
+ * the {@link RaftEpoch} allow. Each call blocks until what its reply promises is on disk.
  */
 final class RaftRpcHandler {
   private static final long MAX_LAG_MILLIS = 5_000;

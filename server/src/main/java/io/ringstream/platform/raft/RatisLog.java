@@ -44,7 +44,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One member of one group, with a Ratis server of its own, so that it can fail and close alone. */
+/**
+ * A {@link ReplicatedLog} implemented with Ratis. Each replica has a Ratis server of its own, so
+ * that it can fail and close independently.
+ */
 final class RatisLog<R> implements ReplicatedLog<R> {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long RETRY_MILLIS = 100;

@@ -28,7 +28,7 @@ import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens this node's logs, and hands each the messages of its group. */
+/** Opens this node's Raft logs, and dispatches incoming messages to the log of their group. */
 public final class RatisLogFactory implements ReplicatedLog.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLogFactory.class);
   private static final long SWEEP_EVERY_MILLIS = 10_000;

@@ -4,7 +4,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.apache.ratis.conf.RaftProperties;
 
-/** Ratis's defaults suit a large server with one group; these suit a small one with several. */
+/**
+ * The settings of Ratis. Its defaults suit a large server with one group; these suit a small server
+ * with several.
+ */
 final class RatisSettings {
   static final int LOG_FILE_BYTES = ReplicatedLog.MAX_ENTRY_BYTES;
 

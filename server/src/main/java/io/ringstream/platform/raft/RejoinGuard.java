@@ -7,18 +7,19 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Keeps a member that may have forgotten things from doing harm.
+ * Keeps a restarted member that may have lost state from violating Raft's safety.
  *
- * <p>Raft assumes that a disk keeps what was synced. A wiped disk, or one restored from a replica,
- * breaks that, and its node cannot tell. So every start is rejoining, with three rules:
+ * <p>Raft assumes that a disk keeps what was synced. A wiped disk, or one restored from an old
+ * copy, breaks that, and its node cannot tell. So every start begins with a rejoin phase, with
+ * three rules:
  *
  * <ol>
  *   <li>It follows no leader until it has learned the newest term from enough of the others that
  *       the rest, with itself, are no majority. Else it could help a deposed leader to commit.
- *   <li>Its vote, for another or for itself, counts only in a {@link VoteCounter} that has one vote
- *       to spare. Else it could vote twice in a term, or elect a peer that lacks what it once
- *       acknowledged.
- *   <li>Rejoin phase ends when it has applied an entry that was written after it started.
+ *   <li>Its vote, for another or for itself, counts only in a quorum that has one vote to spare
+ *       (see {@link VoteCounter}). Else it could vote twice in a term, or elect a peer that lacks
+ *       what it once acknowledged.
+ *   <li>The rejoin phase ends when it has applied an entry that was written after it started.
  * </ol>
  *
  * So after all were down at once, five members start again without one of them. Three need all

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** One member's view of a log that a group keeps together. */
+/** One member's interface to the Raft log of its group. */
 public interface ReplicatedLog<R> {
   int MAX_ENTRY_BYTES = 2 << 20;
 

@@ -2,7 +2,10 @@ package io.ringstream.platform.raft;
 
 import org.jspecify.annotations.Nullable;
 
-/** The state that a log's entries build, alike on every member. One thread at a time calls it. */
+/**
+ * The deterministic state machine to which every member applies the entries of a log. One thread at
+ * a time calls it.
+ */
 public interface ReplicatedStateMachine<R> {
   /** Applies a committed entry. The result goes to whoever appended it. */
   R apply(byte[] entry);

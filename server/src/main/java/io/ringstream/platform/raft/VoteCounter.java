@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Counts votes, allowing for one voter whose disk has gone back in time. */
+/**
+ * Decides whether some votes form a quorum, allowing for one voter whose disk has been rolled back.
+ */
 public final class VoteCounter {
   private VoteCounter() {}
 

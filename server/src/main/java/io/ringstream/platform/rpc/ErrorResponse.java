@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Why a handler gave no reply, in a form that crosses the wire. */
+/** A handler's failure, in a form that can be sent to the caller. */
 public record ErrorResponse(
     @Nullable Code code, RpcException.Kind kind, int askInstead, String why) {
   private static final Logger LOG = LoggerFactory.getLogger(ErrorResponse.class);

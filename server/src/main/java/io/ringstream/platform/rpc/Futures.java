@@ -3,7 +3,7 @@ package io.ringstream.platform.rpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** What {@link CompletableFuture} lacks. */
+/** Helpers that {@link CompletableFuture} lacks. */
 public final class Futures {
   private Futures() {}
 

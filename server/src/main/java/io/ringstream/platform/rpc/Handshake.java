@@ -3,7 +3,9 @@ package io.ringstream.platform.rpc;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.ringstream.platform.codec.CborCodec;
 
-/** The first frame in each direction. Both sides hang up unless it is what they expect. */
+/**
+ * The first frame in each direction. Both sides close the connection unless it is what they expect.
+ */
 @JsonIgnoreProperties(ignoreUnknown = true) // Any release must be able to read its protocol.
 public record Handshake(int protocol, String cluster, int to) {
   static final int PROTOCOL = 5;

@@ -13,11 +13,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends envelopes through a third node while the link to their own is broken, so that nothing above
- * the network has to know of such faults. Only the network's thread touches it.
+ * Sends envelopes through a third node while the direct connection to their destination is broken,
+ * so that nothing above the network has to know of such faults. Only the network's thread touches
+ * it.
  *
- * <p>A relay is taken only once it is proved: the node has answered that way, and then failed to
- * answer directly. So requests to a node that is dead fail as soon as they ever did.
+ * <p>A relay is used only once it is proved to help: the node has answered that way, and then
+ * failed to answer directly. So requests to a node that is dead fail as soon as they ever did.
  */
 final class RequestRelay {
   private static final Logger LOG = LoggerFactory.getLogger(RequestRelay.class);

@@ -6,9 +6,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * The other nodes. Any thread may call; futures and handlers run on the network's own, and must not
- * block it. A request arrives once at most. It may overtake another, or arrive after its caller has
- * given up.
+ * Sends requests to other nodes, and serves theirs. Any thread may call; futures and handlers run
+ * on the network's thread, and must not block it. A request arrives at most once. It may overtake
+ * another, or arrive after its caller has given up.
  */
 public interface Rpc {
   int self();

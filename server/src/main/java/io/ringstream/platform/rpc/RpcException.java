@@ -2,7 +2,7 @@ package io.ringstream.platform.rpc;
 
 import java.util.concurrent.CompletionException;
 
-/** A request to another node that brought no answer. Expected, so it has no stack trace. */
+/** A request to another node failed. This is expected, so the exception has no stack trace. */
 public final class RpcException extends RuntimeException {
   private static final long serialVersionUID = 1;
   public static final int NOBODY = -1;

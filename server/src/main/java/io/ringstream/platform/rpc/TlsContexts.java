@@ -39,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's certificate, put to work: shown to clients, and exchanged with peers. */
+/**
+ * The TLS contexts made from a node's certificate: for serving clients, and for mutual
+ * authentication with peers.
+ */
 public final class TlsContexts {
   private static final Logger LOG = LoggerFactory.getLogger(TlsContexts.class);
   private static final Duration WARN_BEFORE_EXPIRY = Duration.ofDays(60);

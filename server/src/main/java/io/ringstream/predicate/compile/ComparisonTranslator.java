@@ -6,7 +6,7 @@ import io.ringstream.predicate.compile.SymbolicValue.Known;
 import io.ringstream.predicate.compile.SymbolicValue.Monotone;
 import java.util.List;
 
-/** Equality and order of values other than lists. */
+/** Translates comparisons of values other than lists. */
 final class ComparisonTranslator {
   private ComparisonTranslator() {}
 

@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Has CEL's own interpreter work out whatever does not depend on the link. It is given one call at
- * a time, so that the {@link CompileBudget} sees every result before it can be used again.
+ * Uses CEL's own interpreter to evaluate the subexpressions that do not depend on the link. It is
+ * given one call at a time, so that the {@link CompileBudget} sees every result before it can be
+ * used again.
  */
 final class ConstantFolder {
   private static final CelRuntime INTERPRETER =

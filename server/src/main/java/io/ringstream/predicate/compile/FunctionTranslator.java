@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** CEL's operators and functions, where some argument depends on the link. */
+/** Translates CEL's operators and functions, where some argument depends on the link. */
 final class FunctionTranslator {
   private static final IntExpr TAG_COUNT = new IntExpr.TagCount(0, BooleanSimplifier.TRUE);
 

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * CEL's macros. A loop over the tags becomes a count of tags, and any other loop is unrolled. The
- * parser has already expanded each macro, so it is known here by its step:
+ * Translates CEL's macros. A loop over the tags becomes a count of tags, and any other loop is
+ * unrolled. The parser has already expanded each macro, so it is known here by its step:
  *
  * <pre>
  * exists       result || condition

@@ -21,8 +21,8 @@ import java.time.Instant;
 import java.util.Map;
 
 /**
- * Checks an analyst's CEL and turns it into a {@link io.ringstream.predicate.Formula}. The only way
- * in to dev.cel.
+ * Checks an analyst's CEL and turns it into a {@link io.ringstream.predicate.Formula}. It is the
+ * only entry point to dev.cel.
  */
 public final class PredicateCompiler {
   private static final int MAX_NESTED_LOOPS = 6;

@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * CEL's functions from timestamps and durations to integers, where they depend on a link's time.
+ * Translates CEL's functions from timestamps and durations to integers, where they depend on a
+ * link's time.
  */
 final class TimeFunctionTranslator {
   private static final Map<String, Part> PARTS =

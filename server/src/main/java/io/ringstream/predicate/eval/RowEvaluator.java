@@ -20,8 +20,8 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * What each term means for one link. {@link VectorEvaluator} sees to it that few links need be
- * asked.
+ * Evaluates a formula for a single link. {@link VectorEvaluator} keeps the number of such
+ * evaluations small.
  */
 final class RowEvaluator {
   private RowEvaluator() {}

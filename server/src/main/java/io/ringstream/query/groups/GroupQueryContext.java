@@ -24,7 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
-/** The stages and shards that hold the evidence for one answer. */
+/** Gives one answer access to the stages and shards that hold its members and links. */
 record GroupQueryContext(
     LoopRpc endpoint,
     ClusterMetadata metadata,

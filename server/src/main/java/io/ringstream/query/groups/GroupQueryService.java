@@ -25,7 +25,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers questions. Any thread may call. */
+/** Answers questions about groups. Any thread may call. */
 public final class GroupQueryService implements ClusterApi.Questions {
   private static final long TIMEOUT_MILLIS = 4_000;
   private static final long RETRY_MILLIS = 30;

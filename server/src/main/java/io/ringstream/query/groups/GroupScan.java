@@ -17,8 +17,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Finds the groups that a histogram counted. No stage knows them: each has sets, and a set is a
- * group only if no later stage has it as a block.
+ * Finds the groups that a histogram counted. No single stage knows them: each has sets, and a set
+ * is a group only if no later stage has it as a block.
  *
  * @param builder the stage that was the builder at the histogram, and {@code moment} where it stood
  * @param ifForgotten the failure when the builder can no longer look back as far as the histogram

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * first.
  *
  * <pre>
- * watermark i64 | stale u8 | generation i64 | layout i64
+ * watermark i64 | stale u8 | generation i64 | ring epoch i64
  * </pre>
  */
 record ListingSnapshot(long watermark, boolean stale, RingEpochId ringEpoch) {

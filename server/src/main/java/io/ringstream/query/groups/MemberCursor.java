@@ -11,7 +11,7 @@ import java.util.List;
  * page, and no node keeps anything for it.
  *
  * <pre>
- * edition | group (16) | size i64 | for each run: stage i32, block i32, size i64
+ * snapshot | group (16) | size i64 | for each run: stage i32, block i32, size i64
  *                                 | for each seam: -1 i32, 0 i32, address i64
  * </pre>
  */

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * and some are sets, which earlier stages list in turn.
  *
  * <p>Every join put two lists end to end, so between each member and the next lies one tree link.
- * With those seams, the same expansion lists the spanning tree.
+ * With those links, the same expansion lists the spanning tree.
  */
 final class MemberLister {
   private final GroupQueryContext queryContext;

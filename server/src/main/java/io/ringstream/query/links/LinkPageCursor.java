@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * serve the next page.
  *
  * <pre>
- * watermark i64 | plan version i64 | now i64 | stale u8 | unknown u8 | shards u16
+ * watermark i64 | metadata version i64 | now i64 | stale u8 | unknown u8 | shards u16
  * | for each shard: end i64, position i64 | after (UTF-8)
  * </pre>
  *

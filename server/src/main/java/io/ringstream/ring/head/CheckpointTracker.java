@@ -3,11 +3,11 @@ package io.ringstream.ring.head;
 import io.ringstream.metadata.RingCheckpoint;
 
 /**
- * The point that a head offers the controller as the next checkpoint. Its positions are those of
- * the last ring message that has been all the way round. Its stages are the furthest that any ring
+ * Tracks the point that a head offers the controller as the next checkpoint. Its positions are
+ * those of the last message that has completed the ring. Its stages are the furthest that any
  * message has seen, so they may already hold some later links. That is harmless: if the ring starts
- * again from here, those links find their work done, and no answer is given before the ring has
- * passed them.
+ * again from here, those links are applied again, which is idempotent, and no answer is given
+ * before the ring has passed them.
  */
 final class CheckpointTracker {
   private RingCheckpoint point;

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Chooses the copy of a shard that a head asks for links. A round of the ring takes as long as its
- * slowest request, so above all it must not ask, round after round, a node that never replies.
+ * Chooses the replica of a shard from which a head fetches links. A round of fetches takes as long
+ * as its slowest request, so it avoids nodes that have recently failed to reply.
  */
 final class ReplicaSelector {
   /** So many links are a backlog, which any replica has had time to store. */

@@ -28,14 +28,15 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one ring epoch's ring begins and ends. It decides the one order in which all stages see
- * links and questions, and it alone knows which point in the stream each ring message stands for.
+ * The start and end of a ring, for one ring epoch. It decides the total order in which all stages
+ * see links and questions, and it alone knows which point in the stream each ring message stands
+ * for.
  *
  * <p>Links and questions are first resolved in the directory, through some number of retired
  * stages. A ring message enters the ring at the lowest such number of anything that has yet to be
- * sent. So every label meets every stage, on disk or in memory, and ring messages never enter
- * further back than earlier ones did. Once a ring message that skipped a stage has been seen, the
- * controller can free that stage.
+ * sent. So every label meets every stage, on disk or in memory, and messages never enter further
+ * back than earlier ones did. Once a message that skipped a stage has been seen, the controller can
+ * free that stage.
  */
 public final class RingHead {
   // What may be on its way at once. More shards are asked at once in a larger cluster.

@@ -10,7 +10,7 @@ import io.ringstream.platform.rpc.RpcRequest;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** What the parts of the ring on one node share. */
+/** The dependencies that the ring's components on one node share. */
 public record RingContext(
     LoopRpc endpoint,
     EventLoop maintenance,

@@ -17,7 +17,7 @@ import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What travels round the ring, and what others may ask of it. */
+/** The messages that pass through the ring, and the requests that its head and stages serve. */
 public final class RingMessages {
   private RingMessages() {}
 

@@ -5,10 +5,9 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
 
 /**
- * Sends messages round one ring epoch's ring. Nothing is sent twice: if a message may have been
- * lost, the controller makes a new ring epoch, which starts from the last checkpoint. A receiver
- * acknowledges a message when it arrives, so a stage that is slow or still loading never looks like
- * a failure.
+ * Sends the messages of one ring epoch. Nothing is sent twice: if a message may have been lost, the
+ * controller makes a new ring epoch, which starts from the last checkpoint. A receiver acknowledges
+ * a message when it arrives, so a stage that is slow or still loading never looks like a failure.
  */
 public final class RingSender {
   private static final long TIMEOUT_MILLIS = 20_000;

@@ -7,7 +7,7 @@ import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.FetchJournal;
 import io.ringstream.ring.protocol.RingMessages.JournalChunk;
 
-/** Copies a stage's journal from its host, for as long as one ring epoch lasts. */
+/** Replicates a stage's journal from its host, during one ring epoch. */
 final class JournalFollower {
   private static final long TIMEOUT_MILLIS = 20_000;
 

@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a stage to where its ring epoch starts, by replaying its journal. What this node lacks of
- * that, or has only damaged, comes from the other replicas. It never gives up, because a replica
- * that is out of reach may come back. While it is stuck it tells the controller, which builds a
- * replacement for the forest meanwhile.
+ * Recovers a stage to the start of its ring epoch, by replaying its journal. Missing or damaged
+ * parts are fetched from the other replicas. It never gives up, because a replica that is out of
+ * reach may come back. While it is stuck it tells the controller, which builds a replacement for
+ * the forest meanwhile.
  */
 final class StageRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StageRecovery.class);

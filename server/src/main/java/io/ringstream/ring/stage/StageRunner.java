@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A stage on its host in one ring epoch: ring messages come in, pass through it in order, and go
- * on.
+ * Runs a stage on its host during one ring epoch: it passes incoming messages through the stage in
+ * order, and forwards them.
  */
 public final class StageRunner {
   private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);

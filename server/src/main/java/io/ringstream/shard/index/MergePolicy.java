@@ -2,7 +2,7 @@ package io.ringstream.shard.index;
 
 import java.util.List;
 
-/** Decides which runs to merge next. Touches nothing. */
+/** Decides which runs to merge next. It has no side effects. */
 final class MergePolicy {
   static final int MAX_INPUTS = 32;
 

@@ -17,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Takes batches to one shard, and lets small ones share a message. A message costs both nodes more
- * than such a batch does, and the shard writes its log only so often anyway. After a quiet spell a
- * batch leaves at once. One loop uses it.
+ * Sends batches to one shard, and coalesces small ones into one message. A message costs both nodes
+ * more than such a batch does, and the shard writes its log only so often anyway. After an idle
+ * period a batch is sent at once. One loop uses it.
  */
 public final class BatchCoalescer {
   private static final long GATHER_MILLIS = 40;

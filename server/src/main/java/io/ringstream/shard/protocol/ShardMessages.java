@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** All that can be asked of a shard. */
+/** The requests that a shard serves. */
 public final class ShardMessages {
   private static final long BULK_BYTES = 64 * 1024;
 

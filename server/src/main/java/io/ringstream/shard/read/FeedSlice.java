@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param reached the position after them
  * @param links those that survive; the bundle may have fewer
- * @param counts what the generation's last order found in them
+ * @param counts what the generation's last job found in them
  */
 record FeedSlice(long reached, long links, JobCounts counts, Bundle bundle) {
   static int labels(List<FeedSlice> feedSlices) {

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Goes through a shard's links in slices, in a scattered order, so that whatever it has got through
- * when time runs out is a fair sample.
+ * Samples a shard's links in slices, in a scattered order, so that whatever it has read when time
+ * runs out is a fair sample.
  */
 final class LinkSampler {
   private static final long SLICE_POSITIONS = 16_384;

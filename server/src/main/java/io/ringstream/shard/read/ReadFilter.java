@@ -27,10 +27,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the jobs make of a shard's stored links. Stored bytes change only in a purge, which removes
- * what cuts have dropped and writes in what taggings have added ({@link StoredTags}). Mutes and
- * unpurged jobs are applied here on every read, in the order of their scopes. So a cut always
- * judges by the tags as they stood at its scope, and applying a job twice is harmless.
+ * Applies cuts, mutes and taggings to a shard's stored links as they are read. Stored bytes change
+ * only in a purge, which removes what cuts have dropped and writes in what taggings have added
+ * ({@link StoredTags}). Mutes and unpurged jobs are applied here on every read, in the order of
+ * their scopes. So a cut always judges by the tags as they stood at its scope, and applying a job
+ * is idempotent.
  */
 public final class ReadFilter {
   private static final long BRIEF_MILLIS = 500;

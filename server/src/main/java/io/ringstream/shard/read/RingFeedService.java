@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Serves a head's request for links: it reads some stretches of a shard, resolves their labels in
- * the directory, and replies with the links that the retired stages do not make redundant. It keeps
+ * Serves a head's request for links: it reads some slices of a shard, resolves their labels in the
+ * directory, and replies with the links that the retired stages do not make redundant. It keeps
  * nothing between requests except a cache of directory entries.
  */
 final class RingFeedService {

@@ -4,7 +4,10 @@ import io.ringstream.shard.read.SnapshotReader.Rows;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Goes through a scope in slices, in a scattered order, so that any beginning is a fair sample. */
+/**
+ * Samples the links of a scope in slices, in a scattered order, so that any prefix is a fair
+ * sample.
+ */
 final class LinkSample {
   private static final long SLICE_POSITIONS = 8192;
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a question may ask of any replica of a shard. */
+/** The requests that questions about the stored links send to any replica of a shard. */
 public final class ScanMessages {
   /** What a name or a link is taken to need in memory, besides its text. */
   private static final int OVERHEAD_BYTES = 96;

@@ -2,7 +2,7 @@ package io.ringstream.shard.state;
 
 import io.ringstream.api.Code;
 
-/** What became of a batch. */
+/** The result of appending a batch to a shard. */
 public sealed interface AppendResult {
   /** It is stored up to that position, but the shard does not know its watermark yet. */
   record Stored(long end) implements AppendResult {}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Small batches whose links the leader has packed into one chunk, in order. Otherwise each of three
- * copies would log, store and read a chunk for every batch, and then repack them all.
+ * replicas would log, store and read a chunk for every batch, and then repack them all.
  */
 public record MergedBatches(List<Part> parts, PackedChunk chunk) {
   private static final int SMALL_LINKS = 128;

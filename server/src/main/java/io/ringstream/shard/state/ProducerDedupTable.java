@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard remembers of each producer, to tell a retry from a new batch: those of its batches
- * that came here and are within the window of the newest.
+ * Deduplicates retries, which makes saving idempotent. For each producer it remembers those of its
+ * batches that came here and are within the window of the newest.
  *
  * <pre>
  * clock i64 | producers i32 | for each: name | last seen i64 | outcomes u8 | for each: sequence, body hash, mark, as i64

@@ -34,9 +34,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a shard: it moves batches from the log into the store, each once. Its snapshot
- * holds no links, only where they end; a replica that skips ahead borrows them from the others
- * afterwards.
+ * The Raft state machine of a shard replica: it moves batches from the log into the store, each
+ * once. Its snapshot holds no links, only where they end; a replica that skips ahead fetches them
+ * from the others afterwards.
  *
  * <pre>
  * snapshot = zstd(end i64 | stamped through i64 | producers)

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Where in a file to look for a position. Consecutive frames are read together as a <em>block</em>,
- * so the index grows with the file's bytes, however small its chunks are.
+ * A sparse index from positions to offsets in a segment file. Consecutive frames are read together
+ * as a <em>block</em>, so the index grows with the file's bytes, however small its chunks are.
  *
  * <p>An index shares its arrays with those made from it, which write only beyond its own blocks.
  *

@@ -3,7 +3,7 @@ package io.ringstream.shard.store;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides which segments are worth writing again. Touches nothing. */
+/** Decides which segments to compact. It has no side effects. */
 final class CompactionPolicy {
   private static final long TINY_SEGMENT_BYTES = 1024 * 1024;
   private static final long MAX_MERGED_BYTES = 8 * 1024 * 1024;

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The files of one store: how they are named, found after a crash, and removed. */
+/** Names the files of one store, recovers them after a crash, and removes them. */
 final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
   private static final String OPEN_SEGMENT = "open";

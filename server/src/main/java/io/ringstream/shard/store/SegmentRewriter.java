@@ -8,8 +8,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every change to closed segments, made by one thread. Each writes a new file, makes its name
- * durable, and only then deletes the files that it replaces, so a crash at any step loses nothing.
+ * Makes every change to closed segments, on one thread. Each change writes a new file, makes its
+ * name durable, and only then deletes the files that it replaces, so a crash at any step loses
+ * nothing.
  */
 final class SegmentRewriter {
   private final SegmentDirectory directory;

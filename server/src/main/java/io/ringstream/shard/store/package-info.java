@@ -4,7 +4,7 @@
  *
  * <p>Every link has a <em>position</em>: its number in the order of saving, which never changes.
  * Segments tile the positions, and a hole in the tiling is a <em>gap</em>, to be fetched from
- * another replica. Copies agree on positions, but may divide them into files and chunks
+ * another replica. Replicas agree on positions, but may divide them into files and chunks
  * differently. The directory's listing is the only manifest.
  *
  * <p>It has no thread or clock of its own. One thread writes, one does the maintenance, and any may

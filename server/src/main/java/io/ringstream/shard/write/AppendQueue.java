@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where batches wait at a shard's leader until the log takes them. Nothing here is saved yet, so
- * whatever nears its deadline or does not fit is turned away as backpressure.
+ * Queues batches at a shard's leader until they are appended to the log. Nothing here is saved yet,
+ * so a batch that nears its deadline or does not fit is refused as backpressure.
  */
 public final class AppendQueue {
   /**

@@ -32,9 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shard's leader, for as long as it leads without a break. It packs waiting batches into one log
- * entry at a time, tells the controller how far the shard has got, and acknowledges each batch when
- * a watermark covers it. The watermarks then go into the log too, for retries that come late.
+ * The write path of a shard's leader, for one uninterrupted term. It packs waiting batches into one
+ * log entry at a time, tells the controller how far the shard has got, and acknowledges each batch
+ * when a watermark covers it. The watermarks then go into the log too, for retries that come late.
  */
 public final class ShardLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);

@@ -1,9 +1,9 @@
 package io.ringstream.shard.write;
 
 /**
- * Lets small batches into a shard that has no credit. One large batch can use up seconds of it, and
- * quiet producers should not be turned away for that. It is earned only by links that did have
- * credit, so the ring's lag stays bounded.
+ * Lets small batches into a shard that has no credit. One large batch can use up seconds of credit,
+ * and quiet producers should not be refused because of that. The allowance is earned only by links
+ * that did have credit, so the ring's lag stays bounded.
  */
 final class SmallBatchAllowance {
   private static final long MAX_LINKS = 4_096;

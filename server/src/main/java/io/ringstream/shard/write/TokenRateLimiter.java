@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Holds each token to its rate at one shard's leader, with a token bucket.
+ * Limits the rate of each access token at one shard's leader, with a token bucket.
  *
  * <p>A client may use any number of gateways, but every link passes one shard's leader, and batches
  * are spread evenly over the shards. So each shard allows an equal part of the rate, and the sum

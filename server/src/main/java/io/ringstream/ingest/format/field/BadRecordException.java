@@ -1,6 +1,8 @@
 package io.ringstream.ingest.format.field;
 
-/** One record is bad. It is an outcome and no bug, so it has no stack trace. */
+/**
+ * One record cannot be parsed. This is an expected outcome, so the exception has no stack trace.
+ */
 public final class BadRecordException extends Exception {
   private static final long serialVersionUID = 1;
 

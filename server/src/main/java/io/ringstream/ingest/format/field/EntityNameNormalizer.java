@@ -6,7 +6,10 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The one spelling of each entity, whichever log names it. Null means that the log names none. */
+/**
+ * Normalizes entity names, so that all logs name an entity alike. Null means that the log names
+ * none.
+ */
 public final class EntityNameNormalizer {
   /** What a NetBIOS status query asks for, of any host. It may be padded with escaped zeros. */
   private static final Pattern WILDCARD = Pattern.compile("\\*(?:\\\\x00|\\x00)*+");

@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** The one spelling of each kind of link, whichever log it comes from. */
+/** The canonical names of the kinds of link, which all log formats share. */
 public final class LinkKinds {
   public static final String DNS = "dns";
   public static final String TLS = "tls";

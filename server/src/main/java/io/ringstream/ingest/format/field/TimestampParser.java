@@ -6,7 +6,7 @@ import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 
-/** The spellings of a time. Each comes to milliseconds since 1970, rounded down. */
+/** Parses timestamps in several formats into milliseconds since 1970, rounded down. */
 public final class TimestampParser {
   private static final String DATE_AND_TIME = "0000-00-00T00:00:00";
   private static final int MILLIS_DIGITS = 3;

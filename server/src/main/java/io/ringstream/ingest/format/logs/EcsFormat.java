@@ -5,7 +5,9 @@ import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 
-/** Events of the Elastic Common Schema, which have no one field that says what they are. */
+/**
+ * Parses events of the Elastic Common Schema, in which no single field gives the type of an event.
+ */
 public final class EcsFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field TIME = SCHEMA.field("@timestamp");

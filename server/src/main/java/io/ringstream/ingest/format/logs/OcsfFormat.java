@@ -6,7 +6,7 @@ import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.Set;
 
-/** Events of the Open Cybersecurity Schema Framework. */
+/** Parses events of the Open Cybersecurity Schema Framework. */
 public final class OcsfFormat implements LogFormat {
   private static final String AUTHENTICATION = "3002";
   private static final String NETWORK_ACTIVITY = "4001";

@@ -7,7 +7,7 @@ import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Suricata's EVE log, with the DNS layouts from before version 8 and since. */
+/** Parses Suricata's EVE log, with the DNS layouts from before version 8 and since. */
 public final class SuricataFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field KIND = SCHEMA.field("event_type");

@@ -5,7 +5,7 @@ import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 
-/** Zeek's logs. Its JSON and its TSV have the same fields. */
+/** Parses Zeek's logs. Its JSON and its TSV have the same fields. */
 public final class ZeekFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field PATH = SCHEMA.field("_path", "@stream");
