@@ -127,10 +127,7 @@ public final class TokenService implements ClusterApi.Tokens {
     return configured.filter(first -> !accessTokens.configured().contains(first.sha256()));
   }
 
-  /**
-   * It shows in the metadata when the controller has taken the offer up, so the reply is not
-   * needed.
-   */
+  /** The metadata shows when the controller has accepted the offer, so the reply is not needed. */
   private void offer() {
     yetToOffer(accessTokens())
         .ifPresent(
@@ -142,7 +139,7 @@ public final class TokenService implements ClusterApi.Tokens {
             });
   }
 
-  /** A newer metadata is already on its way, in the reply to a heartbeat. */
+  /** A newer metadata version is already on its way, in the reply to a heartbeat. */
   private CompletableFuture<ClusterMetadata> awaitMetadata(long version, long deadlineMillis) {
     ClusterMetadata metadata = metadataCache.latest();
     return (metadata != null && metadata.version() >= version) || loop.nowMillis() >= deadlineMillis

@@ -106,7 +106,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private Set<Integer> ready = Set.of();
   private long nextReconcileMillis = Long.MIN_VALUE;
 
-  /** A reply that waits for something new to say. */
+  /** A long poll: the reply is held until there is something new to report. */
   private record Held<R>(
       Predicate<ControllerState> isDue,
       Function<ControllerState, R> answer,
@@ -188,7 +188,8 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.afterNextRound(
         state -> {
           if (report.entry().epoch() != state.metadata().placement(shard).epoch().number()) {
-            // The stamps may be those of other links, at the positions of this leader's.
+            // The watermark ranges may describe other links, which a newer epoch stored at this
+            // leader's positions.
             throw Refusal.unavailable("the shard has gone on in a new epoch");
           }
           boolean diskFull =

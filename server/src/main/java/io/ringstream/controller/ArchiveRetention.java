@@ -36,7 +36,10 @@ final class ArchiveRetention {
     this.isUp = isUp;
   }
 
-  /** A request says what its node has on disk, and gets what follows. */
+  /**
+   * Serves a node's pull: the request says what the node has on disk, and the reply has the records
+   * that follow.
+   */
   HistoryPage pull(ControllerState state, PullHistory request) {
     ClusterMetadata metadata = state.metadata();
     if (metadata.member(request.node()).isPresent()) {

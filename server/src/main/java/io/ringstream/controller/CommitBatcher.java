@@ -41,7 +41,7 @@ final class CommitBatcher {
   private long lastStartMillis = Long.MIN_VALUE / 2;
   private long lastConfirmMillis = Long.MIN_VALUE / 2;
 
-  /** The leader's part in each round. */
+  /** The callbacks by which the active controller takes part in each round. */
   interface Listener {
     void beforePendingRequests(PendingState pendingState);
 
@@ -100,8 +100,8 @@ final class CommitBatcher {
   }
 
   /**
-   * {@code decision} may refuse, before it changes anything; {@code answer} sees what was
-   * committed.
+   * Queues a change for the next round. {@code decision} may refuse, before it changes anything;
+   * {@code answer} sees the committed state.
    */
   <R> CompletableFuture<R> pendingRequest(
       Consumer<PendingState> decision, Function<ControllerState, R> answer) {
@@ -111,12 +111,18 @@ final class CommitBatcher {
     return pendingRequest.reply;
   }
 
-  /** {@code answer} sees all that the listener knows now, committed. */
+  /**
+   * Answers after the next round, so that {@code answer} sees everything that the listener knows
+   * now, committed.
+   */
   <R> CompletableFuture<R> afterNextRound(Function<ControllerState, R> answer) {
     return pendingRequest(_ -> {}, answer);
   }
 
-  /** {@code answer} sees all that any leader had answered when this was called. */
+  /**
+   * A linearizable read: {@code answer} sees everything that any leader had acknowledged when this
+   * was called.
+   */
   <R> CompletableFuture<R> read(Function<ControllerState, R> answer) {
     var read = new PendingRequest<>(_ -> {}, answer);
     reads.add(read);

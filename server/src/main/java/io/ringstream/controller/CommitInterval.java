@@ -10,7 +10,10 @@ public final class CommitInterval {
 
   private CommitInterval() {}
 
-  /** Every question waits for a round, and every shard's report goes into one. */
+  /**
+   * The controller's interval. Every question waits for a round, and every shard's report goes into
+   * one.
+   */
   static long controlMillis(int shards) {
     return 25L + shards / 8;
   }

@@ -221,7 +221,7 @@ public final class ControllerReplica {
     endpoint.loop().afterEvery(config.scrubEvery().toMillis(), metadataCache::scrub);
   }
 
-  /** Policies run beside the active controller, and its status repeats what they warn of. */
+  /** Policies run beside the active controller, whose status includes their warnings. */
   public void reportPolicyWarnings(Supplier<List<String>> warnings) {
     policyWarnings = warnings;
   }
@@ -353,7 +353,7 @@ public final class ControllerReplica {
             });
   }
 
-  /** Begins or ends the leadership term, as the log's leadership comes and goes. */
+  /** Starts or stops the active controller when this replica gains or loses Raft leadership. */
   private void succeed() {
     var leading =
         replicaHandle

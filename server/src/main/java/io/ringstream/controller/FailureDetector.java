@@ -19,7 +19,10 @@ import java.util.function.Supplier;
 final class FailureDetector {
   private static final long TICK_MILLIS = 100;
 
-  /** A heartbeat's reply is held for 250 ms, and the next follows at once. */
+  /**
+   * A heartbeat is late after this long. The reply to one is held for 250 ms, and the next
+   * heartbeat follows at once.
+   */
   private static final long LATE_MILLIS = 400;
 
   private final LoopRpc endpoint;
@@ -28,7 +31,7 @@ final class FailureDetector {
   private final Set<Integer> asking = new HashSet<>();
   private boolean stopped;
 
-  /** The network's thread answers it. */
+  /** A liveness probe, which the target's network thread answers. */
   record AskIncarnation() implements RpcRequest<Incarnation> {
     @Override
     public boolean mayRelay() {
@@ -55,7 +58,7 @@ final class FailureDetector {
     }
     liveness.tick();
     for (int node : members.get()) {
-      // A node that is down says so itself when it is back.
+      // A node that is down needs no probe: it sends a heartbeat when it is back.
       boolean inDoubt = !liveness.isDown(node) && liveness.isLate(node, LATE_MILLIS);
       if (inDoubt && asking.add(node)) {
         ask(node);

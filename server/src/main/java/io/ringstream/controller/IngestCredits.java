@@ -18,13 +18,15 @@ final class IngestCredits {
   /** A shard reads this many links for one request. With fewer, each costs more messages. */
   private static final long RUN_LINKS = 32_000;
 
-  /** But not so long that questions would give up waiting. */
+  /**
+   * An upper limit on the lag that is allowed for such a read, so that questions do not time out.
+   */
   private static final double MAX_RUN_SECONDS = 1.5;
 
   private static final long LAG_MILLIS = 1_000;
   private static final double SHARE_WHILE_BEHIND = 0.25;
 
-  /** So that a shard where nothing waits has some credit ready for what comes. */
+  /** The minimum claim, so that a shard with an empty queue has some credit for the next batch. */
   private static final long LEAST_CLAIM_LINKS = 4_096;
 
   private final long[] claims;
@@ -40,15 +42,15 @@ final class IngestCredits {
     Arrays.fill(claims, LEAST_CLAIM_LINKS);
   }
 
-  /** For all shards together. */
+  /** Returns the credit of all shards together. */
   long credit() {
     return credit;
   }
 
   /**
-   * A shard's part goes by what waits there. One that was without a leader has a longer queue than
-   * the others, and with an equal part its batches would wait longest for as long as the ring is
-   * behind.
+   * Returns a shard's share of the credit, which depends on the length of its queue. One that was
+   * without a leader has a longer queue than the others, and with an equal part its batches would
+   * wait longest for as long as the ring is behind.
    */
   long creditOf(int shard) {
     return (long) Math.ceil((double) credit * claims[shard] / LongStream.of(claims).sum());

@@ -167,7 +167,10 @@ final class WatchCoordinator implements WatchLog {
                 .thenApply(_ -> saved(request.id())));
   }
 
-  /** Nothing, if the watch is set like that already. Otherwise an upload, and then the watch. */
+  /**
+   * Returns no changes if the watch is already set like that, and otherwise an upload followed by
+   * the watch.
+   */
   private List<WatchChange> changesFor(PutWatch request, WatchState state) {
     StoredWatch old = state.watches().get(request.id());
     Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
@@ -214,7 +217,10 @@ final class WatchCoordinator implements WatchLog {
     return done;
   }
 
-  /** A node can lose the lead and regain it unawares, and another may have uploaded meanwhile. */
+  /**
+   * A node can lose and regain leadership without noticing, and another leader may have uploaded
+   * meanwhile.
+   */
   private static void requireOwnUpload(PendingState pendingState, List<WatchChange> earlier) {
     List<byte[]> parts = pendingState.watches().upload();
     for (int i = 0; i < earlier.size(); i++) {
@@ -292,7 +298,9 @@ final class WatchCoordinator implements WatchLog {
     return inTurn(0, () -> decide(change, state -> new Prefixes(state.prefixes())));
   }
 
-  /** Users' writes go one at a time, because an upload spans rounds and there is room for one. */
+  /**
+   * Serializes users' writes, because an upload spans several rounds and the state holds only one.
+   */
   private <R> CompletableFuture<R> inTurn(long bytes, Supplier<CompletableFuture<R>> write) {
     if (queuedWrites >= MAX_QUEUED_WRITES || queuedBytes + bytes > MAX_QUEUED_BYTES) {
       throw new Refusal(Code.BACKPRESSURE, "Other watches are being set. Send it again.");

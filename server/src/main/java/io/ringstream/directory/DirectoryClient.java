@@ -50,7 +50,7 @@ public record DirectoryClient(LoopRpc endpoint, MetadataCache metadataCache, boo
     return new Lookup(generation, labels, range, found).ask(all, Set.of()).thenApply(_ -> found);
   }
 
-  /** Moves entity lookups on through the first {@code retired} stages. */
+  /** Resolves entity lookups through the first {@code retired} stages. */
   public CompletableFuture<List<EntityLookup>> resolve(
       long generation, List<EntityLookup> entityLookups, int retired) {
     int[] all = IntStream.range(0, entityLookups.size()).toArray();

@@ -13,7 +13,8 @@ public final class DirectoryMessages {
   private DirectoryMessages() {}
 
   /**
-   * To a replica of the partitions of all these labels. It declines unless it has the whole range.
+   * Looks labels up on a node that has the partitions of all of them. The node declines unless it
+   * has the whole range.
    *
    * @param labels 16 bytes each
    * @param live answers wait for it; otherwise it belongs to a rebuild, and gives way
@@ -26,12 +27,12 @@ public final class DirectoryMessages {
     }
   }
 
-  /** The encoded {@link Entries}. */
+  /** The encoded {@link io.ringstream.forest.DirectoryEntries}. */
   public record LookedUp(byte[] entries) {}
 
   /**
-   * From a replica that lacks a file, to another replica or to the host that exported the stage. A
-   * request for the first page may be answered with a merged run that contains the wanted one.
+   * Sent by a replica that lacks a file, to another replica or to the host that exported the stage.
+   * A request for the first page may be answered with a merged run that contains the wanted one.
    *
    * @param export the ring epoch whose export is wanted, or null for a replica's file
    */
@@ -50,7 +51,7 @@ public final class DirectoryMessages {
    * @param length the pages of the whole file
    */
   public record Pages(ForestFileId file, long length, byte[] bytes) {
-    /** As the length: this replica is about to fetch that file itself. */
+    /** A length which means that this replica is about to fetch that file itself. */
     static final long NOT_YET = 0;
   }
 }

@@ -41,7 +41,7 @@ public record ForestFolders(Path data) {
         .resolve(ringEpoch.generation() + "-" + ringEpoch.ringEpoch() + "-" + stage + ".export");
   }
 
-  /** Deletes whatever else the folder has, durably. */
+  /** Durably deletes everything in the folder except {@code wanted}. */
   public static void retain(Path folder, Set<Path> wanted) {
     list(folder).stream().filter(path -> !wanted.contains(path)).forEach(DurableFiles::deleteTree);
   }

@@ -35,7 +35,7 @@ final class PartitionReplica {
 
   /**
    * All partitions fetch a new stage at once. This much is in flight from its host, because more
-   * would only queue up on its network link, in front of the ring's ring messages.
+   * would only queue up on its network link, in front of the ring's messages.
    */
   private static final int EXPORT_REPLY_PAGES = 2048;
 

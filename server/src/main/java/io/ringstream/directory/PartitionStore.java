@@ -99,7 +99,7 @@ final class PartitionStore {
     return nearest.filter(file -> file.contains(wanted));
   }
 
-  /** Takes in a finished file, and deletes the runs that it makes redundant. */
+  /** Adds a finished file, and deletes the runs that it makes redundant. */
   void add(ForestFileId file) {
     Optional<ForestFileId> known = containing(file);
     if (known.isPresent()) {

@@ -50,7 +50,7 @@ public final class Bundle {
     return labelCount;
   }
 
-  /** One with no room to spare. */
+  /** Returns a copy with no spare capacity. */
   public Bundle copy() {
     var copy = new Bundle(labelCount, linkCount, firstAddress);
     copy.labelCount = labelCount;
@@ -92,7 +92,9 @@ public final class Bundle {
     return decode(bytes, new Bundle(0, 0, 0));
   }
 
-  /** The same, into {@code spent} if that has room: its memory is in the processor's cache. */
+  /**
+   * Decodes into {@code spent} if that has room, because its memory is in the processor's cache.
+   */
   public static Bundle decode(byte[] bytes, Bundle spent) {
     try {
       return read(bytes, spent);
@@ -134,8 +136,8 @@ public final class Bundle {
   }
 
   /**
-   * Lets the links leave that are before {@code firstLink}, or whose ends are now one known set,
-   * and with them the labels that nothing needs any more.
+   * Removes the links that are before {@code firstLink}, or whose ends are now one known set, and
+   * with them the labels that nothing needs any more.
    *
    * @param sameAs for each label, the first with the same value
    */
@@ -155,7 +157,7 @@ public final class Bundle {
     shed(leaving);
   }
 
-  /** Lets those links leave, and with them the labels that nothing needs any more. */
+  /** Removes those links, and the labels that no remaining link needs. */
   void shed(BitSet leaving) {
     int[] renumbered = new int[labelCount];
     int kept = 0;

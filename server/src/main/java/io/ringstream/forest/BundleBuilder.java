@@ -21,7 +21,7 @@ public final class BundleBuilder {
   private NameHasher fingerprints = new NameHasher(new Label(0, 0));
   private int mask;
 
-  /** For bundles of at most that many links. */
+  /** Creates a builder for bundles of at most {@code maxLinks} links. */
   public BundleBuilder(int maxLinks) {
     int maxLabels = Objects.checkIndex(2 * maxLinks, Bundle.MAX_LABELS + 1);
     this.bundle = new Bundle(maxLabels, maxLinks, 0);

@@ -79,7 +79,7 @@ public final class DirectoryEntries {
     return out.array();
   }
 
-  /** Takes the better answers from a reply about the labels at {@code places}. */
+  /** Merges the better answers from a reply about the labels at {@code places}. */
   public void merge(byte[] encoded, int[] places, StageRange range) {
     var in = ByteBuffer.wrap(encoded);
     for (int at = 0; at < encoded.length; at += Integer.BYTES + ENTRY_BYTES) {

@@ -18,7 +18,7 @@ public final class DirectoryRunMerger implements AutoCloseable {
   private final PagedFileWriter file;
   private final DirectoryRunWriter output;
 
-  /** The merge takes the open input files over, and closes them. */
+  /** The merge takes ownership of the open input files, and closes them. */
   public DirectoryRunMerger(List<PagedFile> runs, PagedFileWriter file) {
     runs.forEach(run -> inputs.add(new Input(run)));
     this.file = file;

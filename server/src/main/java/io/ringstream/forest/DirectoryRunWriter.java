@@ -6,7 +6,10 @@ import java.util.Arrays;
 
 /** Writes a {@link DirectoryRun} from records that arrive in the order of their keys. */
 final class DirectoryRunWriter {
-  /** More would overflow the computation of a bucket. Beyond a billion records, buckets grow. */
+  /**
+   * More buckets would overflow the computation of a bucket. Beyond a billion records, buckets
+   * grow.
+   */
   private static final int MAX_BUCKETS = 1 << 25;
 
   private final PagedFileWriter file;

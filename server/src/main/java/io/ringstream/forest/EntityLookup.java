@@ -19,7 +19,7 @@ public record EntityLookup(Label label, long size, int stage, int block, int fir
     return new EntityLookup(entity, 0, NONE, NONE, NONE);
   }
 
-  /** For a label whose newest entry in the directory is that of a root. */
+  /** Creates the lookup of a label whose newest entry in the directory is that of a root. */
   public static EntityLookup ofRoot(Label root, DirectoryEntries entries, int entry) {
     return new EntityLookup(
         root, entries.size(entry), entries.stage(entry), NONE, entries.first(entry));

@@ -23,7 +23,7 @@ public sealed interface MemberRange {
     }
   }
 
-  /** No member, but the tree link that joined the list before it to the list after it. */
+  /** Not a member, but the tree link that joined the list before it to the list after it. */
   record Seam(long address) implements MemberRange {
     @Override
     public long size() {

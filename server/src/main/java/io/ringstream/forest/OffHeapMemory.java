@@ -10,7 +10,10 @@ import java.lang.foreign.MemorySegment;
  * every lookup in a large stage would also miss the TLB.
  */
 final class OffHeapMemory implements AutoCloseable {
-  /** So little is not worth a mapping. A simulation makes thousands, and kills their owners. */
+  /**
+   * Up to this size, memory comes from the heap and is not worth a mapping. A simulation makes
+   * thousands, and kills their owners.
+   */
   private static final int MAX_HEAP_BYTES = 64 * 1024;
 
   private final MemorySegment segment;

@@ -26,7 +26,10 @@ public final class SetScanner {
     this.moment = moment;
   }
 
-  /** It may stop early. Empty if so many sets have changed that the moment is forgotten. */
+  /**
+   * Returns the next sets, possibly fewer than requested. Empty if so many sets have changed that
+   * the undo log no longer reaches back to the snapshot point.
+   */
   public Optional<SetPage> find(Search search) {
     if (!changes.reachesBackTo(moment.changes())) {
       return Optional.empty();

@@ -20,8 +20,8 @@ public final class Stage implements AutoCloseable {
   private static final int MAX_CHANGES = 1 << 19;
 
   /**
-   * A stage also seals when this many links a block have reached it. Links between its entities are
-   * then dropped by the shards, in parallel, and no longer pass through the head.
+   * A stage also seals when this many links per block have reached it. Links between its entities
+   * are then dropped by the shards, in parallel, and no longer pass through the head.
    */
   private static final int MAX_LINKS_PER_BLOCK = 2;
 
@@ -59,7 +59,7 @@ public final class Stage implements AutoCloseable {
     return UnionFind.bytesOf(capacity);
   }
 
-  /** Does again what the next frames of the journal record. False if the stage is too small. */
+  /** Replays the next frames of the journal. Returns false if the stage is too small. */
   public boolean replay(StageJournal.Frames frames) {
     int first = blocks.count();
     for (ByteBuffer contents : StageJournal.contents(frames.bytes())) {
@@ -72,7 +72,10 @@ public final class Stage implements AutoCloseable {
     return true;
   }
 
-  /** For a stage that was loaded or set back: whether there is one after it. */
+  /**
+   * Sets whether a stage that was loaded or rolled back is sealed, which it is if it has a
+   * successor.
+   */
   public void setSealed(boolean hasSuccessor) {
     sealed = hasSuccessor;
     linksTaken = 0;
@@ -82,7 +85,7 @@ public final class Stage implements AutoCloseable {
     return sealed;
   }
 
-  /** Takes what it can of the bundle. What is left in it is for the next stage. */
+  /** Passes a bundle through this stage. The links that remain in it are for the next stage. */
   public void pass(Bundle bundle) {
     int[] found = blocks.findAll(bundle.labels, bundle.labelCount);
     int firstNew = blocks.count();
@@ -116,7 +119,10 @@ public final class Stage implements AutoCloseable {
     return new EntityLookup(label, blocks.size(root), index, block, blocks.first(root));
   }
 
-  /** Returns where the stage stands, and from now on keeps what it needs to look back to here. */
+  /**
+   * Returns a snapshot point, and from now on keeps the undo records that are needed to read the
+   * stage as of that point.
+   */
   public GroupSizeHistogram.SnapshotPoint mark() {
     if (!sealed) {
       changes.watch(blocks.count());
@@ -142,7 +148,10 @@ public final class Stage implements AutoCloseable {
     return new StageExport(generation, index, blocks, journal, history, partitioning, folder);
   }
 
-  /** Where the stage stands. Its journal can later be cut back to exactly this point. */
+  /**
+   * Returns the stage's current statistics. Its journal can later be truncated to exactly this
+   * point.
+   */
   public StageStats stats() {
     history.closeFrame();
     List<Long> buckets =
@@ -156,7 +165,7 @@ public final class Stage implements AutoCloseable {
     return new StageReader(index, blocks, history);
   }
 
-  /** The moment must be of a histogram that passed this very object. */
+  /** The snapshot point must come from {@link #mark} on this same object. */
   public SetScanner setsAt(GroupSizeHistogram.SnapshotPoint moment) {
     return new SetScanner(blocks, changes, moment);
   }

@@ -51,7 +51,7 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
   private final MemorySegment blocks;
   private int count;
 
-  // Only there so that the compiler keeps the reads that warm the cache.
+  // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
   private long warmed;
 
@@ -193,7 +193,7 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
     return Arrays.stream(keyed, 0, kept).mapToInt(both -> (int) both & NUMBER_MASK).toArray();
   }
 
-  /** Starts to fetch a block that is about to be needed. */
+  /** Prefetches a block that is about to be needed. */
   void warm(int block) {
     warmed += word(block);
   }
@@ -310,7 +310,8 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
     }
   }
 
-  // Both come from the low half: the high half of a set's label is a minimum, and far from uniform.
+  // The home slot and the tag both come from the low half: the high half of a set's label is a
+  // minimum, and far from uniform.
   private long home(long low) {
     return Math.unsignedMultiplyHigh(low, slots);
   }

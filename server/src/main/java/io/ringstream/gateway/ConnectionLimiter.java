@@ -54,7 +54,10 @@ public final class ConnectionLimiter {
   private final EvictOldestSet handshakes = new EvictOldestSet(MAX_HANDSHAKES);
   private final TlsHandshakeLimiter handshakeLimiter;
 
-  /** Those with a request that is still arriving, by its token; under "" if it has shown none. */
+  /**
+   * The connections with a request that is still arriving, by its token; under "" if it has shown
+   * none.
+   */
   private final Map<String, SequencedSet<ClientConnection>> arriving = new HashMap<>();
 
   private final Map<ClientConnection, String> tokens = new HashMap<>();
@@ -83,7 +86,7 @@ public final class ConnectionLimiter {
     }
   }
 
-  /** Null if it has been closed. */
+  /** Returns the connection's state, or null if it has been closed. */
   @Nullable ClientConnection find(HttpConnection http) {
     return open.get(http);
   }
@@ -137,8 +140,9 @@ public final class ConnectionLimiter {
   }
 
   /**
-   * Hoarding sockets must lock nobody out, whether they are idle or dribble their bodies. So a
-   * token that keeps half of them busy loses its oldest; and otherwise the longest idle makes way.
+   * Chooses the connection to close, so that hoarding sockets locks nobody out, whether they are
+   * idle or send slowly. A token that keeps half of them busy loses its oldest; otherwise the
+   * longest idle one is chosen.
    */
   private ClientConnection mostExpendable() {
     return arriving.values().stream()

@@ -18,10 +18,10 @@ final class ConsoleFileServer {
 
   private final Site site = new Site();
 
-  /** Slow readers grow old here and are dropped, so they cannot keep a browser out. */
+  /** Slow readers become the oldest here and are evicted, so they cannot lock a browser out. */
   private final EvictOldestSet underWay = new EvictOldestSet(MAX_UNDER_WAY);
 
-  /** Replies if the request is for one of them, and says whether it was. */
+  /** Replies if the request is for one of the files, and returns whether it was. */
   boolean serve(HttpServerRequest request, HttpExchange exchange, ClientConnection connection) {
     boolean isGet = request.decoderResult().isSuccess() && request.method().equals(HttpMethod.GET);
     Optional<Site.Asset> asset = isGet ? site.find(request.path()) : Optional.empty();

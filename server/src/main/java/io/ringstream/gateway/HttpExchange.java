@@ -51,7 +51,8 @@ final class HttpExchange {
   private long receivedBytes;
 
   /**
-   * For the handshake and at the door. The client counts that too, so it comes off the reply time.
+   * The time spent on the handshake and on authentication. The client counts that too, so it is
+   * deducted from the reply time.
    */
   private long waitedMillis;
 
@@ -91,7 +92,7 @@ final class HttpExchange {
     }
   }
 
-  /** For a request whose head alone decides the reply. */
+  /** Replies to a request whose head alone decides the reply. */
   Future<Void> replyAtOnce(HttpReply reply) {
     request.handler(this::receive).endHandler(_ -> end());
     return write(reply);
@@ -129,7 +130,7 @@ final class HttpExchange {
   private void awaitAuthentication(CompletableFuture<String> token, Runnable then) {
     long sinceNanos = System.nanoTime();
     request.pause();
-    // The thread that would tell of the controller's silence may itself be far behind.
+    // The thread that would report the controller's timeout may itself be far behind.
     ScheduledFuture<?> deadline =
         connection
             .loop()
@@ -163,7 +164,8 @@ final class HttpExchange {
 
   /**
    * Senders that were refused at once would come straight back, and a node that is starting would
-   * spend its core on greeting them. The body is thrown away meanwhile, so the wait costs nothing.
+   * spend its core on accepting them again. The body is thrown away meanwhile, so the wait costs
+   * nothing.
    */
   private void turnAwaySlowly(Authenticator.Crowded crowded, long sinceNanos) {
     long millis = waitedMillis + Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis();
@@ -248,7 +250,7 @@ final class HttpExchange {
 
   private void giveUp(AdmittedRequest call) {
     refuse(Refusal.unavailable("The cluster gave no answer in time. Send it again, to any node."));
-    // Work that never ends must not keep its room for ever.
+    // Work that never ends must not keep its memory for ever.
     connection.loop().schedule(call.claim()::close, limits.replyMillis(), MILLISECONDS);
   }
 
@@ -256,7 +258,8 @@ final class HttpExchange {
     try {
       HttpReply reply =
           value instanceof HttpReply ready ? ready : HttpReply.json(call.route().status(), value);
-      // It is held until it has been read. Only what changed nothing can still be refused.
+      // The reply's memory is held until the client has read it. Only a request that changed
+      // nothing can still be refused.
       if (reply.body().length > FREE_REPLY_BYTES && request.method().equals(HttpMethod.GET)) {
         call.claim().growTo(reply.body().length);
       }
@@ -277,7 +280,7 @@ final class HttpExchange {
 
   /**
    * A sender that is refused at once comes straight back, and reading its body again takes the core
-   * from the batches that were admitted. So backpressure on a batch is told only after a delay,
+   * from the batches that were admitted. So backpressure on a batch is reported only after a delay,
    * during which the request holds no memory.
    */
   private void refuseWhenDue(Throwable why) {

@@ -45,8 +45,8 @@ final class MonitoringEndpoints {
   }
 
   /**
-   * Replies if the request is a probe, and says whether it was. Probes pass admission by, since a
-   * node that is merely busy must not be taken for dead.
+   * Replies if the request is a probe, and says whether it was. Probes bypass admission control,
+   * since a node that is merely busy must not be taken for dead.
    */
   boolean probe(HttpServerRequest request, HttpExchange exchange) {
     if (request.decoderResult().isFailure() || !request.method().equals(HttpMethod.GET)) {

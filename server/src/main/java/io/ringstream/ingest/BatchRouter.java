@@ -38,8 +38,9 @@ public final class BatchRouter implements ClusterApi.Links {
   }
 
   /**
-   * A retry must find its first try, so this never changes. A producer's sequences go round all the
-   * shards, which spreads a hot one evenly and leaves each shard few of its batches to remember.
+   * Chooses a batch's shard. A retry must reach the same shard to be deduplicated, so this function
+   * must never change. A producer's sequences go round all the shards, which spreads a hot one
+   * evenly and leaves each shard few of its batches to remember.
    */
   static int shardOf(Batch.Origin origin, int shards) {
     long start = Hashing.komihash5_0().hashCharsToLong(origin.producer()) >>> 2;
@@ -59,7 +60,7 @@ public final class BatchRouter implements ClusterApi.Links {
     ClusterMetadata metadata = metadataCache.metadata();
     Batch.Origin origin = batch.origin();
     int shard = origin == null ? anyShard(metadata) : shardOf(origin, metadata.shards().size());
-    // Without an origin, a second try could count a second time.
+    // A batch without an origin cannot be deduplicated, so a retry could save it twice.
     return wayTo(shard)
         .leader()
         .call(
@@ -108,9 +109,8 @@ public final class BatchRouter implements ClusterApi.Links {
     if (fragments.size() == 1) {
       return reply;
     }
-    // The leader knows a retry by its first fragment. The reply comes on the network's thread, and
-    // the
-    // carpools are the loop's.
+    // The leader recognizes a retry by its first fragment. The reply comes on the network's thread,
+    // and the coalescers belong to the loop.
     return reply.thenComposeAsync(
         saved ->
             saved.watermark() > 0

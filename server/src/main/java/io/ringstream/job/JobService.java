@@ -68,7 +68,7 @@ public final class JobService implements ClusterApi.Jobs {
   private final JobArchiveReader history;
   private final InstantSource calendar;
 
-  /** {@code compiler} is a loop that may be held up: the first predicate takes a second or so. */
+  /** {@code compiler} is a loop that may be blocked: the first predicate takes a second or so. */
   public JobService(
       LoopRpc endpoint,
       EventLoop compiler,
@@ -89,7 +89,7 @@ public final class JobService implements ClusterApi.Jobs {
     return placeAsOf(calendar.millis(), kind, id, predicate, tag, by);
   }
 
-  /** Places a job that was first given at {@code now}, which its predicate may depend on. */
+  /** Submits a job that was first requested at {@code now}, which its predicate may depend on. */
   public CompletableFuture<Job> placeAsOf(
       long now, Job.Kind kind, String id, String predicate, @Nullable String tag, String by) {
     return compile(predicate, now)
@@ -126,8 +126,8 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   /**
-   * The controller refuses what was prepared from an older metadata version, and the new one is a
-   * moment away.
+   * The controller refuses a request that was prepared from older metadata. The new version arrives
+   * shortly, so this retries once.
    */
   private <T> CompletableFuture<T> onceMoreIfBehind(Supplier<CompletableFuture<T>> request) {
     return request
@@ -140,7 +140,7 @@ public final class JobService implements ClusterApi.Jobs {
                     : failedFuture(failure));
   }
 
-  /** What the holds spare from a cut that is ordered at that time, if there are any. */
+  /** What the holds spare from a cut that is submitted at that time, if there are any. */
   private CompletableFuture<Optional<Formula>> compileHolds(
       Map<String, String> holds, long nowMillis) {
     CompletableFuture<List<Formula>> all = completedFuture(List.of());
@@ -248,7 +248,7 @@ public final class JobService implements ClusterApi.Jobs {
         .thenCompose(_ -> policies(new SetPolicy(id, policy, by, now)));
   }
 
-  /** What each shard makes of a predicate, at one watermark. */
+  /** Each shard's count of a predicate's matches, at one watermark. */
   record Findings(long watermark, List<CountedMatches> shards) {}
 
   CompletableFuture<Findings> countMatches(String predicate) {
@@ -303,7 +303,7 @@ public final class JobService implements ClusterApi.Jobs {
     return endpoint.callAny(copies, request, COUNT_MATCHES_MILLIS + 1_000);
   }
 
-  /** A copy may be a moment behind the controller, so it is worth one more try. */
+  /** A replica may be slightly behind the controller, so the request is retried once. */
   private CompletableFuture<CountedMatches> askAgain(
       ClusterMetadata metadata, CountMatches request) {
     return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askCopies(metadata, request));

@@ -45,12 +45,13 @@ public final class PolicyRunner {
   private static final long REST_MILLIS = 60_000;
 
   /**
-   * Aging waits for this share of new links, or a fill that links did not cause would eat them all.
+   * Aging waits for this share of new links, or a fill that links did not cause would make it
+   * delete them all.
    */
   private static final double MIN_GROWTH = 0.1;
 
   /**
-   * Aging orders no cut that drops less than this share of what it should. Such a cut would delete
+   * Aging submits no cut that drops less than this share of what it should. Such a cut would delete
    * evidence and rebuild the forest, and free next to nothing.
    */
   private static final double MIN_YIELD = 0.1;
@@ -164,7 +165,7 @@ public final class PolicyRunner {
     work.thenRun(() -> loop.after(CHECK_EVERY_MILLIS, this::check));
   }
 
-  /** One that fails must not keep the others from their turn. */
+  /** A policy that fails must not keep the others from running. */
   private CompletableFuture<Void> putOff(String name, StoredPolicy policy, Throwable failure) {
     Throwable cause = RpcException.cause(failure);
     if (cause instanceof Refusal refusal && !refusal.code().isTemporary()) {

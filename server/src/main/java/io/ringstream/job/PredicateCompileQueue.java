@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * @param loop may be blocked: the first predicate takes a second or so
  */
 public record PredicateCompileQueue(EventLoop loop) {
-  /** A client gets its reply within 5 s, and a job must not be placed long after that. */
+  /** A client gets its reply within 5 s, and a job must not be submitted long after that. */
   static final long MAX_WAIT_MILLIS = 4_000;
 
   /** Fails with a {@link Refusal} if the predicate is invalid, or has waited too long. */

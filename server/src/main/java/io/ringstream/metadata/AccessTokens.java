@@ -107,7 +107,7 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
             .toList());
   }
 
-  /** Whatever secret those tokens no longer accept is revoked. */
+  /** Replaces the tokens, and revokes every secret that the new ones no longer accept. */
   private AccessTokens holding(List<Token> next) {
     Stream<String> ended =
         tokens.stream()

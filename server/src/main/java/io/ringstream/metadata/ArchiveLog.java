@@ -120,7 +120,7 @@ public final class ArchiveLog {
     try {
       volumes.forEach(this::read);
     } catch (RpcException damaged) {
-      // Reading has logged it.
+      // The read has already logged the damage.
     }
   }
 
@@ -140,7 +140,8 @@ public final class ArchiveLog {
       DurableFiles.createDirectories(folder);
       ChecksummedFile.write(file(after), MAGIC, CborCodec.encode(new Contents(contents)));
       endWith(Volume.of(after, contents));
-      // All copies fill their files alike, so those behind a repaired one are good again.
+      // All replicas divide the records into the same files, so the files after a repaired one are
+      // valid again.
       openFollowingFiles();
     }
   }

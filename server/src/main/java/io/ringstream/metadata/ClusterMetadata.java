@@ -64,7 +64,7 @@ public record ClusterMetadata(
   public static final int COPIES = 3;
 
   /**
-   * The controller is founded with three members, and grows to so many if there are nodes enough.
+   * The controller is founded with three members, and grows to this many if there are enough nodes.
    * Any four of five can start again after a power cut, even if one of their disks is an old copy.
    */
   private static final int CONTROL_COPIES = 5;
@@ -76,7 +76,7 @@ public record ClusterMetadata(
     slow = slow == null ? List.of() : slow;
   }
 
-  /** A new cluster: one shard a founder, led by it and copied to the next two. */
+  /** A new cluster: one shard for each founder, led by it and replicated to the next two. */
   public static ClusterMetadata founding(List<NodeAddress> founders, Label key) {
     List<ReplicaPlacement> shards =
         IntStream.range(0, founders.size())
@@ -147,7 +147,7 @@ public record ClusterMetadata(
         : Math.min(COPIES, workers);
   }
 
-  /** The members that may be given copies and stages. */
+  /** The members that may be given replicas and stages. */
   public List<Integer> workers() {
     return memberIds().stream().filter(id -> !draining.contains(id)).toList();
   }
@@ -172,7 +172,7 @@ public record ClusterMetadata(
     return Math.clamp((long) each * (workers().size() - 1), each, MAX_STAGES_IN_MEMORY);
   }
 
-  /** Whether the generation being built is to replace a lost forest, and belongs to no order. */
+  /** Whether the generation being built is to replace a lost forest, and belongs to no job. */
   public boolean isReplacingForest() {
     return building != null && building.jobsThrough() == serving.jobsThrough();
   }
@@ -191,13 +191,13 @@ public record ClusterMetadata(
     return generations().stream().filter(generation -> generation.id() == id).findFirst();
   }
 
-  /** The generation, if that is still its ring epoch. */
+  /** Returns the generation of that ring epoch, if the epoch is still current. */
   public Optional<ForestGeneration> generation(RingEpochId ringEpoch) {
     return generation(ringEpoch.generation())
         .filter(generation -> generation.ringEpoch() == ringEpoch.ringEpoch());
   }
 
-  /** How many jobs have ever been placed, which is the number of the last. */
+  /** How many jobs have ever been submitted, which is the number of the last. */
   public int placedJobs() {
     return jobs.isEmpty() ? retiredJobs : Math.max(retiredJobs, jobs.getLast().number());
   }
@@ -207,7 +207,7 @@ public record ClusterMetadata(
     return jobs.stream().filter(job -> job.number() > after && job.number() <= through).toList();
   }
 
-  /** The order that is running, or is the next to run. */
+  /** The job that is running, or is the next to run. */
   public Optional<JobRecord> currentJob() {
     return jobs.stream().filter(job -> !job.hasEnded()).findFirst();
   }
@@ -246,7 +246,7 @@ public record ClusterMetadata(
   /**
    * The first cut that took effect after that watermark. A replica purges only cuts that its
    * metadata has as done, so whoever has read links for that watermark asks this afterwards. A
-   * retired order of any kind counts as a cut, because links can no longer be read as they were
+   * retired job of any kind counts as a cut, because links can no longer be read as they were
    * before it.
    */
   public Optional<JobRecord> cutAfter(long watermark) {
@@ -273,7 +273,7 @@ public record ClusterMetadata(
     return jobsBefore(job -> !job.isSettled());
   }
 
-  /** The mutes in force in a generation that is built for the first {@code jobsThrough} orders. */
+  /** The mutes in force in a generation that is built for the first {@code jobsThrough} jobs. */
   public List<JobRecord> mutes(int jobsThrough) {
     var inForce = new LinkedHashMap<String, JobRecord>();
     for (JobRecord job : jobs(0, jobsThrough)) {
@@ -292,8 +292,9 @@ public record ClusterMetadata(
   }
 
   /**
-   * Without the first so many jobs, except those that are still needed: the mutes in force, the
-   * last order that took effect, the last purged cut, and each policy's latest cuts.
+   * Returns this metadata without the first {@code through} jobs, except those that are still
+   * needed: the mutes in force, the last job that took effect, the last purged cut, and each
+   * policy's latest cuts.
    */
   public ClusterMetadata retiring(int through) {
     var needed = new HashSet<Integer>(Set.of(lastPurgedCut()));
@@ -457,7 +458,7 @@ public record ClusterMetadata(
     return withJobs(all);
   }
 
-  /** The latest cuts that the policy of that name, or an earlier one, has ordered. */
+  /** The latest cuts that the policy of that name, or an earlier one, has submitted. */
   public List<JobRecord> cutsOfPolicy(String name) {
     String author = StoredPolicy.author(name);
     return jobs.stream().filter(job -> job.spec().by().equals(author)).toList();

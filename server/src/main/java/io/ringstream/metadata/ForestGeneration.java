@@ -29,7 +29,7 @@ public record ForestGeneration(
     directory = requireNonNullElse(directory, DirectoryAssignment.NONE);
   }
 
-  /** One that has yet to be laid out. */
+  /** A generation that has not been assigned to nodes yet. */
   public static ForestGeneration empty(long id, int jobsThrough, int shards) {
     return new ForestGeneration(
         id,
@@ -52,7 +52,7 @@ public record ForestGeneration(
   /**
    * Whether a stage may keep what it did after the base, in that earlier ring epoch. The builder
    * may: all of that is below the floor and came through the same sealed stages, so the same links
-   * will only find their work done.
+   * are only applied again, which changes nothing.
    */
   public boolean mayBeAhead(int stage, long earlierRingEpoch) {
     return stage == base.endStage() - 1 && ringEpoch == earlierRingEpoch + 1;

@@ -28,10 +28,10 @@ public final class JobAndAuditArchive {
   private final ArchiveLog audit;
 
   /**
-   * What a node's history says of an id.
+   * The result of looking an id up in a node's archive.
    *
-   * @param through how many of the first orders it has searched
-   * @param newest the last of them with that id; for a mute, that may be its lifting
+   * @param through how many of the first jobs it has searched
+   * @param newest the last of them with that id; for a mute, that may be its unmute
    */
   public record Lookup(long through, @Nullable JobRecord newest) {
     public static final Lookup NOTHING = new Lookup(0, null);
@@ -65,7 +65,7 @@ public final class JobAndAuditArchive {
     return audit;
   }
 
-  /** The lookup of an id that no order here has, which reads no file. */
+  /** The lookup of an id that no job here has, which reads no file. */
   public Optional<Lookup> lookUpIfAbsent(Job.Kind kind, String id) {
     long through = jobs.last();
     long wanted = key(kind, id);

@@ -49,7 +49,7 @@ public record JobRecord(
     return List.copyOf(jobs.subList(0, count));
   }
 
-  /** Its size in a message, which takes as long to find as the message takes to make. */
+  /** Its size in a message. Computing it costs as much as encoding the message. */
   public int bytes() {
     return CborCodec.encode(this).length;
   }
@@ -62,7 +62,7 @@ public record JobRecord(
     return spec.kind();
   }
 
-  /** Whether a generation that is built for this order, or a later one, applies it. */
+  /** Whether a generation that is built for this job, or a later one, applies it. */
   public boolean counts() {
     return state instanceof Running || state instanceof Done;
   }

@@ -31,7 +31,7 @@ public final class MetadataCache {
   private volatile @Nullable ClusterMetadata metadata;
   private volatile Set<Integer> ready = Set.of();
 
-  /** The jobs that will never change. Instalments bring them ahead of the metadata. */
+  /** The jobs that will never change. Partial updates bring them ahead of the metadata. */
   private volatile List<JobRecord> settled = List.of();
 
   public MetadataCache(Path file) {
@@ -92,7 +92,7 @@ public final class MetadataCache {
     return ready;
   }
 
-  /** The members of that group that should be given its lead: those that are ready and not slow. */
+  /** The members of that group that are fit to lead it: those that are ready and not slow. */
   public List<Integer> fitToLead(int group) {
     ClusterMetadata known = metadata();
     return known.placement(group).target().stream()
@@ -119,9 +119,8 @@ public final class MetadataCache {
     }
     ClusterMetadata next = revision.applyTo(settled).orElse(null);
     if (next == null) {
-      // Instalments of a newer metadata version have come between. The next request starts from
-      // this node's
-      // own.
+      // Partial updates for a newer metadata version have arrived in between. The next request
+      // starts from this node's own version.
       settled = known == null ? List.of() : settledIn(known);
     } else if (revision.partial()) {
       settled = next.jobs().getLast().number() > settledJobs() ? next.jobs() : settled;

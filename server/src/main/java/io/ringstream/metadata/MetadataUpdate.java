@@ -26,7 +26,10 @@ public record MetadataUpdate(
     return with(metadata, leftOut, metadata.jobs(leftOut, metadata.placedJobs()), false);
   }
 
-  /** For a node that may lack more jobs than one message holds, as a new one does. */
+  /**
+   * Returns one page of an update, for a node that may lack more jobs than one message holds, as a
+   * new one does.
+   */
   public static MetadataUpdate instalment(ClusterMetadata metadata, int settledJobsKnown) {
     List<JobRecord> missed = metadata.jobs(settledJobsKnown, metadata.settledJobs());
     List<JobRecord> next = JobRecord.asManyAsFit(missed, INSTALMENT_BYTES, JobRecord::bytes);
@@ -44,7 +47,7 @@ public record MetadataUpdate(
     return new MetadataUpdate(metadata.withJobs(jobs), leftOut, stillNeeded, partial);
   }
 
-  /** The whole metadata, unless {@code earlier} lacks an order that is left out. */
+  /** The whole metadata, unless {@code earlier} lacks a job that is left out. */
   public Optional<ClusterMetadata> applyTo(List<JobRecord> earlier) {
     int retired = metadata.retiredJobs();
     Set<Integer> needed = Set.copyOf(stillNeeded);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  */
 public record ReplicaPlacement(List<Integer> members, List<Integer> target, ShardEpoch epoch) {
   public ReplicaPlacement {
-    // A metadata may be older than epochs.
+    // Metadata that was stored before Raft epochs existed lacks this field.
     epoch = Objects.requireNonNullElse(epoch, ShardEpoch.FIRST);
   }
 

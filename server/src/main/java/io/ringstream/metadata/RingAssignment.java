@@ -43,7 +43,7 @@ public record RingAssignment(StageAssignment head, int firstStage, List<StageAss
     return new RingAssignment(assignment, firstStage, stages);
   }
 
-  /** Replaces a stage's post, or adds that of the next stage. */
+  /** Replaces a stage's assignment, or adds that of the next stage. */
   public RingAssignment with(int stage, StageAssignment assignment) {
     var all = new ArrayList<>(stages);
     if (stage == endStage()) {

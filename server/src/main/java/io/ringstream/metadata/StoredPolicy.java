@@ -11,13 +11,15 @@ import java.util.List;
  */
 public record StoredPolicy(
     Policy policy, String by, long sinceMillis, @JsonProperty("ordersBefore") int jobsBefore) {
-  /** Each try of aging keeps less than the last, so it gives up before it has eaten everything. */
+  /**
+   * Each try of aging keeps less than the last, so it gives up before it has deleted everything.
+   */
   private static final int MAX_FAILURES = 4;
 
-  /** The metadata keeps so many of its latest cuts. */
+  /** The metadata keeps this many of a policy's latest cuts. */
   static final int REMEMBERED_CUTS = 4;
 
-  /** In whose name the policy of that name orders its cuts. */
+  /** The author that is recorded for the cuts of that policy. */
   public static String author(String name) {
     return "policy " + name;
   }

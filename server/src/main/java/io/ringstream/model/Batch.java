@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Batch(@Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks) {
 
-  /** What tells a retry from a new batch. {@code bodyHash} is of the body once decompressed. */
+  /**
+   * The key by which retries are deduplicated. {@code bodyHash} is of the body once decompressed.
+   */
   public record Origin(String producer, long sequence, long bodyHash) {
     /**
      * Each token has producers of its own. It goes by the token's name, which outlasts its secrets.

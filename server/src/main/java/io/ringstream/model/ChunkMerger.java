@@ -17,7 +17,7 @@ public final class ChunkMerger {
     }
   }
 
-  /** Of the chunks that are full. */
+  /** The packed size of the chunks that are full. */
   public long packedBytes() {
     return packedBytes;
   }

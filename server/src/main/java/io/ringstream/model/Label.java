@@ -11,7 +11,7 @@ public record Label(long high, long low) {
     return labels.stream().flatMapToLong(label -> LongStream.of(label.high, label.low)).toArray();
   }
 
-  /** As a group's id. */
+  /** Formats the label as a group's id. */
   public String text() {
     return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
   }

@@ -32,7 +32,7 @@ public final class LinkAddress {
     return link | DST;
   }
 
-  /** Without the end. */
+  /** Returns the address without its end bit. */
   public static long linkOf(long address) {
     return address & ~DST;
   }

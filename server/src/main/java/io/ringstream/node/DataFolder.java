@@ -111,7 +111,8 @@ final class DataFolder {
               + found.cluster()
               + ": give this node its own folder, or an empty one.");
     }
-    // In this release's version, so that an older release refuses the folder from now on.
+    // The identity is rewritten in this release's version, so that an older release refuses the
+    // folder from now on.
     own.write(file);
   }
 
@@ -166,7 +167,7 @@ final class DataFolder {
     }
   }
 
-  /** Files come and go meanwhile, which this older interface takes in its stride. */
+  /** Files come and go meanwhile, which this older interface tolerates. */
   private static long usedBytes(File file) {
     File[] children = file.listFiles();
     return children == null

@@ -243,7 +243,7 @@ public final class Node implements ClusterApi {
     return service;
   }
 
-  /** Says once what this node's place in the metadata asks of the operator. */
+  /** Logs once what the operator must do, given this node's state in the metadata. */
   private void advise(ClusterMetadata metadata) {
     String advice = "";
     if (metadata.member(config.id()).isEmpty()) {

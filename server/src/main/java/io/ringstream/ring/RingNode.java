@@ -174,7 +174,7 @@ public final class RingNode {
 
   /**
    * A journal is deleted at once, because its name may be needed again. Exports, which are large,
-   * and the sync are left to the maintenance loop, so that no parcel waits for the disk.
+   * and the sync are left to the maintenance loop, so that no ring message waits for the disk.
    */
   private void deleteOtherFiles(Set<Path> wanted, ClusterMetadata metadata) {
     Path folder = context.folders().stages();
@@ -211,7 +211,10 @@ public final class RingNode {
     }
   }
 
-  /** What was given to an earlier run of this node is gone, and must not be started afresh. */
+  /**
+   * Whether this incarnation is the host. A stage that was assigned to an earlier one is lost, and
+   * must not be started empty.
+   */
   private boolean hosts(StageAssignment assignment) {
     return assignment.host() == context.endpoint().self()
         && assignment.incarnation() == incarnation;

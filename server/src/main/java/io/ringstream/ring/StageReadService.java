@@ -83,7 +83,7 @@ final class StageReadService {
         : inMemory(ref, stage -> read.apply(stage.evidence()));
   }
 
-  /** Only a stage in memory can look back to a moment before it was sealed. */
+  /** Only a stage in memory can be read as of a point before it was sealed. */
   private @Nullable SetPage findSets(FindSets ask) {
     GroupSizeHistogram.SnapshotPoint moment = ask.moment();
     if (ask.stage().retired()) {

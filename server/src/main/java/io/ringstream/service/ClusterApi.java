@@ -115,7 +115,7 @@ public interface ClusterApi {
     int MAX_HOPS = 1_000;
     int ANY_DEGREE = Integer.MAX_VALUE;
 
-    /** What every such question has. {@code sender} is held to a fair share. */
+    /** What every such question has. {@code sender} is limited to a fair share. */
     record Options(LinkFilter filter, int limit, Freshness freshness, ClientKey sender) {}
 
     CompletableFuture<Answer.Neighbors> neighbors(
@@ -136,17 +136,17 @@ public interface ClusterApi {
 
   /** Changes the graph in bulk. Predicates are checked here, before anything starts. */
   interface Jobs {
-    /** Orders a cut, a tagging (with {@code tag}) or a mute. The same job again changes nothing. */
+    /** Submits a cut, a tagging (with {@code tag}) or a mute. Submitting is idempotent. */
     CompletableFuture<Job> place(
         Job.Kind kind, String id, String predicate, @Nullable String tag, String by);
 
-    /** Orders a cut that fails if it would drop more than {@code maxDropped} links. */
+    /** Submits a cut that fails if it would drop more than {@code maxDropped} links. */
     CompletableFuture<Job> placeLimitedCut(String id, String drop, long maxDropped, String by);
 
-    /** For a mute that is being lifted or has been, the order that lifts it. */
+    /** Finds a job. For a mute that is being lifted or has been, it returns the unmute. */
     CompletableFuture<Job> find(Job.Kind kind, String id);
 
-    /** Every order of that kind, oldest first. Mutes are listed with their liftings. */
+    /** Lists every job of that kind, oldest first. Mutes are listed with their unmutes. */
     CompletableFuture<List<Job>> list(Job.Kind kind);
 
     /** Cancels a job that has not taken effect, or lifts a mute that has. */
@@ -167,7 +167,7 @@ public interface ClusterApi {
     CompletableFuture<Map<String, Policy>> setPolicy(String id, @Nullable Policy policy, String by);
   }
 
-  /** Standing questions, and the alerts that they raise. Each change is harmless to repeat. */
+  /** Standing questions, and the alerts that they raise. Each change is idempotent. */
   interface Watches {
     CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by);
 
@@ -186,7 +186,7 @@ public interface ClusterApi {
     CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by);
   }
 
-  /** Changes who is a member. Each change is harmless to repeat. */
+  /** Changes who is a member. Each change is idempotent. */
   interface Nodes {
     CompletableFuture<Roll> roll();
 
@@ -198,7 +198,7 @@ public interface ClusterApi {
     CompletableFuture<Roll> remove(int node, String by);
   }
 
-  /** Says who is calling. Changes return all the tokens that are then in force. */
+  /** Authenticates callers. Changes return all the tokens that are then in force. */
   interface Tokens {
     /**
      * A node that has not heard from the controller for this long stops trusting the tokens it
@@ -211,7 +211,7 @@ public interface ClusterApi {
      */
     long HEALTH_LEASE_MILLIS = 3_600_000;
 
-    /** The token, if this node can vouch for it by itself. Otherwise {@link #confirm} knows. */
+    /** The token, if this node can vouch for it by itself. Otherwise call {@link #confirm}. */
     Optional<Token> recognise(String sha256, boolean forHealth);
 
     /**
@@ -234,7 +234,7 @@ public interface ClusterApi {
 
   /** Hands out the stored links at one watermark, and takes them in again. */
   interface Backups {
-    /** The audit log records it first. */
+    /** Begins a backup, once the audit log has recorded it. */
     CompletableFuture<Backup> begin(String by);
 
     CompletableFuture<Backup.Page> page(

@@ -134,7 +134,7 @@ public final class LocalShardReplicas {
         && copy.purgedThrough() >= metadataCache.metadata().retiredJobs();
   }
 
-  /** No copy here holds a link that the first so many of the metadata's jobs dropped. */
+  /** How many of the metadata's first jobs every replica on this node has purged. */
   public int purgedThrough(ClusterMetadata metadata) {
     return arrangedVersion != metadata.version()
         ? 0
@@ -212,7 +212,7 @@ public final class LocalShardReplicas {
     }
   }
 
-  /** Begins or ends the intake, as the log's leadership comes and goes. */
+  /** Starts or stops the {@link ShardLeader} when this replica gains or loses Raft leadership. */
   private Optional<ShardLeader> shardLeader(int shard, Replica copy) {
     var leading = copy.replicaHandle.taken().filter(taken -> taken.log().isLeader());
     if (copy.shardLeader != null && (leading.isEmpty() || copy.shardLeader.hasEnded())) {

@@ -53,7 +53,7 @@ final class ReplicaMaintenance {
   private long nextScrubMillis;
   private int lender;
 
-  /** The purge of the cuts and taggings among the first {@code through} orders. */
+  /** The purge of the cuts and taggings among the first {@code through} jobs. */
   private static final class Purge {
     final int through;
     final ReadFilter rules;
@@ -144,7 +144,7 @@ final class ReplicaMaintenance {
       rest();
       return;
     }
-    // The lender may not have purged as far as this replica says it has.
+    // The source replica may not have purged as far as this replica says it has.
     List<StoredChunk> chunks = rangeResponse.chunks();
     for (int purged = rangeResponse.purgedThrough(); purged < metadata.endedJobs(); ) {
       ReadFilter rules =
@@ -207,7 +207,7 @@ final class ReplicaMaintenance {
     }
   }
 
-  /** False once there is none left. */
+  /** Purges the next segment. Returns false once none is left. */
   private boolean purgeNextSegment(Purge now, long end) {
     Optional<SegmentInfo> next =
         store.segments().stream()
@@ -272,7 +272,7 @@ final class ReplicaMaintenance {
     }
   }
 
-  /** What was set aside is not needed once this replica has all that the ring has taken in. */
+  /** What was set aside is not needed once this replica has all that the ring has consumed. */
   private void discardAside(ClusterMetadata metadata) {
     if (log.isCaughtUp()
         && store.end() > 0

@@ -46,7 +46,7 @@ public final class GenerationSwitchBarrier {
   }
 
   /**
-   * Called again and again once the order with that scope is ready. After {@code true} the caller
+   * Called again and again once the job with that scope is ready. After {@code true} the caller
    * must make it take effect at the watermark that follows {@code watermark}.
    */
   public boolean maySwitch(WatchState state, long scope, long watermark) {

@@ -117,7 +117,9 @@ public record BackupService(
         StoredHold.predicates(metadata.holds()));
   }
 
-  /** A copy's refusal is final: another that has yet to hear of the cut would only put it off. */
+  /**
+   * A replica's refusal is final: asking another that has not heard of the cut would only delay it.
+   */
   private CompletableFuture<Exported> ask(List<Integer> copies, Export request) {
     return scan.call(copies.getFirst(), request, TIMEOUT_MILLIS)
         .exceptionallyCompose(

@@ -63,7 +63,7 @@ public final class ArchiveFollower {
     return maintenance.call(peer, new CopyHistory(pull.jobs(), pull.audit()), TIMEOUT_MILLIS);
   }
 
-  /** The audit log comes first, because a new copy of a shard waits only for the jobs. */
+  /** The audit log comes first, because a new replica of a shard waits only for the jobs. */
   private void save(HistoryPage page, PullHistory pull) {
     history.audit().append(pull.audit(), page.audit());
     history.jobs().append(pull.jobs(), page.jobs());

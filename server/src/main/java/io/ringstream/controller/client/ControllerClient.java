@@ -69,7 +69,10 @@ public final class ControllerClient {
     return controllerReachable;
   }
 
-  /** What an operator should do for a node that is not in touch. Any thread may call. */
+  /**
+   * Tells an operator why this node cannot reach the controller, and what to do. Any thread may
+   * call.
+   */
   public String whyControllerUnreachable() {
     return metadataCache.latest() == null
         ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
@@ -85,7 +88,7 @@ public final class ControllerClient {
   }
 
   /**
-   * Whether that metadata is recent enough to delete a replica by. A node that has lost its
+   * Whether that metadata is recent enough to justify deleting a replica. A node that has lost its
    * metadata file may be given an old metadata version by a peer or a deposed leader, in which a
    * replica that it has since received is not its own. So once in each run it asks a quorum for the
    * current version; until the reply has come, the answer is false. Only the main loop may call.
@@ -134,7 +137,10 @@ public final class ControllerClient {
             });
   }
 
-  /** Founders wait for each other, so this need not be trouble; but it may never end by itself. */
+  /**
+   * Founders wait for each other, so a long search need not be a fault; but it may never end
+   * without an operator.
+   */
   private void tellOfLongSearch() {
     if (!toldOfSearch
         && metadataCache.latest() == null

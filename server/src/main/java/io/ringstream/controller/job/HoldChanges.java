@@ -20,7 +20,7 @@ public final class HoldChanges {
   private HoldChanges() {}
 
   /**
-   * A cut that is under way was ordered without this hold, so the same round cancels it. A hold
+   * A cut that is under way was submitted without this hold, so the same round cancels it. A hold
    * that is set again as it stands changes nothing.
    */
   public static void set(PendingState pendingState, SetHold request) {
@@ -44,7 +44,8 @@ public final class HoldChanges {
           Code.CONFLICT,
           "With this one, the holds would be too many or too long. Lift one, or tag the links and hold the tag.");
     }
-    // Waiting jobs must not be able to keep a hold out, so the holds have room of their own.
+    // Holds have space of their own in the metadata, so that queued jobs cannot prevent setting
+    // one.
     pendingState.reviseUrgently(metadata.withHolds(holds));
     cuts.forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled()));
   }

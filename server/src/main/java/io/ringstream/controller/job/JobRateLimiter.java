@@ -13,7 +13,7 @@ public final class JobRateLimiter {
   public static final int BURST = 30;
   public static final long REFILL_MILLIS = 30_000;
 
-  /** A job counts once more for each so many bytes. */
+  /** A job is charged as one more job for each multiple of this size. */
   private static final int BYTES_PER_JOB = 4 << 10;
 
   private final LongSupplier nowMillis;
@@ -25,13 +25,13 @@ public final class JobRateLimiter {
     this.nowMillis = nowMillis;
   }
 
-  /** How long the token must wait before its next order, or 0. */
+  /** How long the token must wait before its next job, or 0. */
   long waitMillis(String token) {
     long now = nowMillis.getAsLong();
     return Math.max(0, fullAtMillis.getOrDefault(token, now) - now - (BURST - 1) * REFILL_MILLIS);
   }
 
-  /** A long order may overdraw the bucket, and the token then waits longer. */
+  /** A large job may overdraw the bucket, and the token then waits longer. */
   void charge(String token, int bytes) {
     long now = nowMillis.getAsLong();
     fullAtMillis.values().removeIf(millis -> millis <= now);

@@ -52,7 +52,8 @@ public final class JobScheduler {
   private static final int MAX_TAGGINGS = 500;
   private static final long MAX_TAGGING_STEPS = 10_000;
 
-  // No order is retired while a member is down. Past this size, only short ones are added.
+  // No job is retired while a member is down. Once the jobs exceed this size, only small ones are
+  // accepted.
   private static final long AMPLE_HISTORY_BYTES = 4 << 20;
   private static final int SHORT_SPEC_BYTES = 4 << 10;
 
@@ -74,7 +75,7 @@ public final class JobScheduler {
   }
 
   /**
-   * The newest job with that id; for a mute, that may be its lifting. {@code earlier} is what the
+   * The newest job with that id; for a mute, that may be its unmute. {@code earlier} is what the
    * asking node has found among the retired jobs.
    */
   public static Optional<JobRecord> find(
@@ -89,7 +90,7 @@ public final class JobScheduler {
     return recent.or(() -> Optional.ofNullable(earlier.newest()));
   }
 
-  /** As many of the newest as one reply should hold, oldest first. */
+  /** Returns as many of the newest jobs as fit in one reply, oldest first. */
   public List<JobRecord> newest(ClusterMetadata metadata, Job.Kind kind) {
     return JobRecord.asManyAsFit(list(metadata, kind).reversed(), MAX_LIST_BYTES, weights::bytes)
         .reversed();
@@ -180,7 +181,10 @@ public final class JobScheduler {
     }
   }
 
-  /** {@code maySwitch} has the last word, given the scope of an order that is ready. */
+  /**
+   * Starts and finishes jobs. {@code maySwitch} is given the scope of a job that is ready, and can
+   * delay its switch.
+   */
   public void reconcile(PendingState pendingState, LongPredicate maySwitch) {
     markPurged(pendingState);
     ClusterMetadata metadata = pendingState.metadata();
@@ -209,7 +213,9 @@ public final class JobScheduler {
     }
   }
 
-  /** The node that took a cut compiled the holds that it knew of, which may have changed since. */
+  /**
+   * The node that received a cut compiled the holds that it knew of, which may have changed since.
+   */
   private static void requireCurrentHolds(
       ClusterMetadata metadata, ControllerMessages.SubmitJob request) {
     if (request.spec().kind() == Job.Kind.CUT
@@ -255,7 +261,7 @@ public final class JobScheduler {
     } else if (spec.kind() == Job.Kind.MUTE) {
       MuteBudget.requireRoom(metadata, spec, weights);
     }
-    // The scope is used up only if the job is taken.
+    // The scope is used up only if the job is accepted.
     pendingState.reviseIfItFits(
         metadata.with(
             new JobRecord(
@@ -267,7 +273,7 @@ public final class JobScheduler {
     pendingState.nextWatermark();
   }
 
-  /** One may use half of what is left, so that a mistake never leaves nothing for the next. */
+  /** A tagging may use half of the remaining budget, so that one mistake cannot exhaust it. */
   private void requireRoomForTagging(ClusterMetadata metadata, JobSpec spec) {
     LongSummaryStatistics steps =
         list(metadata, Job.Kind.TAGGING).stream()
@@ -320,7 +326,10 @@ public final class JobScheduler {
                 Objects.requireNonNull(metadata.building()).withFloor(watermark), null));
   }
 
-  /** Its generation has no links, and is dropped. Tags are added as links are read. */
+  /**
+   * Finishes a tagging that only counted. Its generation has no links, and is dropped. Tags are
+   * added as links are read.
+   */
   private static void finishCounting(
       PendingState pendingState, JobRecord tagging, RingCheckpoint counted) {
     if (counted.hasReached(tagging.positions())) {

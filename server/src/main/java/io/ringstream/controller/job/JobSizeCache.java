@@ -20,7 +20,7 @@ public final class JobSizeCache {
         : job.bytes();
   }
 
-  /** Retired jobs are not weighed again, except for the few that the metadata keeps. */
+  /** Retired jobs are not measured again, except for the few that the metadata keeps. */
   public void forget(int retired) {
     if (retired > forgotten) {
       forgotten = retired;

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerMessages {
   private ControllerMessages() {}
 
-  /** A user's word. It must not come so late that it undoes the next, such as a revocation. */
+  /**
+   * A change requested by a user. It is never relayed: a delayed relay could deliver it after a
+   * later change, and re-create a revoked token.
+   */
   interface Change<R> extends RpcRequest<R> {
     @Override
     default boolean mayRelay() {
@@ -37,15 +40,18 @@ public final class ControllerMessages {
     }
   }
 
-  /** From every node. The reply waits a moment, unless the metadata is newer than the node's. */
+  /**
+   * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
+   * the node.
+   */
   public record Heartbeat(NodeAddress node, int settledJobs, NodeReport nodeReport)
       implements RpcRequest<HeartbeatResponse> {}
 
   public record HeartbeatResponse(@Nullable MetadataUpdate revision, Set<Integer> ready) {}
 
   /**
-   * To any node, from one that cannot find the controller: is there a metadata version newer than
-   * that version?
+   * Sent to any node by one that cannot find the controller. It asks for metadata newer than {@code
+   * knownVersion}.
    */
   public record GetMetadata(long knownVersion, int settledJobs)
       implements RpcRequest<MetadataResponse> {}
@@ -63,7 +69,7 @@ public final class ControllerMessages {
   public record ListNodes() implements RpcRequest<Roll> {}
 
   /**
-   * From a shard's leader. The reply comes once a watermark covers {@code end}.
+   * A progress report from a shard's leader. The reply comes once a watermark covers {@code end}.
    *
    * @param entry a committed entry of its log, at or after those that the other figures come from
    */
@@ -72,19 +78,21 @@ public final class ControllerMessages {
       implements RpcRequest<ShardProgressResponse> {}
 
   /**
-   * The watermarks that a shard has yet to store, and leave to go on.
+   * The reply to a progress report: the watermarks that the shard has not logged yet, and its
+   * credit for more links.
    *
    * @param end how far watermarks cover the shard
-   * @param creditLinks how many more it may take before it reports again
+   * @param creditLinks how many more links it may accept before it reports again
    */
   public record ShardProgressResponse(
       long end, List<WatermarkRange> stamps, long creditLinks, boolean diskFull) {}
 
   /**
-   * From a head. If {@code fresh}, the reply is at least as new as anything decided before the
-   * request arrived; otherwise it waits a moment for a watermark beyond {@code known}.
+   * A head's long poll for a watermark. If {@code fresh}, the reply is at least as new as anything
+   * decided before the request arrived; otherwise it waits a moment for a watermark beyond {@code
+   * known}.
    *
-   * @param progress the last point that has been round, if any has
+   * @param progress the last point that has completed the ring, if any has
    * @param stoodAt the last such point that was a watermark
    */
   public record PollWatermark(
@@ -96,7 +104,7 @@ public final class ControllerMessages {
       implements RpcRequest<WatermarkResponse> {}
 
   /**
-   * The newest watermark, and what the generation that asked is at that watermark.
+   * The newest watermark, and the state of the asking generation at that watermark.
    *
    * @param leaders for each shard, a node that surely has its links
    * @param epochs for each shard, the epoch that a replica must have reached to be read at these
@@ -117,16 +125,22 @@ public final class ControllerMessages {
     SUPERSEDED
   }
 
-  /** From a builder that has sealed: open the stage after it. It is refused until there is room. */
+  /**
+   * Sent by a builder that has sealed, to open the next stage. It is refused until the ring has
+   * room.
+   */
   public record AddStage(RingEpochId ringEpoch, int stage) implements RpcRequest<Done> {}
 
-  /** A ring message was lost, perhaps by the fault of {@code suspect}. */
+  /** Reports that a ring message was lost, perhaps by the fault of {@code suspect}. */
   public record ReportRingFailure(RingEpochId ringEpoch, int suspect) implements RpcRequest<Done> {}
 
-  /** No usable copy of a stage is within reach of its host, so far. */
+  /** Reports that a stage's host has so far reached no usable replica of its journal. */
   public record ReportJournalLost(RingEpochId ringEpoch) implements RpcRequest<Done> {}
 
-  /** For a cut, {@code holds} are the predicates that were compiled into its terms, by id. */
+  /**
+   * Submits a job. For a cut, {@code holds} are the predicates that were compiled into its spec, by
+   * id.
+   */
   public record SubmitJob(
       JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier)
       implements Change<Jobs> {}
@@ -135,7 +149,7 @@ public final class ControllerMessages {
       Job.Kind kind, String id, String by, long atMillis, JobAndAuditArchive.Lookup earlier)
       implements Change<Jobs> {}
 
-  /** One order, or without an id those of that kind that are not retired. */
+  /** Asks for one job, or without an id for all jobs of that kind that are not retired. */
   public record GetJobs(Job.Kind kind, @Nullable String id, JobAndAuditArchive.Lookup earlier)
       implements RpcRequest<Jobs> {}
 
@@ -164,7 +178,7 @@ public final class ControllerMessages {
   /** Creates a token, gives it a new secret or retires its old one. */
   public record SetToken(Token token) implements Change<AccessTokens> {}
 
-  /** From a node whose settings name a first token that the metadata has never seen. */
+  /** Sent by a node whose settings name a first token that the metadata has never seen. */
   public record OfferToken(Token token) implements RpcRequest<AccessTokens> {}
 
   public record RevokeToken(String name, String by) implements Change<AccessTokens> {}
@@ -176,19 +190,20 @@ public final class ControllerMessages {
 
   public record ReadAudit(long after, int limit) implements RpcRequest<AuditPage> {}
 
-  /** The entries up to {@code archived} are only in the nodes' histories. */
+  /** The entries up to {@code archived} are only in the nodes' archives. */
   public record AuditPage(List<AuditEntry> entries, long archived) {}
 
-  /** Something that changes nothing, but belongs in the audit log. A retry may record it twice. */
+  /** Adds an event that changes no metadata to the audit log. A retry may record it twice. */
   public record RecordAudit(String by, String action, String subject, String detail)
       implements RpcRequest<Done> {}
 
   /**
-   * From every node: it has the first so many jobs and audit entries on disk, and asks for more.
+   * Sent by every node. It says how many jobs and audit entries the node has on disk, and asks for
+   * the next ones.
    */
   public record PullHistory(int node, long jobs, long audit) implements RpcRequest<HistoryPage> {}
 
-  /** To any node: the records that follow those in its history. */
+  /** Asks any node for the records of its archive that follow the given numbers. */
   public record CopyHistory(long jobs, long audit) implements RpcRequest<HistoryPage> {}
 
   /** If {@code needsPeer}, the controller no longer has some of the records that come next. */
@@ -199,14 +214,14 @@ public final class ControllerMessages {
     }
   }
 
-  /** A fresh read of the newest watermark. */
+  /** A linearizable read of the newest watermark. */
   public record ReadWatermark() implements RpcRequest<ReadResponse> {}
 
   public record ReadResponse(long watermark, long[] positions, long metadataVersion) {}
 
   /**
-   * The status, which is whole only if the controller has heard from this very run of the asking
-   * node.
+   * Asks for the status, which is healthy only if the controller has heard from this incarnation of
+   * the asking node.
    */
   public record GetStatus(int node, long incarnation) implements RpcRequest<Status> {}
 }

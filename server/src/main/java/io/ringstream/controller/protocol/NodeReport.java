@@ -40,15 +40,15 @@ public record NodeReport(
   }
 
   /**
-   * Its replica of a partition of the directory.
+   * The node's replica of a partition of the directory.
    *
    * @param stages it has every file of this many stages, synced
-   * @param paused it fetches nothing for want of room
+   * @param paused it fetches nothing because the disk is too full
    */
   public record Partition(long generation, int partition, int stages, long bytes, boolean paused) {}
 
   /**
-   * Its copy of a group's log.
+   * The node's replica of a Raft group.
    *
    * @param complete it has caught up, and has no gap
    * @param members the group's members, as its log has them; empty while they change

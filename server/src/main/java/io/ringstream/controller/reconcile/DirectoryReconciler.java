@@ -22,7 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryReconciler.class);
 
-  /** A generation keeps its number of partitions, so there are some to give to an added node. */
+  /**
+   * A generation keeps its number of partitions, so each node starts with several, and some can
+   * move to an added node.
+   */
   private static final int PARTITIONS_PER_NODE = 2;
 
   private static final int MIN_PARTITIONS = 4;
@@ -106,7 +109,7 @@ public final class DirectoryReconciler {
           slowest = Math.min(slowest, replica.stages());
         }
       } else if (replica == null && retired == 0 && !liveness.isDown(node)) {
-        // It has yet to hear of the generation, and has nothing to catch up with.
+        // The replica has not heard of the generation yet, and has nothing to catch up with.
         slowest = 0;
       }
     }

@@ -79,13 +79,16 @@ public final class ForestRebuilder {
       } else if (watch.isStuck(generation) || !hasDirectory(generation)) {
         unavailableSinceMillis.putIfAbsent(generation.id(), clock.getAsLong());
       } else {
-        // It is only being repaired, which takes as long as it takes.
+        // The forest is only being repaired, and a repair has no time limit.
         unavailableSinceMillis.remove(generation.id());
       }
     }
   }
 
-  /** A new leader knows this of no generation, so it changes nothing until it has heard more. */
+  /**
+   * Whether the generation is known to be available. A new leader knows this of none, so it changes
+   * nothing until it has more reports.
+   */
   private boolean isAvailable(ForestGeneration generation) {
     return watch.progress(generation).isPresent() && hasDirectory(generation);
   }
@@ -96,7 +99,7 @@ public final class ForestRebuilder {
 
   /**
    * A node that is down may have what a build lacks. Waiting for it pays only for about as long as
-   * starting again would take, because the order must also end if that node never returns.
+   * starting again would take, because the job must also end if that node never returns.
    */
   private boolean mayComeBack(PendingState pendingState, ForestGeneration generation) {
     long restartMillis = pendingState.checkpoint(generation).fed() / REBUILT_LINKS_PER_MILLI;

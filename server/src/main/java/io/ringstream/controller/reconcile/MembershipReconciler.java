@@ -28,7 +28,9 @@ public final class MembershipReconciler {
     this.liveness = liveness;
   }
 
-  /** Makes it a worker, at the address that it gives for itself. So no address is typed twice. */
+  /**
+   * Makes the node a worker, at the address in its heartbeats, so that no address is typed twice.
+   */
   public void admit(PendingState pendingState, int id) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata.removed().contains(id)) {

@@ -49,9 +49,9 @@ public final class ReplicaReconciler {
   }
 
   /**
-   * The others delete their replicas on this word, so it takes every member's, given under the
-   * present placements: a deposed leader may still name the members of long ago, and the target may
-   * be those again.
+   * Whether a move is complete. The old members then delete their replicas, so every target member
+   * must confirm it, under the present placements: a deposed leader may still name the members of
+   * long ago, and the target may be those again.
    */
   private boolean hasArrived(ClusterMetadata metadata, int group) {
     Set<Integer> target = Set.copyOf(metadata.placement(group).target());
@@ -66,7 +66,10 @@ public final class ReplicaReconciler {
                     .isPresent());
   }
 
-  /** A move that can still finish is let finish, or it might do so after it was called off. */
+  /**
+   * A move that can still finish is allowed to, because it might otherwise finish after it was
+   * cancelled.
+   */
   private boolean mustGo(ClusterMetadata metadata, ReplicaPlacement placement, int node) {
     return liveness.silentMillis(node) >= replaceAfterMillis
         || (!metadata.workers().contains(node) && (placement.isAtRest() || liveness.isDown(node)));
@@ -99,7 +102,7 @@ public final class ReplicaReconciler {
             })
         .or(
             () ->
-                // With nobody to take its place, a member that is gone only raises the quorum.
+                // If no node can replace it, a member that is gone only raises the quorum.
                 leaver >= 0 && target.size() > ClusterMetadata.COPIES
                     ? Optional.of(
                         target.stream().filter(node -> !node.equals(target.get(leaver))).toList())
@@ -107,7 +110,8 @@ public final class ReplicaReconciler {
   }
 
   /**
-   * Moves one replica from the fullest node to the emptiest, best one that the fullest also leads.
+   * Moves one replica from the fullest node to the emptiest, preferably one that the fullest also
+   * leads.
    */
   private void balance(PendingState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();

@@ -117,7 +117,7 @@ public final class RingReconciler {
     }
   }
 
-  /** False, with nothing changed, if too few nodes are up. */
+  /** Assigns the ring to nodes. Returns false, with nothing changed, if too few nodes are up. */
   private boolean layOut(
       PendingState pendingState,
       ForestGeneration old,
@@ -173,7 +173,8 @@ public final class RingReconciler {
   }
 
   /**
-   * It counts only if the work can go to a node that is not slow, or the ring epochs would not end.
+   * A slow host counts only if its work can move to a node that is not slow. Otherwise new ring
+   * epochs would begin without end.
    */
   private boolean hasSlowHost(ClusterMetadata metadata, ForestGeneration generation) {
     RingAssignment ring = generation.ring();
@@ -226,7 +227,7 @@ public final class RingReconciler {
                       metadata.workers().contains(node)
                           && liveness.silentMillis(node) < FOLLOWER_AWAY_MILLIS)
               .toList();
-      // After a repair there may be more than two. Those that are down go first.
+      // After a repair there may be more than two followers. Those that are down are dropped first.
       if (staying.size() >= ClusterMetadata.COPIES) {
         staying =
             staying.stream()

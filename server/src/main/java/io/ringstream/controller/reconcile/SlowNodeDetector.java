@@ -36,7 +36,7 @@ public final class SlowNodeDetector {
   static final int MARK_AFTER_SECONDS = 5;
   static final int CLEAR_AFTER_SECONDS = 30;
 
-  /** Each relapse doubles the time for which a node must be well, up to this. */
+  /** Each relapse doubles the time for which a node must be healthy, up to this. */
   private static final int MAX_CLEAR_AFTER_SECONDS = 32 * CLEAR_AFTER_SECONDS;
 
   private final NodeLiveness liveness;

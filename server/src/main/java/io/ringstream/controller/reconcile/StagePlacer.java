@@ -26,7 +26,7 @@ final class StagePlacer {
             .thenComparingLong(node -> hosted(metadata, node, generation.ring().head()))
             .thenComparing(node -> isHead(metadata, node))
             .thenComparing(node -> metadata.control().target().contains(node))
-            // Neighbours share shards, so the two generations begin at opposite ends.
+            // Nodes with adjacent ids share shards, so the two generations begin at opposite ends.
             .thenComparingInt(node -> generation.id() % 2 == 0 ? -node : node);
     return metadata.workers().stream()
         .filter(liveness::isUp)
@@ -36,7 +36,8 @@ final class StagePlacer {
 
   /**
    * A host for one stage of {@code generation}, which must be the metadata's. A node that has the
-   * journal is best. All earlier holders stay, because any of them may have the last sound copy.
+   * journal is best. All earlier holders stay, because any of them may have the last undamaged
+   * replica.
    */
   static Optional<StageAssignment> host(
       ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation, int stage) {
@@ -49,8 +50,8 @@ final class StagePlacer {
             .thenComparingLong(
                 node -> hosted(metadata, node, old) + (isHead(metadata, node) ? 1 : 0))
             .thenComparing(node -> metadata.control().target().contains(node))
-            // The same few nodes take turns. On any other, the builder's code would not be compiled
-            // yet, and a stage is full before the compiler has finished.
+            // The same few nodes take turns as the builder. On any other, the builder's code would
+            // not be compiled yet, and a stage is full before the compiler has finished.
             .thenComparingInt(node -> node);
     return metadata.workers().stream()
         .filter(
@@ -66,7 +67,7 @@ final class StagePlacer {
             });
   }
 
-  /** Tops a stage's followers up from the living nodes that hold the fewest journals. */
+  /** Adds missing followers to a stage, from the living nodes that hold the fewest journals. */
   static StageAssignment withAllFollowers(
       ClusterMetadata metadata, NodeLiveness liveness, StageAssignment assignment, int stage) {
     if (assignment.holders().size() >= ClusterMetadata.COPIES) {

@@ -30,7 +30,7 @@ public final class AuditEntryBuilder {
   /** A page of the log ends once it has about this much text. */
   public static final int PAGE_BYTES = 1 << 20;
 
-  /** The author of what nobody asked for. No token can have this name. */
+  /** The author of changes that no user requested. No token can have this name. */
   public static final String CLUSTER = "(cluster)";
 
   private static final int MAX_EVENTS_IN_A_ROUND = 100;
@@ -74,7 +74,7 @@ public final class AuditEntryBuilder {
     now = time;
   }
 
-  /** What {@code change} does to the metadata is put down to {@code by}. */
+  /** Runs {@code change}, and attributes its changes of the metadata to {@code by}. */
   public void attribute(String by, Runnable change) {
     author = by;
     try {
@@ -84,12 +84,12 @@ public final class AuditEntryBuilder {
     }
   }
 
-  /** For a change to what the controller keeps outside the metadata. */
+  /** Records a change to state that the controller keeps outside the metadata. */
   public void record(String by, String action, String subject, String detail) {
     attribute(by, () -> add(action, subject, detail));
   }
 
-  /** It refuses before such events could fill a log entry. */
+  /** Records an event, or refuses it if such events could otherwise fill a log entry. */
   public void record(RecordAudit event) {
     if (entries.size() >= MAX_EVENTS_IN_A_ROUND) {
       throw new Refusal(Code.BACKPRESSURE, "The audit log is busy. Send it again.");

@@ -45,13 +45,13 @@ public record ControllerState(
   }
 
   /**
-   * The part that changes many times a second.
+   * The part of the state that changes many times a second.
    *
    * @param positions how far each shard had got at the newest watermark
    * @param stamps for each shard, the watermarks that it has not yet stored itself
    * @param checkpoints for each generation, the newest point of which all journals are copied
    * @param acknowledged for each shard, an entry of its log that covers its position and every
-   *     stamp that the controller has let go of
+   *     watermark range that the controller has discarded
    */
   public record Ledger(
       long watermark,
@@ -60,7 +60,7 @@ public record ControllerState(
       Map<Long, RingCheckpoint> checkpoints,
       List<LogEntryId> acknowledged) {
     public Ledger {
-      // A ledger may be older than epochs.
+      // A ledger that was stored before Raft epochs existed lacks this field.
       acknowledged = acknowledged.isEmpty() ? unknownEntries(positions.length) : acknowledged;
     }
 

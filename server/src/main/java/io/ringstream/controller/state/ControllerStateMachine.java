@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerStateMachine implements ReplicatedStateMachine<Boolean> {
   private volatile @Nullable ControllerState state;
 
-  /** It counts only if it follows straight on the state that it was drafted from. */
+  /**
+   * A log entry with the outcome of one round. It is applied only if it directly follows the state
+   * from which it was computed.
+   */
   @StoredFormat
   public record Round(
       long round,

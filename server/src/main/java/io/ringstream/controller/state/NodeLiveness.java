@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLiveness {
   public static final long SILENCE_MILLIS = 2_000;
 
-  /** A process that answers but sends no heartbeat for so long is of no use either. */
+  /** A process that answers probes but sends no heartbeat for this long counts as down too. */
   public static final long BUSY_MILLIS = 10_000;
 
-  /** After a power cut, the other nodes may take so much longer to start than this one. */
+  /** After a power cut, the other nodes may take this much longer to start than this one. */
   public static final long START_UP_MILLIS = 8_000;
 
   /**
@@ -79,8 +79,8 @@ public final class NodeLiveness {
   }
 
   public void heard(int node, NodeReport nodeReport) {
-    // A node claims no purge while it takes up a new metadata version, but only a restart changes
-    // its disk.
+    // A node claims no purge while it adopts a new metadata version, but only a restart changes its
+    // disk.
     Heard last = heard.get(node);
     int purgedThrough =
         last != null && last.nodeReport().incarnation() == nodeReport.incarnation()
@@ -90,13 +90,19 @@ public final class NodeLiveness {
     gone.remove(node);
   }
 
-  /** From the first call on, it must be called regularly. */
+  /**
+   * Advances the clock of the failure timeouts. From the first call on, it must be called
+   * regularly.
+   */
   public void tick() {
     stalledMillis = clock.getAsLong() - listeningMillis();
     lastTickMillis = clock.getAsLong();
   }
 
-  /** Its process has answered. If that is a new one, the last heartbeat no longer holds. */
+  /**
+   * Records that the node answered a probe. If its incarnation is new, its last heartbeat no longer
+   * holds.
+   */
   public void answered(int node, long incarnation) {
     if (lastNodeReport(node)
         .filter(nodeReport -> nodeReport.incarnation() != incarnation)
@@ -107,14 +113,14 @@ public final class NodeLiveness {
     }
   }
 
-  /** No process took a connection at its address. */
+  /** Records that a connection to the node's address was refused. */
   public void refused(int node) {
     if (!mayBeStarting(node)) {
       gone.add(node);
     }
   }
 
-  /** Any node may say where it listens, member or not. */
+  /** Records a node's address, whether or not it is a member. */
   public void announce(NodeAddress node) {
     if (announcements.size() >= MAX_ANNOUNCEMENTS) {
       announcements.clear();
@@ -152,7 +158,10 @@ public final class NodeLiveness {
     return !shortReports.isEmpty();
   }
 
-  /** A deposed leader may say so once, by mistake; a shard that has lost links keeps saying it. */
+  /**
+   * A deposed leader may report too few links once; a shard that has really lost links keeps
+   * reporting it.
+   */
   public IntStream shardsThatLostLinks() {
     forgetOldShortReports();
     return shortReports.entrySet().stream()
@@ -168,7 +177,7 @@ public final class NodeLiveness {
         .removeIf(reports -> clock.getAsLong() - reports.lastMillis() > SHORT_FOR_MILLIS);
   }
 
-  /** Another node cannot reach it, though the controller may. */
+  /** Records that another node cannot reach this one, although the controller may. */
   public void suspect(int node) {
     suspectedAt.put(node, clock.getAsLong());
   }
@@ -204,12 +213,14 @@ public final class NodeLiveness {
     return nodeReport(node).isPresent();
   }
 
-  /** Up, or it has answered a new leader and has yet to send its first heartbeat there. */
+  /**
+   * Whether the node is up, or has answered a new leader's probe and not yet sent it a heartbeat.
+   */
   public boolean isRunning(int node) {
     return isUp(node) || (answeredAt.containsKey(node) && !isDown(node));
   }
 
-  /** Empty unless the node is up. */
+  /** Returns the node's latest report, or nothing unless the node is up. */
   public Optional<NodeReport> nodeReport(int node) {
     return isDown(node) ? Optional.empty() : lastNodeReport(node);
   }
@@ -232,7 +243,7 @@ public final class NodeLiveness {
         .findFirst();
   }
 
-  /** Up, with every replica that it has opened complete. */
+  /** Whether the node is up, and every replica that it has opened is complete. */
   public boolean isReady(int node) {
     return nodeReport(node)
         .filter(
@@ -242,7 +253,7 @@ public final class NodeLiveness {
         .isPresent();
   }
 
-  /** Whether the disk that it started with has been rid of what so many jobs dropped. */
+  /** Whether the node has purged from its disk what the first {@code jobs} jobs dropped. */
   public boolean hasPurged(int node, int jobs) {
     Heard last = heard.get(node);
     return last != null && last.purgedThrough() >= jobs;
@@ -283,7 +294,7 @@ public final class NodeLiveness {
                         .allMatch(node -> isCurrent(node, generation, partition)));
   }
 
-  /** Notes each committed metadata. */
+  /** Notes each committed version of the metadata. */
   public void committed(ClusterMetadata metadata) {
     if (placedBy == null || !hasSamePlacements(metadata, placedBy)) {
       placedBy = metadata;
@@ -313,7 +324,7 @@ public final class NodeLiveness {
     return !heard.containsKey(node) && clock.getAsLong() < startUpEndsMillis;
   }
 
-  /** A clock that stands still while this leader does. */
+  /** A clock that does not advance while this leader is stalled. */
   private long listeningMillis() {
     long now = clock.getAsLong();
     return (now <= lastTickMillis ? now : Math.min(now, lastTickMillis + MAX_TICK_MILLIS))

@@ -54,7 +54,7 @@ public final class PendingState {
     return audit;
   }
 
-  /** The nodes have the audit log up to that entry on disk. */
+  /** Drops the audit entries up to that one, which the nodes have on disk. */
   public void forgetAudit(long through) {
     if (through > auditArchived) {
       auditArchived = through;
@@ -69,14 +69,15 @@ public final class PendingState {
   }
 
   /**
-   * For whatever users may add without end. Every revision repeats the policies and the jobs that
-   * are not settled, and must fit a log entry with room to spare for the cluster's own repairs.
+   * Changes the metadata, for things that users may add without limit. Every metadata update
+   * repeats the policies and the jobs that are not settled, and must fit a log entry with room to
+   * spare for the cluster's own repairs.
    */
   public void reviseIfItFits(ClusterMetadata next) {
     reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES / 2, next);
   }
 
-  /** For a change that users' orders must not be able to crowd out. */
+  /** Makes a change that users' jobs must not be able to crowd out. */
   public void reviseUrgently(ClusterMetadata next) {
     reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES * 3 / 4, next);
   }
@@ -125,8 +126,8 @@ public final class PendingState {
           || progress.end() < positions[shard]) {
         continue;
       }
-      // A shard's first report is worth a round by itself, for without one it cannot be vouched
-      // for.
+      // A shard's first report justifies a round by itself, because the controller cannot be the
+      // shard's witness without one.
       changed |= acknowledged.get(shard).term() == 0 && progress.entry().term() > 0;
       if (progress.end() > positions[shard]
           || progress.entry().isAtLeast(acknowledged.get(shard))) {

@@ -39,7 +39,7 @@ public final class RingProgressTracker {
   public void heard(RingEpochId ringEpoch, RingCheckpoint progress, long stoodAt) {
     var now = new Heard(progress, stoodAt, clock.getAsLong());
     first.putIfAbsent(ringEpoch, now);
-    // A poll that was given up on may still arrive after a later one.
+    // A poll that timed out may still arrive after a later one.
     heard.merge(
         ringEpoch,
         now,
@@ -57,7 +57,7 @@ public final class RingProgressTracker {
     return at != null && clock.getAsLong() - at < STUCK_REPORT_MILLIS;
   }
 
-  /** The last watermark that has been all the way round the present ring epoch, or else -1. */
+  /** The last watermark that has completed the ring in the current ring epoch, or else -1. */
   public long stoodAt(ForestGeneration generation) {
     Heard last = heard.get(generation.ringEpochId());
     return last == null ? RingCheckpoint.BETWEEN_WATERMARKS : last.stoodAt();
@@ -93,8 +93,8 @@ public final class RingProgressTracker {
   }
 
   /**
-   * Empty until a ring message has been round the present ring epoch, and if the head has gone
-   * silent.
+   * Empty until a message has completed the ring in the current ring epoch, and also if the head
+   * has gone silent.
    */
   public Optional<RingCheckpoint> progress(ForestGeneration generation) {
     return Optional.ofNullable(heard.get(generation.ringEpochId()))
@@ -102,7 +102,10 @@ public final class RingProgressTracker {
         .map(Heard::progress);
   }
 
-  /** Whether it is known to stand at the newest watermark, or one that was so a moment ago. */
+  /**
+   * Whether the generation is known to be at the newest watermark, or at one that was the newest a
+   * moment ago.
+   */
   public boolean hasCaughtUp(ForestGeneration generation, long newest) {
     long reached = stoodAt(generation);
     Map.Entry<Long, Long> next = millisByWatermark.higherEntry(reached);

@@ -43,7 +43,9 @@ public final class JournalContents extends JournalIndex {
     }
   }
 
-  /** Puts all records so far into the journal, so that it can be cut back to exactly here. */
+  /**
+   * Writes all records so far to the journal, so that it can be truncated to exactly this point.
+   */
   public void closeFrame() {
     if (unframed.blocks() + unframed.joins() > 0) {
       ByteBuffer contents = unframed.drainTo(scratch);

@@ -146,7 +146,7 @@ public final class JournalFrame {
     return ByteBuffer.wrap(bytes, 0, at);
   }
 
-  /** Becomes the records of that frame. */
+  /** Replaces this object's records with those of that frame. */
   JournalFrame read(ByteBuffer contents) {
     blocks = blocksIn(contents);
     joins = joinsIn(contents);

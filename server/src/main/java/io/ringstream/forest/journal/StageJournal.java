@@ -42,7 +42,10 @@ public final class StageJournal implements AutoCloseable {
   /** Whole frames, checked, and how far they reach. */
   public record Frames(byte[] bytes, JournalOffset end) {}
 
-  /** Opens the file without believing any of it: {@link #keep} or {@link #verify} comes next. */
+  /**
+   * Opens the file without trusting any of its contents: {@link #keep} or {@link #verify} comes
+   * next.
+   */
   public StageJournal(Path file) {
     this.file = file;
     try {
@@ -70,7 +73,7 @@ public final class StageJournal implements AutoCloseable {
             && checksumAt(extent.bytes()) == extent.checksum());
   }
 
-  /** Cuts the file back to an extent that it holds. */
+  /** Truncates the file to a prefix that it holds. */
   public void keep(JournalOffset extent) {
     flush();
     try {
@@ -83,7 +86,7 @@ public final class StageJournal implements AutoCloseable {
   }
 
   /**
-   * The sound frames that follow {@code from}, up to about {@code maxBytes} and not past {@code
+   * The valid frames that follow {@code from}, up to about {@code maxBytes} and not past {@code
    * limit}. There are none if the file ends there, or is damaged there.
    */
   public Frames read(JournalOffset from, long limit, int maxBytes) {
@@ -102,7 +105,8 @@ public final class StageJournal implements AutoCloseable {
   }
 
   /**
-   * Appends frames read from another replica. False, with nothing changed, unless they follow on.
+   * Appends frames read from another replica. Returns false, with nothing changed, unless they
+   * continue this journal.
    */
   public boolean appendCopied(Frames frames) {
     if (!soundEnd(frames.bytes(), frames.bytes().length, end).equals(frames.end())) {
@@ -113,7 +117,7 @@ public final class StageJournal implements AutoCloseable {
     return true;
   }
 
-  /** Reads the whole file, and returns how far it is sound. For tools. */
+  /** Reads the whole file, and returns its longest valid prefix. For tools. */
   public JournalOffset verify() {
     Frames frames = read(JournalOffset.EMPTY, Long.MAX_VALUE, BUFFER_BYTES);
     while (frames.bytes().length > 0) {

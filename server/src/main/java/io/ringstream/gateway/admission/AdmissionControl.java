@@ -21,9 +21,9 @@ public final class AdmissionControl {
   public enum Cost {
     /** Memory alone. */
     BATCH,
-    /** One of the many places for questions. */
+    /** One of the many permits for questions. */
     LIGHT,
-    /** One of the few places for questions that read disks or have long answers. */
+    /** One of the few permits for questions that read disks or have long answers. */
     COSTLY
   }
 
@@ -80,7 +80,7 @@ public final class AdmissionControl {
       this.cost = cost;
     }
 
-    /** Holds room for at least this many bytes, or throws the refusal. */
+    /** Reserves at least this many bytes, or throws the refusal. */
     public void growTo(long bytes) {
       synchronized (AdmissionControl.this) {
         if (closed) {
@@ -99,7 +99,7 @@ public final class AdmissionControl {
       }
     }
 
-    /** A question takes its place only once it has all arrived, so slow senders hold none. */
+    /** A question takes its permit only once it has all arrived, so slow senders hold none. */
     public void start() {
       synchronized (AdmissionControl.this) {
         if (cost == Cost.BATCH) {
@@ -113,7 +113,7 @@ public final class AdmissionControl {
       }
     }
 
-    /** Gives everything back. Closing twice is harmless. */
+    /** Releases all memory and permits. It is idempotent. */
     @Override
     public void close() {
       synchronized (AdmissionControl.this) {

@@ -28,7 +28,7 @@ public final class BoundedAcceptChannel extends NioServerSocketChannel {
     this.maxOpen = maxOpen;
   }
 
-  /** Has Vert.x listen with one of these. */
+  /** Returns a transport that makes Vert.x listen with this channel. */
   public static Transport transport(int maxOpen) {
     return new Chosen(
         new NioTransport() {

@@ -14,7 +14,7 @@ public final class EventLoopPriorityBoost {
   static final int CROWD_TICKS = 10;
   static final int MAX_SAVED_TICKS = 120;
 
-  /** It takes this many ticks of stepping back to save one. */
+  /** It takes this many ticks at normal priority to earn one tick of boost. */
   static final int PRICE = 4;
 
   private final Supplier<Runnable> goFirst;

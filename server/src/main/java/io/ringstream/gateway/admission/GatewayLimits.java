@@ -31,10 +31,10 @@ public record GatewayLimits(
 
   private static final int DESCRIPTORS_KEPT_BACK = 2048;
 
-  /** Few enough to come out of those kept back. */
+  /** This is few enough to fit within the reserved descriptors. */
   private static final int SOCKETS_IN_TRANSIT = 256;
 
-  /** Limits under which every refusal is sent at once. */
+  /** Creates limits under which every refusal is sent at once. */
   public GatewayLimits(
       long roomBytes,
       int connections,
@@ -52,7 +52,7 @@ public record GatewayLimits(
     return new GatewayLimits(room, (int) connections, 1024, 16, 1000, 4500, 1500);
   }
 
-  /** However long a request has waited, a cluster that is well gets a moment to answer it. */
+  /** However long a request has waited, a healthy cluster gets a moment to answer it. */
   public long replyMillisAfter(long waitedMillis) {
     return Math.max(replyMillis / 10, replyMillis - waitedMillis);
   }

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class TlsHandshakeLimiter {
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
-  /** Enough for the loop to look at its sockets, and so to learn who has hung up. */
+  /**
+   * Long enough for the loop to poll its sockets, and so to learn which clients have disconnected.
+   */
   private static final long MIN_REST_NANOS = 1_000_000;
 
   /** A busy loop comes round only a few times a second, so one handshake a round would not do. */
@@ -40,7 +42,7 @@ public final class TlsHandshakeLimiter {
     this.onCrowd = onCrowd;
   }
 
-  /** For one connection, in front of its TLS. */
+  /** Returns the handler for one connection, which goes in front of its TLS handler. */
   public ChannelHandler newHandler() {
     return new Handshake();
   }

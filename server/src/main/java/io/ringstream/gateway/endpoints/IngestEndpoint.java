@@ -44,7 +44,7 @@ public final class IngestEndpoint implements AutoCloseable {
   public static final List<String> PARAMETERS =
       List.of("format", "on_error", "tag", "sensor", "default_sensor", "extra");
 
-  /** The cluster's verdict must get back to the event loop before that gives up on it. */
+  /** The cluster's result must reach the event loop before the request times out there. */
   private static final long REPLY_MARGIN_MILLIS = 500;
 
   /**
@@ -150,7 +150,9 @@ public final class IngestEndpoint implements AutoCloseable {
         token.limits());
   }
 
-  /** Zero, and unused, for a batch without a producer. */
+  /**
+   * Returns the batch's sequence number, which is zero and unused for a batch without a producer.
+   */
   private static long sequence(AdmittedRequest call) {
     String digits = call.header(AdmittedRequest.SEQUENCE);
     if ((digits == null) != (call.producer() == null)) {

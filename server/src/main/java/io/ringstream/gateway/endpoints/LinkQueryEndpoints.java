@@ -71,7 +71,7 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
     return cluster.linkQueries().hubs(options(call, DEFAULT_HUBS, MAX_HUBS));
   }
 
-  /** An empty {@code where} is none, as an empty cursor is. */
+  /** An empty {@code where} counts as absent, as an empty cursor does. */
   private static Options options(AdmittedRequest call, int defaultLimit, int maxLimit) {
     QueryParameters query = call.query();
     String where = query.optional("where");

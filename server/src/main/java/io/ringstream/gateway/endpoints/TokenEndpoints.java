@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * one.
  */
 public final class TokenEndpoints {
-  /** It is part of each of its producers' names, which shards keep in memory. */
+  /** A token's name is part of each of its producers' names, which shards keep in memory. */
   private static final int MAX_NAME_CHARS = 32;
 
   /** Every node is sent all tokens with every metadata version. */

@@ -73,7 +73,7 @@ public final class AdmittedRequest {
     return producer;
   }
 
-  /** Whom to hold to a fair share. */
+  /** The key under which this request gets its fair share. */
   public ClientKey sender() {
     return new ClientKey(
         token, producer != null ? producer : request.remoteAddress().hostAddress());

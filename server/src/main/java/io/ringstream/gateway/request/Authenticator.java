@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 
 /** Authenticates and authorizes a request by its token, before any of its body is read. */
 public final class Authenticator {
-  /** Who calls an open route. No token can have this name. */
+  /** The caller of a route that needs no token. No token can have this name. */
   private static final String ANYONE = "(anyone)";
 
   private static final String SCHEME = "Bearer ";
@@ -29,7 +29,9 @@ public final class Authenticator {
   private final BiConsumer<String, Route> forbidden;
   private final Semaphore places = new Semaphore(MAX_WAITING);
 
-  /** There is no place to wait, though the token was good when the controller was last heard. */
+  /**
+   * Too many requests are waiting, although the token was valid when the controller last replied.
+   */
   public static final class Crowded extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -42,15 +44,15 @@ public final class Authenticator {
     }
   }
 
-  /** {@code forbidden} hears of each token that is refused a route for its role. */
+  /** {@code forbidden} is told of each token that is refused a route for its role. */
   public Authenticator(ClusterApi.Tokens tokens, BiConsumer<String, Route> forbidden) {
     this.forbidden = forbidden;
     this.tokens = tokens;
   }
 
   /**
-   * The token's name. It is there at once, unless the controller must be asked. It may throw a
-   * refusal, or {@link Crowded}.
+   * Returns the token's name. The result is ready at once, unless the controller must be asked. It
+   * may throw a refusal, or {@link Crowded}.
    */
   public CompletableFuture<String> admit(Route route, List<String> authorization) {
     RoutePermission needed = route.permission();

@@ -64,7 +64,10 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
     return written.future();
   }
 
-  /** A slice a turn of the loop: for a fast reader, one calling the next would use up the stack. */
+  /**
+   * Writes one slice per task of the loop, because with a fast reader recursion would overflow the
+   * stack.
+   */
   private void writeFrom(
       int offset, HttpServerResponse response, Executor loop, Promise<Void> written) {
     int end = Math.min(offset + SLICE_BYTES, body.length);

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** The permission that a route requires of its caller. */
 public enum RoutePermission {
-  /** Not even a token. */
+  /** The route needs no token. */
   OPEN(Token.Role.values()),
   /** A node's metrics. */
   MEASURE(Token.Role.values()),

@@ -36,7 +36,7 @@ public final class BodyParser {
    *
    * @param contentEncoding the header, if any; gzip and zstd are also known by their first bytes
    * @param onPacked is told the size in bytes of each chunk before it is kept, and may refuse
-   * @throws Refusal if the body is bad or too large; the reader is then as good as new
+   * @throws Refusal if the body is bad or too large; the parser can then be reused
    */
   public ParsedBody read(
       InputStream raw,
@@ -67,7 +67,8 @@ public final class BodyParser {
       readRecords(window, reading, packer);
     } catch (Refusal refusal) {
       if (refusal.code() == Code.INVALID_LINK) {
-        // A bomb or a failed checksum explains a bad line, and is the better thing to report.
+        // A decompression bomb or a failed checksum explains a bad line, and is the better thing to
+        // report.
         window.skipAll();
       }
       throw refusal;

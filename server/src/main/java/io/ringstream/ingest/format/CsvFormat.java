@@ -48,7 +48,7 @@ final class CsvFormat implements LineSplitter.Reader {
   @Override
   public void read(String line) throws BadRecordException {
     List<String> cells = cells(line);
-    // Files that were joined end to end each bring their own.
+    // Each of several concatenated files has a header of its own.
     boolean isHeader =
         isFirstRow
             ? CsvHeader.columnsOf(cells) != null

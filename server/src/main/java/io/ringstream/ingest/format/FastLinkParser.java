@@ -48,7 +48,7 @@ final class FastLinkParser {
   /** Takes the object that begins at {@code from}, and returns where it ends; or takes nothing. */
   int read(byte[] body, int from, int limit) {
     bytes = body;
-    // Whole words are read, so the last few bytes of a window are left to the slow way.
+    // Whole words are read, so the last few bytes of a window are left to the general parser.
     end = limit - Long.BYTES;
     timeMillis = nowMillis;
     tags = List.of();

@@ -85,7 +85,7 @@ final class ParsedBodyBuilder {
         kind == null ? builder.kind(NO_KIND, 0, 0) : builder.kind(kind.bytes(), 0, kind.length()));
   }
 
-  /** The same, for fields that lie in one array as valid UTF-8. */
+  /** Adds a link from fields that lie in one array as valid UTF-8. */
   void link(
       byte[] bytes,
       int src,

@@ -124,10 +124,7 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     }
   }
 
-  /**
-   * The controller bytes stay escaped, as in Zeek's JSON: or a sender could use one to go
-   * unrecorded.
-   */
+  /** Control bytes stay escaped, as in Zeek's JSON: or a sender could use one to go unrecorded. */
   private static String text(String cell) {
     String plain = unescape(cell);
     return plain.equals(cell) || CharMatcher.javaIsoControl().matchesAnyOf(plain) ? cell : plain;

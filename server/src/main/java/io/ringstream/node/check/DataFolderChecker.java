@@ -239,7 +239,7 @@ public final class DataFolderChecker {
     return reached;
   }
 
-  /** Without a sound metadata, nobody can tell whether there are other replicas. */
+  /** Without undamaged metadata, nobody can tell whether there are other replicas. */
   private String remedy(int group, String ifCopied) {
     if (metadata == null) {
       return "If the cluster has only this node, restore a backup. Otherwise: " + ifCopied;

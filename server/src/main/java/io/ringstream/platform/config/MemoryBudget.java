@@ -62,7 +62,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return ingestHeapBytes() * 2 / 9;
   }
 
-  /** For what this node's copies of shards remember of producers. */
+  /** For the deduplication tables of this node's shard replicas. */
   public long producerBytes() {
     return ingestHeapBytes() / 4;
   }

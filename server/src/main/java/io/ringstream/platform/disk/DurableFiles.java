@@ -32,7 +32,10 @@ public final class DurableFiles {
     write(file, bytes, file.getFileName().toString());
   }
 
-  /** For one of several writers, each of which gives its pending state a name of its own. */
+  /**
+   * Replaces a file for one of several writers, each of which gives its temporary file a name of
+   * its own.
+   */
   public static void write(Path file, byte[] bytes, String pendingState) {
     Path temporary = file.resolveSibling(pendingState + TEMPORARY_SUFFIX);
     try {
@@ -61,7 +64,7 @@ public final class DurableFiles {
     syncDirectory(parentOf(directory));
   }
 
-  /** Makes a file or a directory last that was written by other means. */
+  /** Makes a file or a directory durable that was written by other means. */
   public static void sync(Path path) {
     try (var channel = FileChannel.open(path, READ)) {
       channel.force(true);
@@ -70,7 +73,7 @@ public final class DurableFiles {
     }
   }
 
-  /** Makes the creations, renamings and deletions in a directory last. */
+  /** Makes the creations, renamings and deletions in a directory durable. */
   public static void syncDirectory(Path directory) {
     try (var channel = FileChannel.open(directory, READ)) {
       channel.force(true);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * and start there again.
  */
 final class RoundRobin<V> {
-  /** So that a stream of newcomers cannot shut the others out. */
+  /** This limit keeps a stream of newcomers from starving the others. */
   private static final int MAX_NEWCOMERS_IN_A_ROW = 3;
 
   private final SequencedMap<String, V> newcomers = new LinkedHashMap<>();
@@ -32,7 +32,7 @@ final class RoundRobin<V> {
     return find(name).orElseGet(() -> newcomers.computeIfAbsent(name, _ -> fresh.get()));
   }
 
-  /** Whose turn it is, who then goes to the back. There must be somebody. */
+  /** Returns the next in turn, and moves it to the back. The queue must not be empty. */
   V next() {
     boolean newcomer =
         regulars.isEmpty() || (!newcomers.isEmpty() && newcomersInARow < MAX_NEWCOMERS_IN_A_ROW);

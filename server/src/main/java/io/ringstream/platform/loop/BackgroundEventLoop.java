@@ -19,7 +19,7 @@ final class BackgroundEventLoop implements EventLoop {
 
   private static final int SLEEP_PER_WAIT = 10;
 
-  /** So it always gets about one part in twenty-five of a core. */
+  /** With this limit the loop always gets about one part in twenty-five of a core. */
   private static final int MAX_SLEEP_PER_WORK = 20;
 
   private static final long MAX_SLEEP_NANOS = 5_000_000_000L;

@@ -15,11 +15,11 @@ import java.util.function.Supplier;
  * and stops the node.
  */
 public interface EventLoop extends Executor {
-  /** Only grows, and has nothing to do with the time of day, or with any other node's. */
+  /** A monotonic clock, unrelated to the time of day and to any other node's clock. */
   long nowMillis();
 
   /**
-   * Has the node's other threads give way to this loop until it runs the result. For work that the
+   * Raises this loop's priority until it runs the returned action. It is meant for work that the
    * whole cluster waits for. Only the loop itself may call it.
    */
   default Runnable goFirst() {
@@ -45,7 +45,7 @@ public interface EventLoop extends Executor {
     after(millis, () -> every(millis, task));
   }
 
-  /** Carries on, on this loop, when {@code future} is complete. */
+  /** Continues, on this loop, when {@code future} is complete. */
   default <T> void when(
       CompletableFuture<T> future, Consumer<T> succeeded, Consumer<Throwable> failed) {
     future.whenComplete(

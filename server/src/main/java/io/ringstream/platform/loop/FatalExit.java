@@ -14,7 +14,9 @@ public final class FatalExit {
 
   private FatalExit() {}
 
-  /** Never returns; the return type only lets callers write {@code throw Halt.because(...)}. */
+  /**
+   * Never returns; the return type only lets callers write {@code throw FatalExit.because(...)}.
+   */
   public static Error because(String why, Throwable cause) {
     for (Throwable link : Throwables.getCausalChain(cause)) {
       if (link instanceof NewerFormatException newer) {

@@ -31,7 +31,7 @@ public final class LeaderClient {
     return likely;
   }
 
-  /** Keeps trying for {@code timeoutMillis}. The request must be harmless to repeat. */
+  /** Keeps trying for {@code timeoutMillis}. The request must be idempotent. */
   public <R> CompletableFuture<R> call(RpcRequest<R> request, long timeoutMillis) {
     return call((node, millis) -> endpoint.call(node, request, millis), true, timeoutMillis);
   }

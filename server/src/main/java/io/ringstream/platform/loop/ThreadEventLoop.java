@@ -19,7 +19,10 @@ public final class ThreadEventLoop implements EventLoop {
     this.thread = new ScheduledThreadPoolExecutor(1, threads);
   }
 
-  /** A node's loops. Those that read history give way, so that live work comes first. */
+  /**
+   * Creates a node's loops. Those that read history have a lower priority, so that live work comes
+   * first.
+   */
   public static EventLoops forNode() {
     return EventLoops.named(
         name ->

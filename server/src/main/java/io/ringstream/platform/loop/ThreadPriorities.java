@@ -8,15 +8,18 @@ import java.util.concurrent.ThreadFactory;
  * share it evenly between taking on new work and finishing what has been promised.
  */
 public final class ThreadPriorities {
-  /** Such a thread gets a third of the time of any other that wants the core. */
+  /** A thread of low priority gets a third of the time of any other that wants the core. */
   private static final int NICENESS = 5;
 
-  /** Such a thread gets nine times as much as any other. */
+  /** A boosted thread gets nine times as much of the core as any other. */
   private static final int PRIORITY_BOOST = -10;
 
   private ThreadPriorities() {}
 
-  /** Threads that give way, all alike: a cut must read links faster than the parser adds them. */
+  /**
+   * Creates threads of low priority. All have the same, because a cut must read links faster than
+   * the parser adds them.
+   */
   public static ThreadFactory threads(Thread.Builder builder) {
     return work ->
         builder.unstarted(
@@ -27,7 +30,7 @@ public final class ThreadPriorities {
   }
 
   /**
-   * Has all others give way to the calling thread, if the system allows, until it runs the result.
+   * Raises the calling thread's priority, if the system allows, until it runs the returned action.
    */
   public static Runnable goFirst() {
     if (!LinuxSyscalls.isHere()) {

@@ -31,7 +31,7 @@ final class EntryProposer {
     this.blocking = blocking;
   }
 
-  /** Completes with the machine's result, once the entry has been applied here. */
+  /** Completes with the state machine's result, once the entry has been applied here. */
   CompletableFuture<Message> propose(ByteString entry) {
     var request =
         RaftClientRequest.newBuilder()
@@ -42,7 +42,7 @@ final class EntryProposer {
             .setMessage(Message.valueOf(entry))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    // Despite its name, the call waits for the server's lock.
+    // Despite its name, Ratis's asynchronous call blocks on the server's lock.
     return completedFuture(request)
         .thenComposeAsync(this::submitNow, blocking)
         .handle(EntryProposer::messageOf);

@@ -52,7 +52,9 @@ final class GroupReconfigurer {
     return busy;
   }
 
-  /** Only for the leader, and from one thread. */
+  /**
+   * Takes the next step towards the wanted members. Only the leader may call it, from one thread.
+   */
   void reconfigure(
       Set<Integer> members, List<Integer> wanted, boolean firstIsReady, long nowMillis) {
     if (busy) {
@@ -74,7 +76,7 @@ final class GroupReconfigurer {
     }
   }
 
-  /** Hands the lead to the next of those members, if there is one and a try is due. */
+  /** Transfers leadership to the next of those members, if there is one and an attempt is due. */
   void leave(List<Integer> successors, long nowMillis) {
     if (!busy && !successors.isEmpty() && nowMillis - lastHandOverMillis >= LEAVE_EVERY_MILLIS) {
       handOver(successors.get((int) (calls % successors.size())), nowMillis);
@@ -100,7 +102,7 @@ final class GroupReconfigurer {
     take(() -> server.transferLeadershipAsync(request));
   }
 
-  /** A step that fails is simply due again. */
+  /** A step that fails is retried later. */
   private void take(Step step) {
     busy = true;
     blocking.execute(

@@ -54,7 +54,10 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
     return part.toBuilder().setLastRaftConfigurationLogEntryProto(members()).build();
   }
 
-  /** Comes with the last part. A crash after any step leaves a member that merely lags. */
+  /**
+   * Prepares for the installation, when the last part arrives. A crash after any step leaves a
+   * member that merely lags.
+   */
   void makeWay() {
     try {
       dropEntriesThatDisagree();

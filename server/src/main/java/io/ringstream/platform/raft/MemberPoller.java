@@ -14,7 +14,10 @@ import java.util.function.Predicate;
 final class MemberPoller {
   private MemberPoller() {}
 
-  /** Completes once the replies so far are {@code enough}, and fails if all of them are not. */
+  /**
+   * Completes once the replies so far are {@code enough}, and fails if all replies together are
+   * not.
+   */
   static <R> CompletableFuture<Boolean> until(
       Collection<Integer> members,
       IntFunction<CompletableFuture<R>> ask,

@@ -107,7 +107,10 @@ public final class RaftLogVerifier {
     termIn(file);
   }
 
-  /** Nor has this one a checksum. It is the log's last entry that changed the members. */
+  /**
+   * Verifies the form of the members file, which has no checksum either. It holds the last entry
+   * that changed the members.
+   */
   public static void checkMembers(Path file) throws IOException {
     List<String> ids = memberIds(Files.readAllBytes(file));
     if (ids.isEmpty() || !ids.stream().allMatch(id -> id.matches("\\d{1,10}"))) {
@@ -115,12 +118,15 @@ public final class RaftLogVerifier {
     }
   }
 
-  /** Of a log that is in use. */
+  /** Verifies the snapshots of a log that is in use. */
   static void checkSnapshots(Path log) throws IOException {
     checkEach(log, SNAPSHOTS, RaftLogVerifier::isSnapshot, RaftLogVerifier::readSnapshot);
   }
 
-  /** Of a log that is in use. An entry that is written while it is read looks like damage. */
+  /**
+   * Verifies the entries of a log that is in use. An entry that is written while it is read looks
+   * like damage.
+   */
   static void checkAllEntries(Path log, LongPredicate wasBeingWritten) throws IOException {
     checkEach(
         log,
@@ -149,9 +155,9 @@ public final class RaftLogVerifier {
   }
 
   /**
-   * Of a log that is about to be opened. Entries that do not lead up to the snapshot's own must go.
-   * If they end before it, Ratis could never append again. If they pass it in another term, they
-   * are a deposed leader's, and Ratis would hand them on as committed.
+   * Before a log is opened, deletes the files whose entries do not lead up to the snapshot's last
+   * entry. If they end before it, Ratis could never append again. If they pass it in another term,
+   * they are a deposed leader's, and Ratis would hand them on as committed.
    *
    * <p>A file holds one term, so none of these has a later entry that was rightly acknowledged.
    */
@@ -177,7 +183,10 @@ public final class RaftLogVerifier {
     }
   }
 
-  /** Of a log that is about to be opened. An empty one learns the term from the other members. */
+  /**
+   * Raises the stored term before a log is opened. An empty log learns the term from the other
+   * members.
+   */
   static void raiseTerm(Path log, long term) throws IOException {
     for (Path folder : foldersIn(log)) {
       Path vote = folder.resolve(VOTE);
@@ -234,7 +243,10 @@ public final class RaftLogVerifier {
     }
   }
 
-  /** From a made-up name: given a real open file that is still empty, Ratis would delete it. */
+  /**
+   * Parses a made-up name, because given a real open file that is still empty, Ratis would delete
+   * it.
+   */
   private static LogSegmentStartEnd asRatisStretch(long first, long last) {
     return LogSegmentPath.matchLogSegment(Path.of("log_" + first + "-" + last)).getStartEnd();
   }

@@ -23,10 +23,15 @@ final class RaftMessages {
 
   record GetTermAndConfig(int group) implements RpcRequest<RejoinGuard.TermAndConfig> {}
 
-  /** From a leader. It fails if the member may know of a later term. */
+  /**
+   * Sent by a leader to confirm its leadership. It fails if the member may know of a later term.
+   */
   record ConfirmTerm(int group, long term) implements RpcRequest<RpcRequest.Done> {}
 
-  /** To the leader of that term. It fails if the member is not, or is no longer. */
+  /**
+   * Asks the leader of that term whether it has an entry. It fails if the member is not, or is no
+   * longer, that leader.
+   */
   record AskHolds(int group, long term, LogEntryId entry) implements RpcRequest<Holds> {}
 
   record Holds(boolean surely) {}

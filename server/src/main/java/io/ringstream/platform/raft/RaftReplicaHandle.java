@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
  * them, and may repeat its requests.
  */
 public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
-  /**
-   * Where, in a seat's folder, files go that may be damaged, until good copies have replaced them.
-   */
+  /** The subfolder that keeps files which may be damaged, until good copies have replaced them. */
   public static final String ASIDE = "aside";
 
   private final int group;
@@ -52,7 +50,8 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   }
 
   /**
-   * Moves a folder out of the way. If every replica were damaged at once, it would be all there is.
+   * Moves a damaged folder aside. It is kept because, if every replica were damaged at once, it
+   * would be the only data left.
    */
   public static void setAside(Path damaged) {
     Path aside = damaged.resolveSibling(ASIDE);
@@ -68,7 +67,7 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     return Optional.ofNullable(taken);
   }
 
-  /** Whether it has been left, and its folder is gone. */
+  /** Whether this node has left the group, and the replica's folder is deleted. */
   public boolean isVacated() {
     return vacated && !changing;
   }
@@ -83,7 +82,7 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
       vacated = false;
       change(
           () -> {
-            // After a power cut, senders that try again would take most of the core.
+            // After a power cut, retrying senders would take most of the core.
             Runnable stepBack = maintenance.goFirst();
             M machine = newMachine.get();
             taken =

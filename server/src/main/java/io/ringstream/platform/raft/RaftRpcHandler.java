@@ -83,7 +83,7 @@ final class RaftRpcHandler {
     return new Vote(reply, free);
   }
 
-  /** Does not block. */
+  /** Confirms that this member knows no later term than the leader's. It does not block. */
   RpcRequest.Done confirm(long leaderTerm) throws IOException {
     requireInEpoch(leaderTerm);
     if (!rejoinGuard.mayFollow(leaderTerm) || term() > leaderTerm) {
@@ -163,7 +163,7 @@ final class RaftRpcHandler {
       throw new IOException("still applying its own entries");
     }
     machine.expect(incoming);
-    // Ratis swaps the folder, in which the machine may be saving a snapshot of its own.
+    // Ratis swaps the folder, in which the state machine may be saving a snapshot of its own.
     synchronized (machine.getStateMachineStorage()) {
       InstallSnapshotReplyProto reply = server.installSnapshot(incoming.forRatis());
       installed =
@@ -178,7 +178,7 @@ final class RaftRpcHandler {
     if (!rejoinGuard.mayFollow(leaderTerm)) {
       throw new IOException("still rejoining, and not sure that this leader is the newest");
     }
-    // Ratis refuses a deposed leader, whose word on the snapshot would mean nothing.
+    // Ratis refuses a deposed leader, whose answer about the snapshot could not be trusted.
     if (leaderTerm >= term()) {
       int leader = RatisTransport.node(RaftPeerId.valueOf(header.getRequestorId()));
       snapshotCheck.requireHeldBy(

@@ -137,7 +137,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The machine wraps each of its results in an Outcome<R>.
+  @SuppressWarnings("unchecked") // The state machine wraps each of its results in an Outcome<R>.
   public CompletableFuture<R> append(byte[] entry) {
     return submit(LogEntryCodec.data(entry))
         .thenApply(message -> ((RatisStateMachine.Outcome<R>) message).result());
@@ -306,7 +306,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     return proposer.propose(entry);
   }
 
-  /** The machine has all that the files hold, so an erasure repairs them: it replaces every one. */
+  /**
+   * The state machine has all that the files hold, so an erasure repairs them: it replaces every
+   * one.
+   */
   private boolean isSound(boolean entriesToo) {
     try {
       RaftLogVerifier.checkSnapshots(folder);
@@ -342,7 +345,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
                 .thenAccept(standing -> rejoinGuard.heard(member, standing)));
       }
     } else {
-      // A leader that takes us for up to date sends nothing new, so we may not know who it is.
+      // A leader that believes this member to be up to date sends nothing new, so this member may
+      // not know the leader.
       for (int member : leader() == RpcException.NOBODY ? hint : List.of(leader())) {
         asked.add(endpoint.call(member, new AppendNonce(group, rejoinGuard.nonce()), CALL_MILLIS));
       }

@@ -48,14 +48,15 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
   public RatisLogFactory(LoopRpc endpoint, boolean trustDisk) {
     this.endpoint = endpoint;
     this.trustDisk = trustDisk;
-    // A log that has left this node would hold on to its machine, and so to a shard's producers.
+    // A log that has left this node would otherwise retain its state machine, and with it a shard's
+    // deduplication table.
     endpoint.loop().every(SWEEP_EVERY_MILLIS, () -> logs.values().removeIf(log -> !log.isAlive()));
     Rpc peers = endpoint.peers();
     peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
     peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
     peers.serve(GetTermAndConfig.class, ask -> run(ask.group(), RatisLog::standing));
     peers.serve(AskHolds.class, ask -> run(ask.group(), log -> log.responder().holds(ask)));
-    // Every fresh question waits for this one, and it never blocks.
+    // Every fresh question waits for this request, and its handler never blocks.
     peers.serve(
         ConfirmTerm.class,
         ask -> run(ask.group(), log -> log.responder().confirm(ask.term()), Runnable::run));

@@ -35,9 +35,10 @@ final class RatisSettings {
           Map.entry("log.queue.byte-limit", "8MB"),
           Map.entry("write.byte-limit", "16MB"),
           Map.entry("log.purge.gap", "1"),
-          // It would chain each append to the last, so that one failure fails all that follow.
+          // By default Ratis would chain each append to the last, so that one failure fails all
+          // that follow.
           Map.entry("log.append-entries.compose.enabled", "false"),
-          // It would log each advance of the commit index, and so double the syncs.
+          // By default Ratis would log each advance of the commit index, and so double the syncs.
           Map.entry("log.log-metadata.enabled", "false"),
           Map.entry("snapshot.trigger-when-stop.enabled", "false"),
           Map.entry("snapshot.trigger-when-remove.enabled", "false"));

@@ -67,7 +67,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     this.snapshotBytes = snapshotBytes;
   }
 
-  /** No entry after this one has reached the machine. */
+  /** No entry after this one has reached the state machine. */
   long lastDataIndex() {
     return lastDataIndex;
   }
@@ -131,7 +131,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     }
   }
 
-  /** Comes before each part of a snapshot, on the thread that hands the part to Ratis. */
+  /** Is called before each part of a snapshot, on the thread that hands the part to Ratis. */
   void expect(IncomingSnapshot snapshot) {
     incoming = snapshot;
   }
@@ -170,8 +170,9 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   }
 
   /**
-   * Ratis syncs its files but never their folder, so a new log file or a vote could vanish with the
-   * power. This runs before anything is acknowledged, and syncs if the folder may have changed.
+   * Ratis syncs its files but never their folder, so a new log file or a vote could be lost in a
+   * power failure. This runs before anything is acknowledged, and syncs if the folder may have
+   * changed.
    */
   synchronized void syncLogFolder() {
     if (folderIsReleased) {
@@ -218,7 +219,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     // The log normally reaches back one snapshot further, so that a short absence needs no more.
     RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();
     if (erase) {
-      // A follower that still needed these entries would have to borrow a whole segment instead.
+      // A follower that still needed these entries would have to fetch a whole segment instead.
       CompletableFuture.delayedExecutor(ERASE_DELAY_MILLIS, TimeUnit.MILLISECONDS)
           .execute(() -> log.purge(at.getIndex()));
     } else if (previous != null) {

@@ -51,7 +51,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
 
-  /** Ratis makes this from its name, and it finds the transport among the parameters. */
+  /** Ratis creates this class by its name. It finds the transport among the parameters. */
   public static final class Type implements RpcType {
     @Override
     public String name() {
@@ -86,7 +86,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     return Integer.parseInt(id.toString());
   }
 
-  /** A trial vote names the candidate's present term, though the election would be in the next. */
+  /** A pre-vote names the candidate's present term, though the election would be in the next. */
   static long electionTerm(RequestVoteRequestProto request) {
     return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
   }
@@ -98,7 +98,8 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   }
 
   /**
-   * If either side is rejoining, Ratis learns of a vote only once there is a {@link VoteCounter}.
+   * If either side is rejoining, Ratis learns of a vote only once {@link VoteCounter} finds a
+   * quorum.
    */
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
@@ -123,7 +124,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
               votes ->
                   electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
     }
-    // Ratis does not count a voter with an empty log, so two wiped copies would stop a shard for
+    // Ratis does not count a voter with an empty log, so two wiped replicas would stop a shard for
     // good. The controller knows where a shard must end; nothing could vouch for the controller in
     // the same way.
     return group < 0 ? reply : reply.toBuilder().clearLastEntry().build();

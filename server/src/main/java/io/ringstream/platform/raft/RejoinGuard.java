@@ -47,13 +47,15 @@ final class RejoinGuard {
     this.nonce = nonce;
   }
 
-  /** For a member whose disk the operator vouches for. */
+  /** Ends the rejoin phase, because the operator vouches for this member's disk. */
   void waive() {
     floorTerm = 0;
     over = true;
   }
 
-  /** For a member that cannot have forgotten anything of its epoch. It has yet to catch up. */
+  /**
+   * Lets a member vote that cannot have forgotten anything of its epoch. It still has to catch up.
+   */
   void vouch() {
     floorTerm = 0;
     vouched = true;
@@ -75,7 +77,7 @@ final class RejoinGuard {
     return leaderTerm >= floorTerm;
   }
 
-  /** Whether its vote in that term counts like anyone's. */
+  /** Whether this member's vote in that term counts in full. */
   boolean votesFreely(long term) {
     return (over || vouched) && term > floorTerm;
   }
@@ -84,7 +86,10 @@ final class RejoinGuard {
     heard.put(member, standing);
   }
 
-  /** Whom it has yet to hear from. Once that is nobody, it knows the term. */
+  /**
+   * Returns the members that it has yet to hear from. Once there are none, it knows the newest
+   * term.
+   */
   synchronized Set<Integer> review(TermAndConfig own) {
     TermAndConfig newest = own;
     for (TermAndConfig standing : heard.values()) {

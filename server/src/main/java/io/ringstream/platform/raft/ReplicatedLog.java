@@ -23,18 +23,22 @@ public interface ReplicatedLog<R> {
   CompletableFuture<RpcRequest.Done> confirmLeadership();
 
   /**
-   * A committed entry, at or after every one that has reached the machine so far. Empty unless it
-   * is of the present term, since only then is every log that ends after it sure to contain it.
+   * A committed entry, at or after every one that has reached the state machine so far. Empty
+   * unless it is of the present term, since only then is every log that ends after it sure to
+   * contain it.
    */
   Optional<LogEntryId> lastCommitted();
 
   /** Empty while it knows a leader, unless it is a new member that has yet to catch up. */
   Optional<ElectionCandidate> candidacy();
 
-  /** Whether all that the machine holds is known to belong to the log of that epoch. */
+  /** Whether all that the state machine holds is known to belong to the log of that epoch. */
   boolean isReadableIn(int epoch);
 
-  /** The member taken for the leader, or {@link PeerFailure#NOBODY}. */
+  /**
+   * The member that this one believes to be the leader, or {@link
+   * io.ringstream.platform.rpc.RpcException#NOBODY}.
+   */
   int leader();
 
   /** Whether this member has proved, since it started, that it lacks nothing. */
@@ -43,20 +47,26 @@ public interface ReplicatedLog<R> {
   /**
    * The members by the last committed change; empty while one is under way. At the leader that
    * begins when it waits for a newcomer, though the log says nothing yet: the change may finish
-   * long after it has been called off.
+   * long after it has been cancelled.
    */
   Set<Integer> members();
 
-  /** Has the leader move towards these members, and towards being led by the first of them. */
+  /**
+   * Asks the leader to change the membership to these members, and to transfer leadership to the
+   * first of them.
+   */
   void reconfigure(List<Integer> wanted, boolean firstIsReady);
 
-  /** Has the leader pass its lead to one of those members. Repeated calls try each in turn. */
+  /**
+   * Asks the leader to transfer leadership to one of those members. Repeated calls try each in
+   * turn.
+   */
   default void handOver(List<Integer> successors) {}
 
   /** Completes when no entry that this member has applied by now is left in its log files. */
   CompletableFuture<RpcRequest.Done> erase();
 
-  /** Reads this member's files, and has them written anew if one is damaged. Blocks. */
+  /** Reads this member's files, and rewrites them if one is damaged. Blocks. */
   default void scrub() {}
 
   /** False once it has stopped by itself, and has to be opened again. */

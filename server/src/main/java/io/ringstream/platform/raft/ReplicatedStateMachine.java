@@ -13,15 +13,21 @@ public interface ReplicatedStateMachine<R> {
   /** Whether the state can be saved as it is now. */
   boolean canSnapshot();
 
-  /** Makes all entries so far unnecessary: what it returns, with its own files, stands for them. */
+  /**
+   * Takes a snapshot. The returned bytes, together with the state machine's own files, replace all
+   * entries so far.
+   */
   byte[] snapshot();
 
-  /** Starts from this member's own last snapshot, if it has one. Comes before all else. */
+  /**
+   * Starts from this member's own last snapshot, if it has one. It is called before any other
+   * method.
+   */
   void open(byte @Nullable [] snapshot);
 
-  /** Skips ahead to the leader's snapshot. */
+  /** Installs the leader's snapshot. */
   void jumpTo(byte[] snapshot);
 
-  /** Lets go of its files, once its log has closed. */
+  /** Releases its files, once its log has closed. */
   default void close() {}
 }

@@ -35,12 +35,18 @@ public final class SnapshotEpochGuard {
     return settled;
   }
 
-  /** If so, the log must be closed and set aside. */
+  /**
+   * Whether the snapshot has diverged from the leader's log. If so, the log must be closed and set
+   * aside.
+   */
   public boolean hasDiverged() {
     return diverged;
   }
 
-  /** Each leader is asked, since one that commits nothing binds no successor. For one thread. */
+  /**
+   * Each leader is asked, since one that commits nothing binds no successor. Only one thread may
+   * call.
+   */
   public void requireHeldBy(Leader leader, long leaderTerm, LogEntryId lastApplied)
       throws IOException {
     if (isSettled(lastApplied) || confirmedTerm == leaderTerm) {

@@ -40,7 +40,9 @@ final class SnapshotStore implements StateMachineStorage {
     return newest == null ? null : ChecksummedFile.read(newest.getFile().getPath(), MAGIC);
   }
 
-  /** Writes a snapshot durably, and then removes all else; unless the leader's has overtaken it. */
+  /**
+   * Writes a snapshot durably, and then removes all others, unless the leader's has overtaken it.
+   */
   synchronized void save(TermIndex at, byte[] snapshot) throws IOException {
     SingleFileSnapshotInfo newest = newestOnDisk();
     if (newest != null && newest.getIndex() > at.getIndex()) {

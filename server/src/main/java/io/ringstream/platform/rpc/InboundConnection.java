@@ -33,7 +33,7 @@ final class InboundConnection extends FramedConnection {
     return open && !greeted;
   }
 
-  /** Called once a tick, until it has said hello. */
+  /** Called once a tick, until the peer has sent its handshake. */
   void closeIfOverdue() {
     if (++ticksUngreeted > HELLO_TICKS) {
       close();
@@ -73,7 +73,9 @@ final class InboundConnection extends FramedConnection {
     open = false;
   }
 
-  /** The caller would hang up on a larger one, and so fail all its other calls too. */
+  /**
+   * The caller would close the connection on a larger reply, and so fail all its other calls too.
+   */
   private static EncodedMessage encodeIfItFits(Object reply) {
     EncodedMessage message = EncodedMessage.encode(reply);
     if (message.bytes() + Frame.HEADER_BYTES * message.loads().size() > Frame.MAX_BODY_BYTES) {

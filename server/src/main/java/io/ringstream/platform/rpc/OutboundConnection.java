@@ -23,7 +23,8 @@ final class OutboundConnection extends FramedConnection {
   private static final int GIVE_UP_AFTER_TICKS = 10;
 
   /**
-   * More than the windows of two rings, since a ring message that is refused costs a new layout.
+   * More than the windows of two rings, since a ring message that is refused costs a new ring
+   * epoch.
    */
   private static final long MAX_UNSENT_BYTES = 96 << 20;
 

@@ -36,7 +36,7 @@ final class RequestRelay {
   /** Asks for nothing but a reply. */
   record RelayPing() implements RpcRequest<RpcRequest.Done> {}
 
-  /** What is known of the ways to a node, from a lost connection until it answers directly. */
+  /** What is known of the routes to a node, from a lost connection until it answers directly. */
   private static final class RouteState {
     int via = RpcException.NOBODY;
     int failedProbes;
@@ -82,7 +82,7 @@ final class RequestRelay {
         .thenApply(reply -> reply.decode(EncodedMessage.class));
   }
 
-  /** Tries one third node, the same for as long as it serves, and then the link itself. */
+  /** Tries one third node, the same for as long as it serves, and then the direct connection. */
   private void probe(int node, RouteState doubt) {
     doubt.nextProbeMillis = Long.MAX_VALUE;
     List<Integer> thirds =

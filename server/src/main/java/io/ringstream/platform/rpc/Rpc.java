@@ -18,6 +18,6 @@ public interface Rpc {
 
   <R, Q extends RpcRequest<R>> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler);
 
-  /** Tells where members listen. */
+  /** Records the addresses of members. */
   void meet(Collection<NodeAddress> members);
 }

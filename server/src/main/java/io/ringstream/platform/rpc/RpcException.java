@@ -47,7 +47,7 @@ public final class RpcException extends RuntimeException {
     return kind;
   }
 
-  /** The node that the one asked takes for the leader, or {@link #NOBODY}. */
+  /** The node that the one asked believes to be the leader, or {@link #NOBODY}. */
   public int askInstead() {
     return askInstead;
   }

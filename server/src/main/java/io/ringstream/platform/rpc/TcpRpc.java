@@ -47,7 +47,10 @@ import org.jspecify.annotations.Nullable;
 public final class TcpRpc implements Rpc, AutoCloseable {
   private static final int CONNECT_MILLIS = 2_000;
 
-  /** Anyone can open a connection. Beyond this many that have yet to say hello, the oldest goes. */
+  /**
+   * Anyone can open a connection. Beyond this many that have not sent their handshake, the oldest
+   * is closed.
+   */
   private static final int MAX_STRANGERS = 256;
 
   private static final WriteBufferWaterMark SOCKET_QUEUE =
@@ -140,7 +143,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+  @SuppressWarnings("unchecked") // A RpcRequest<R> is answered with an R.
   public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
     if (node == self) {
       return (CompletableFuture<R>) callSelf(request, timeoutMillis);
@@ -297,7 +300,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     };
   }
 
-  /** The {@code R} of the {@code Request<R>} that a record implements. */
+  /** The {@code R} of the {@code RpcRequest<R>} that a record implements. */
   private static Class<?> replyType(Class<?> request) {
     for (Type implemented : request.getGenericInterfaces()) {
       if (implemented instanceof ParameterizedType type

@@ -55,7 +55,7 @@ public final class PredicateCompiler {
   private PredicateCompiler() {}
 
   /**
-   * The formula that {@code cel} means when ordered at {@code now}.
+   * The formula that {@code cel} means when submitted at {@code now}.
    *
    * @throws Refusal with a {@code line} and {@code column}, both from 1, if it is malformed, not
    *     Boolean, too costly, able to fail while running, or not supported

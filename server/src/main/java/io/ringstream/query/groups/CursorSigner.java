@@ -38,7 +38,10 @@ public record CursorSigner(Label key, String listing) {
     return ByteBuffer.wrap(contents);
   }
 
-  /** Under a key of the listing's own, so that no name can be made to have a seal's fingerprint. */
+  /**
+   * Under a key of the listing's own, so that no name can be made to have the same fingerprint as a
+   * signature.
+   */
   private byte[] sealed(byte[] contents) {
     Label ownKey = new NameHasher(key).of("\0cursor\0" + listing);
     Label seal = new NameHasher(ownKey).of(contents);

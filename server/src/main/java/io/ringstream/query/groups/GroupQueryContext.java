@@ -33,7 +33,7 @@ record GroupQueryContext(
     StageClient stages) {
   private static final long CALL_MILLIS = 3_000;
 
-  /** Tries the shard's copies in turn, those that are known to be ready first. */
+  /** Tries the shard's replicas in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, RpcRequest<R> request) {
     List<Integer> copies =
         metadata.slowLast(metadata.placement(shard).holders()).stream()

@@ -242,7 +242,7 @@ public final class GroupQueryService implements ClusterApi.Questions {
     return () -> endpoint.loop().nowMillis() < untilMillis;
   }
 
-  /** For the questions that one ride round the ring answers. */
+  /** Answers the questions that need only one pass through the ring. */
   private CompletableFuture<LookupResponse> sight(List<String> entities, Freshness freshness) {
     return retry(left -> ask(entities, freshness, left));
   }
@@ -271,7 +271,10 @@ public final class GroupQueryService implements ClusterApi.Questions {
         leftMillis);
   }
 
-  /** The evidence is where the metadata says, so this node must know one as new as the answer's. */
+  /**
+   * The evidence is where the metadata says, so this node must know a version as new as the
+   * answer's.
+   */
   private GroupQueryContext queryContext(LookupResponse seen) {
     ReadView at = seen.readView();
     return new GroupQueryContext(

@@ -35,8 +35,8 @@ record ListingSnapshot(long watermark, boolean stale, RingEpochId ringEpoch) {
   }
 
   /**
-   * Checks the edition with which a cursor begins, and returns the cursor unread. This comes before
-   * decoding, because the rest of a cursor from before an upgrade may have another ring epoch.
+   * Checks the snapshot with which a cursor begins, and returns the cursor unread. This comes
+   * before decoding, because the rest of a cursor from before an upgrade may have another format.
    */
   static ByteBuffer requireAtHand(ByteBuffer cursor, ReadView now, Freshness freshness) {
     read(cursor.duplicate()).requireAtHand(now, freshness);

@@ -185,7 +185,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     }
     var answer = new CompletableFuture<Answer.Path>();
     timer.after(leftMillis, () -> answer.complete(path(chain, false)));
-    // Without a place it looks only for a direct link, which needs no memory.
+    // Without a permit it looks only for a direct link, which needs no memory.
     boolean placed = tryTake(options.sender());
     var freshness = new Freshness(options.freshness().allowStale(), chain.watermark());
     contexts

@@ -29,7 +29,7 @@ final class CheckpointTracker {
     return stagesSequence >= 0;
   }
 
-  /** The last watermark that has been all the way round. */
+  /** The last watermark that has completed the ring. */
   long lastWatermark() {
     return lastWatermark;
   }
@@ -43,10 +43,7 @@ final class CheckpointTracker {
     passed(sequence, reached);
   }
 
-  /**
-   * Notes the stages that a ring message has passed. All earlier ring messages have passed them
-   * too.
-   */
+  /** Notes the stages that a ring message has passed. All earlier messages have passed them too. */
   void passed(long sequence, RingCheckpoint reached) {
     if (reached.endStage() < point.endStage()) {
       point = point.startingAt(reached.firstStage());

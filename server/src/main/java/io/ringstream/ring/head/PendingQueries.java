@@ -32,12 +32,15 @@ public final class PendingQueries {
   private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
 
-  /** All that have neither entered the ring nor been refused, in the order of their arrival. */
+  /**
+   * The questions that have neither entered the ring nor been refused, in the order of their
+   * arrival.
+   */
   private final Set<Question> waiting = new LinkedHashSet<>();
 
   private int entityLookups;
 
-  /** Entity lookups that the directory has moved on through that many stages. */
+  /** Entity lookups that the directory has resolved through that many stages. */
   private record Resolved(List<EntityLookup> entityLookups, int retired) {}
 
   /** One question, from its arrival to its reply. */
@@ -135,7 +138,10 @@ public final class PendingQueries {
     }
   }
 
-  /** Removes those that can be answered at {@code watermark}, where the ring is about to stand. */
+  /**
+   * Removes and returns the questions that can be answered at {@code watermark}, which the ring is
+   * about to reach.
+   */
   List<Question> board(long watermark, long nowMillis) {
     var boarding = new ArrayList<Question>();
     int room = MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE;
@@ -155,7 +161,7 @@ public final class PendingQueries {
     return boarding;
   }
 
-  /** Refuses those that have waited long enough. */
+  /** Refuses the questions that have timed out. */
   void expire(long nowMillis) {
     for (Question question : List.copyOf(waiting)) {
       if (nowMillis - question.sinceMillis >= question.ask.timeoutMillis()) {

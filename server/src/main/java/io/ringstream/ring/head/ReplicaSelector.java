@@ -14,13 +14,16 @@ import java.util.function.LongSupplier;
  * as its slowest request, so it avoids nodes that have recently failed to reply.
  */
 final class ReplicaSelector {
-  /** So many links are a backlog, which any replica has had time to store. */
+  /** This many links are a backlog, which any replica has had time to store. */
   static final long BACKLOG_LINKS = 16_384;
 
   static final long SHARE_LINKS = 2_000_000;
   static final long SHUN_MILLIS = 10_000;
 
-  /** A replica that merely lacks the links says so much sooner. */
+  /**
+   * A request that fails after this long counts as silence. A replica that merely lacks the links
+   * replies much sooner.
+   */
   private static final long SILENCE_MILLIS = 1_000;
 
   private final MetadataCache metadataCache;
@@ -28,7 +31,7 @@ final class ReplicaSelector {
   private final int[] refusals;
   private final Map<Integer, Long> silentAtMillis = new HashMap<>();
 
-  /** Whom to ask, and for the links up to which position. */
+  /** The node to ask, and the position up to which to ask it for links. */
   record Source(int node, long to) {}
 
   ReplicaSelector(MetadataCache metadataCache, LongSupplier clock, int shards) {
@@ -79,7 +82,7 @@ final class ReplicaSelector {
     Arrays.fill(refusals, 0);
   }
 
-  /** Without those that have lately been silent, unless that leaves none. */
+  /** Returns the replicas except those that were recently silent, unless that leaves none. */
   private List<Integer> inOrderOfHope(List<Integer> holders, int leader) {
     silentAtMillis.values().removeIf(at -> clock.getAsLong() - at >= SHUN_MILLIS);
     boolean allSilent = silentAtMillis.keySet().containsAll(holders);

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * free that stage.
  */
 public final class RingHead {
-  // What may be on its way at once. More shards are asked at once in a larger cluster.
+  // The most bytes that may be in flight. More shards are asked at once in a larger cluster.
   private static final long WINDOW_BYTES = 12 << 20;
   private static final long WINDOW_BYTES_A_SHARD = 1 << 18;
   private static final long MAX_WINDOW_BYTES = 44 << 20;
@@ -48,8 +48,8 @@ public final class RingHead {
   private static final long POLL_TIMEOUT_MILLIS = 2_000;
   private static final long TICK_MILLIS = 100;
 
-  // Reads of the controller overlap, so that a question goes into the next round and not the one
-  // after.
+  // Reads of the controller overlap, so that a question's read goes into the next round and not the
+  // one after.
   private static final long READ_EVERY_MILLIS = 8;
   private static final int MAX_READS = 4;
 
@@ -209,7 +209,8 @@ public final class RingHead {
   private void reply(List<Question> answered, RingCheckpoint point, RingResult ringMessage) {
     ForestTotals totals = point.totals();
     GroupSizeHistogram.SnapshotPoint moment = ringMessage.moment();
-    // The answers' watermark may be later than their read, and a tagging may lie between the two.
+    // The answers' watermark may be later than that of their read of the controller, and a tagging
+    // may lie between the two.
     long knownVersion =
         Math.max(
             newest == null ? 0 : newest.metadataVersion(),

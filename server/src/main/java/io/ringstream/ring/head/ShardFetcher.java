@@ -57,7 +57,7 @@ final class ShardFetcher {
   private int nextShard;
   private boolean closed;
 
-  /** Bundles, and the point that the ring will have reached once it has taken them in. */
+  /** Bundles, and the point that the ring will have reached once it has applied them. */
   record Load(List<byte[]> bundles, long bytes, RingCheckpoint point) {}
 
   ShardFetcher(
@@ -92,7 +92,10 @@ final class ShardFetcher {
     return heldRetired;
   }
 
-  /** The watermark that the links pulled so far make up, unless it is between two. */
+  /**
+   * The watermark that the links fetched so far reach exactly, unless they end between two
+   * watermarks.
+   */
   long watermark() {
     return watermark;
   }
@@ -106,7 +109,10 @@ final class ShardFetcher {
     return heldBytes;
   }
 
-  /** Only when at rest. It may skip watermarks: nothing needs the ring to stop at each. */
+  /**
+   * Sets the next target. The fetcher must be at rest. It may skip watermarks, since the ring need
+   * not stop at each.
+   */
   void aimAt(WatermarkResponse watermarkResponse) {
     target = watermarkResponse;
     watermark = RingCheckpoint.BETWEEN_WATERMARKS;

@@ -34,7 +34,7 @@ import java.util.List;
 @JsonSerialize(using = EntityLookupCodec.Packer.class)
 @JsonDeserialize(using = EntityLookupCodec.Unpacker.class)
 @interface EntityLookupCodec {
-  /** Writes the ring epoch above. */
+  /** Writes the format above. */
   final class Packer extends JsonSerializer<List<EntityLookup>> {
     private static final int MAX_BYTES_EACH = 3 * Long.BYTES + 1 + 3 * Integer.BYTES;
 
@@ -56,7 +56,7 @@ import java.util.List;
     }
   }
 
-  /** Reads it. */
+  /** Reads the format above. */
   final class Unpacker extends JsonDeserializer<List<EntityLookup>> {
     @Override
     public List<EntityLookup> deserialize(JsonParser in, DeserializationContext context)

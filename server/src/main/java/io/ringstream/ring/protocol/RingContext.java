@@ -26,7 +26,7 @@ public record RingContext(
     return endpoint.loop();
   }
 
-  /** Puts a request to the controller until it is answered, or no longer {@code wanted}. */
+  /** Sends a request to the controller until it is answered, or no longer {@code wanted}. */
   public <R> void retry(RpcRequest<R> request, BooleanSupplier wanted, Consumer<R> answered) {
     if (wanted.getAsBoolean()) {
       loop()

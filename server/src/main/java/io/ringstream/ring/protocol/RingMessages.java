@@ -22,8 +22,8 @@ public final class RingMessages {
   private RingMessages() {}
 
   /**
-   * To the stage after those in {@code allStats}. A ring message visits every stage from its first
-   * on.
+   * Sent to the stage after those in {@code allStats}. A ring message visits every stage from its
+   * first on.
    *
    * @param sequence its number among all ring messages of the ring epoch
    * @param opens it is the first ring message that the receiving stage gets in this ring epoch
@@ -50,7 +50,7 @@ public final class RingMessages {
       return firstStage + allStats.size();
     }
 
-    /** What is left of it after a sealed stage. */
+    /** Returns the message that a sealed stage forwards. */
     public RingMessage after(
         List<byte[]> left, List<EntityLookup> relabelled, List<StageStats> passed) {
       return new RingMessage(
@@ -79,7 +79,7 @@ public final class RingMessages {
     }
   }
 
-  /** From the builder to the head: the ring message has been round. */
+  /** Sent by the builder to the head when a message has completed the ring. */
   public record RingResult(
       RingEpochId ringEpoch,
       long sequence,
@@ -89,13 +89,13 @@ public final class RingMessages {
       implements RpcRequest<Done> {}
 
   /**
-   * From the last stage to the head: the ring message has passed it, and waits for the next to
-   * open.
+   * Sent by the last stage to the head when a message has passed it, and waits for the next stage
+   * to open.
    */
   public record PendingLookup(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)
       implements RpcRequest<Done> {}
 
-  /** To the serving head: where are these entities, at one watermark? */
+  /** Asks the serving head for the groups of these entities, at one watermark. */
   public record LookupRequest(
       @EntityLookupCodec List<EntityLookup> entityLookups,
       boolean wantsShape,
@@ -143,18 +143,18 @@ public final class RingMessages {
 
   public record FoundPath(List<StageReader.Hop> hops) {}
 
-  /** See {@link SetScanner#find}. Without a moment, it asks about a sealed stage. */
+  /** See {@link SetScanner#find}. Without a snapshot point, it asks about a sealed stage. */
   public record FindSets(
       StageRef stage, GroupSizeHistogram.@Nullable SnapshotPoint moment, SetScanner.Search search)
       implements RpcRequest<FoundSets> {}
 
-  /** There are no candidates if the stage can no longer look back to the moment. */
+  /** There is no page if the stage can no longer be read as of the snapshot point. */
   public record FoundSets(@Nullable SetPage candidates) {}
 
   /** Asks a stage in memory what the directory will say once the stage is retired. */
   public record LookUpInStage(StageRef stage, long[] labels) implements RpcRequest<LookedUp> {}
 
-  /** From a follower to the host: what comes after {@code from}? */
+  /** Sent by a follower to the host, to fetch the frames after {@code from}. */
   public record FetchJournal(RingEpochId ringEpoch, int stage, JournalOffset from)
       implements RpcRequest<JournalChunk> {
     @Override
@@ -163,7 +163,10 @@ public final class RingMessages {
     }
   }
 
-  /** From a new host to any holder: the journal that ends as {@code target}, after {@code from}. */
+  /**
+   * Sent by a new host to any replica, to fetch the frames after {@code from} of the journal that
+   * ends at {@code target}.
+   */
   public record RecoverJournal(long generation, int stage, JournalOffset from, JournalOffset target)
       implements RpcRequest<JournalChunk> {
     @Override

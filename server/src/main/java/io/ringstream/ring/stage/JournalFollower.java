@@ -21,7 +21,7 @@ final class JournalFollower {
   private boolean requesting;
 
   private enum State {
-    /** It is finding out how much of the local file is sound. */
+    /** The follower is finding the valid prefix of its local file. */
     SCANNING,
     /** The host has not yet confirmed that the file is a prefix of its own. */
     UNCONFIRMED,
@@ -84,7 +84,7 @@ final class JournalFollower {
     state = State.CLOSED;
   }
 
-  /** Nothing sound is removed until the host says that it differs: this may be the last copy. */
+  /** Nothing valid is removed until the host says that it differs: this may be the last copy. */
   private void scan(JournalOffset sound) {
     if (state == State.CLOSED) {
       return;

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageExporter {
   /**
-   * A step takes as long as a few ring messages, so waiting ring messages get this many turns for
-   * its one.
+   * A step takes as long as a few ring messages, so this many waiting messages are handled for each
+   * step.
    */
   private static final int RING_MESSAGES_PER_STEP = 8;
 
@@ -59,7 +59,9 @@ final class StageExporter {
     }
   }
 
-  /** The folder is deleted along with the journals that the next metadata no longer needs. */
+  /**
+   * The folder is deleted along with the journals that the next metadata version no longer needs.
+   */
   void close() {
     if (running != null) {
       running.close();

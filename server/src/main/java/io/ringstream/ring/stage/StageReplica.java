@@ -28,8 +28,8 @@ public final class StageReplica {
   private static final long TICK_MILLIS = 100;
 
   /**
-   * Several ring messages' worth: a follower asks once a round trip, and must outrun a busy
-   * builder.
+   * Enough for several ring messages: a follower asks once per round trip, and must keep ahead of a
+   * busy builder.
    */
   private static final int FOLLOW_BYTES = 8 * SLICE_BYTES;
 
@@ -50,7 +50,7 @@ public final class StageReplica {
 
   private sealed interface Role {}
 
-  /** Between the two steps of a new ring epoch. */
+  /** The role between {@link #release} and {@link #assume}. */
   private record Idle() implements Role {}
 
   private record Hosting(StageRunner runner) implements Role {}
@@ -77,8 +77,8 @@ public final class StageReplica {
   }
 
   /**
-   * The first step of a new metadata version: frees the stage's memory, unless it can go on as it
-   * stands.
+   * The first step of a new metadata version: frees the stage's memory, unless the stage can
+   * continue unchanged.
    */
   public void release(ForestGeneration next, boolean hosts) {
     boolean sameRingEpoch = next.ringEpoch() == generation.ringEpoch();
@@ -100,10 +100,10 @@ public final class StageReplica {
     }
   }
 
-  /** The second step, once the memory of all stages that had to go is free. */
+  /** The second step: takes up the new role, once the memory of all released stages is free. */
   public void assume(boolean hosts) {
     if (role instanceof Idle && hosts) {
-      // A node with more memory may have made it. It is then full here, and soon retires.
+      // A node with more memory may have built the stage. It is then full here, and soon retires.
       int capacity = Math.max(context.stageCapacity(), generation.base().blocks(index));
       var stage = new Stage(index, capacity, journal);
       var runner = new StageRunner(context, generation, index, stage);

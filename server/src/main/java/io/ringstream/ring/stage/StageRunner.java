@@ -56,7 +56,9 @@ public final class StageRunner {
   private enum State {
     LOADING,
     RUNNING,
-    /** Its journal is damaged. The next ring epoch loads the stage again, from a sound replica. */
+    /**
+     * Its journal is damaged. The next ring epoch loads the stage again, from an undamaged replica.
+     */
     DAMAGED,
     CLOSED
   }
@@ -106,7 +108,7 @@ public final class StageRunner {
     }
   }
 
-  /** Sees to it that a sealed stage's files are there for the replicas to fetch. */
+  /** Exports a sealed stage's files, if necessary, for the replicas to fetch. */
   void export() {
     if (state == State.RUNNING && stage.isSealed()) {
       exporter.ensureExported();
@@ -121,7 +123,7 @@ public final class StageRunner {
     return stage;
   }
 
-  /** Sends on what waits for the next stage, if the metadata has one by now. */
+  /** Forwards the messages that wait for the next stage, if the metadata has one by now. */
   void forward() {
     ClusterMetadata metadata = context.metadataCache().metadata();
     RingAssignment ring =
@@ -134,8 +136,8 @@ public final class StageRunner {
   }
 
   /**
-   * Handles one ring message a turn, with one turn in the loop's queue at a time. Followers and the
-   * node's other stages then wait for one ring message, and not for all in the inbox.
+   * Handles one message per task, with one task in the loop's queue at a time. Followers and the
+   * node's other stages then wait for one message, and not for the whole inbox.
    */
   private void queueWork() {
     if (!workIsQueued && inbox.containsKey(nextSequence)) {
@@ -181,8 +183,7 @@ public final class StageRunner {
 
   /**
    * If the ring is at its greatest length, no stage can open until an earlier one has retired. The
-   * head must hear of the waiting ring messages for that to happen, or the ring would wait for
-   * itself.
+   * head must hear of the waiting ring messages for that to happen, or the ring would deadlock.
    */
   private void passOn(RingMessage ringMessage) {
     outbox.add(ringMessage);

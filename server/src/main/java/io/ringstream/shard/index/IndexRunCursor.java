@@ -115,7 +115,7 @@ public final class IndexRunCursor {
     return !ended;
   }
 
-  /** A replica of the current entry's key. */
+  /** A copy of the current entry's key. */
   public byte[] key() {
     return Arrays.copyOf(leaf.key, leaf.keyLength);
   }

@@ -75,7 +75,7 @@ final class IndexRunMerger implements AutoCloseable {
     return heapSize == 0;
   }
 
-  /** Leaves no pending state behind, whether or not the merge was finished. */
+  /** Leaves no temporary file behind, whether or not the merge was finished. */
   @Override
   public void close() throws IOException {
     for (IndexRunFile file : files) {

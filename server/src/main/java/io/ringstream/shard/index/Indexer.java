@@ -40,8 +40,8 @@ public final class Indexer {
    *
    * @param seed a secret for hashing names
    * @param builderBytes the heap that building one run may take
-   * @param tailLinks the newest links wait until there are so many, which readers scan meanwhile
-   * @param tailMillis or until they have waited so long
+   * @param tailLinks the newest links wait until there are this many, which readers scan meanwhile
+   * @param tailMillis or until they have waited this long
    */
   public record Settings(long seed, long builderBytes, long tailLinks, long tailMillis) {
     public static Settings of(long seed, long builderBytes) {
@@ -68,7 +68,8 @@ public final class Indexer {
         endMerge();
         return;
       }
-      // A purge waits for an obsolete pending state, so it must go even if building fails.
+      // A purge waits for an obsolete merge's temporary file, so that must be deleted even if
+      // building fails.
       if (merge != null && merge.isObsolete()) {
         endMerge();
       }

@@ -40,7 +40,7 @@ public final class LinkIndex implements AutoCloseable {
   private long lastSerial;
   private volatile boolean closed;
 
-  /** The segments are purged {@code through} that order, and all runs {@code doneThrough} that. */
+  /** The segments are purged {@code through} that job, and all runs through {@code doneThrough}. */
   private record Purge(int doneThrough, int through, Predicate<IndexRun> mayHoldDropped) {}
 
   /** Where to look for the links in a span: in that run, or else in every chunk. */
@@ -120,7 +120,7 @@ public final class LinkIndex implements AutoCloseable {
   // For the replica's maintenance.
 
   /**
-   * Declares that the segments are purged through that order, and returns how many positions are
+   * Declares that the segments are purged through that job, and returns how many positions are
    * still in obsolete runs. Once it has returned 0, no file here holds a dropped name.
    */
   public synchronized long purge(int through, Predicate<IndexRun> mayHoldDropped) {
@@ -174,7 +174,7 @@ public final class LinkIndex implements AutoCloseable {
     return purge.through();
   }
 
-  /** The last order through which a listed run is known to be purged. */
+  /** The last job through which a listed run is known to be purged. */
   synchronized int purgedThrough(IndexRun run) {
     return isObsolete(run) || !runs.contains(run)
         ? run.purgedThrough()

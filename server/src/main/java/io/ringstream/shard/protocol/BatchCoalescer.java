@@ -57,7 +57,7 @@ public final class BatchCoalescer {
     return waiting.getLast().reply();
   }
 
-  /** Unless that party has left already. */
+  /** Sends those batches, unless they have been sent already. */
   @SuppressWarnings("ReferenceEquality")
   private void leave(List<QueuedBatch> party) {
     if (party != waiting || party.isEmpty()) {
@@ -81,7 +81,8 @@ public final class BatchCoalescer {
   }
 
   /**
-   * The other end: has each batch saved as if it had come alone, and replies when all are through.
+   * The receiving side: saves each batch as if it had come alone, and replies when all have a
+   * result.
    */
   public static CompletableFuture<AllSaved> arrive(
       SaveAll all, Function<Save, CompletableFuture<Saved>> save) {

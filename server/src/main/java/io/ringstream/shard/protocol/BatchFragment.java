@@ -40,7 +40,7 @@ public record BatchFragment(
     return fragments;
   }
 
-  /** What it takes in memory or in an entry, at most. */
+  /** An upper bound on its size in memory or in a log entry. */
   public long bytes() {
     long bytes = OVERHEAD_BYTES;
     for (PackedChunk chunk : chunks) {

@@ -19,7 +19,9 @@ public final class ShardMessages {
 
   private ShardMessages() {}
 
-  /** To the leader. Only the reply to a batch's last fragment has a watermark. */
+  /**
+   * Asks the leader to save a fragment. Only the reply to a batch's last fragment has a watermark.
+   */
   public record Save(int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis)
       implements RpcRequest<Saved> {
     @Override
@@ -30,7 +32,7 @@ public final class ShardMessages {
 
   public record Saved(long watermark) {}
 
-  /** To the leader: small batches that share a message and nothing else. */
+  /** Asks the leader to save several small, independent batches that share one message. */
   public record SaveAll(List<Save> saves) implements RpcRequest<AllSaved> {
     @Override
     public boolean bulk() {
@@ -58,7 +60,8 @@ public final class ShardMessages {
   }
 
   /**
-   * To any replica: the next links from {@code from}, as that layout's generation is to see them.
+   * Asks any replica for the next links from {@code from}, as that ring epoch's generation is to
+   * see them.
    *
    * @param epoch of the shard, when the controller gave out {@code to}
    * @param live answers wait for these links; otherwise they are history, and give way
@@ -91,21 +94,21 @@ public final class ShardMessages {
    * Bundles, and what they stand for.
    *
    * @param links the stored links before {@code reached} that survive
-   * @param counts what the generation's last order found in them
+   * @param counts what the generation's last job found in them
    * @param bundled those that are in the bundles
    */
   public record FeedResponse(
       long reached, long links, JobCounts counts, int bundled, List<byte[]> bundles) {}
 
   /**
-   * To any replica: links, with their tags as they were at that watermark.
+   * Asks any replica for links, with their tags as they were at that watermark.
    *
    * @param whole otherwise only their ends and times, since tags can be most of a link
    */
   public record Fetch(
       int shard, long[] positions, boolean whole, long watermark, long metadataVersion)
       implements RpcRequest<Fetched> {
-    /** So many of the largest links still fit one message, with room for the tags of taggings. */
+    /** This many of the largest links still fit one message, with room for the tags of taggings. */
     public static final int MAX_LINKS = 1_000;
 
     @Override
@@ -116,7 +119,10 @@ public final class ShardMessages {
 
   public record Fetched(List<Link> links) {}
 
-  /** To any replica: what would a cut do at that watermark, where the shard ended at {@code to}? */
+  /**
+   * Asks any replica what a cut would drop at that watermark, at which the shard ended at {@code
+   * to}.
+   */
   public record CountMatches(
       int shard,
       long to,
@@ -141,7 +147,7 @@ public final class ShardMessages {
     }
   }
 
-  /** To any replica: the next links from {@code from}, for a backup at that watermark. */
+  /** Asks any replica for the next links from {@code from}, for a backup at that watermark. */
   public record Export(int shard, long from, long to, long watermark, long metadataVersion)
       implements RpcRequest<Exported> {
     @Override
@@ -152,7 +158,7 @@ public final class ShardMessages {
 
   public record Exported(long reached, List<PackedChunk> chunks) {}
 
-  /** From a replica that has a gap, to one that may not. */
+  /** Sent by a replica that has a gap, to fetch the missing links from another. */
   public record FetchRange(int shard, int epoch, long from, long to)
       implements RpcRequest<RangeResponse> {
     @Override
@@ -163,7 +169,7 @@ public final class ShardMessages {
 
   /**
    * The chunks may lack what cuts in that version of the metadata have dropped. They have been
-   * through at least the first {@code purgedThrough} orders.
+   * through at least the first {@code purgedThrough} jobs.
    */
   public record RangeResponse(List<StoredChunk> chunks, long metadataVersion, int purgedThrough) {}
 }

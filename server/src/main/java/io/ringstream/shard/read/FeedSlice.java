@@ -17,7 +17,7 @@ record FeedSlice(long reached, long links, JobCounts counts, Bundle bundle) {
     return feedSlices.stream().mapToInt(feedSlice -> feedSlice.bundle().labels()).sum();
   }
 
-  /** Those must follow on from each other. */
+  /** Combines slices, which must be consecutive, into one reply. */
   static FeedResponse fed(List<FeedSlice> feedSlices) {
     return new FeedResponse(
         feedSlices.getLast().reached(),

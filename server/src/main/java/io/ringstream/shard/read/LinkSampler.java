@@ -38,7 +38,7 @@ final class LinkSampler {
     }
   }
 
-  /** For the links before {@code end}. */
+  /** Creates a sampler of the links before {@code end}. */
   LinkSampler(EventLoop loop, LinkStore store, ReadFilter rules, long end, long budgetMillis) {
     this.loop = loop;
     this.store = store;

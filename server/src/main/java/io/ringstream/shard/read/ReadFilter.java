@@ -79,8 +79,8 @@ public final class ReadFilter {
   record Filtered(Chunk chunk, long[] positions, BitSet rows, JobCounts counts) {}
 
   /**
-   * The first {@code jobsThrough} orders, for a replica that has purged the first {@code
-   * purgedThrough}.
+   * Creates a filter for the first {@code jobsThrough} jobs, for a replica that has purged the
+   * first {@code purgedThrough}.
    */
   ReadFilter(ClusterMetadata metadata, int shard, int jobsThrough, int purgedThrough) {
     this(
@@ -107,7 +107,7 @@ public final class ReadFilter {
 
   /**
    * The next ended jobs for a purge: the rest of the metadata's, or a page of retired ones. Empty
-   * while this node's history lacks those.
+   * while this node's archive lacks those.
    */
   public static Optional<ReadFilter> toPurge(
       ClusterMetadata metadata, JobAndAuditArchive history, int shard, int purgedThrough) {
@@ -206,7 +206,7 @@ public final class ReadFilter {
     return reached;
   }
 
-  /** For a request that may be answered in part, and whose asker will come back for the rest. */
+  /** Filters for a limited time, for a request that may be answered in part and then continued. */
   long applyFilterBriefly(
       EventLoop clock, List<StoredChunk> chunks, PositionRange span, Consumer<Filtered> taker) {
     long untilMillis = clock.nowMillis() + BRIEF_MILLIS;

@@ -61,7 +61,7 @@ final class RingFeedService {
         .thenCompose(feedSlices -> loop.submit(() -> resolve(directory, request, feedSlices)));
   }
 
-  /** Reads one stretch a turn, so that the loop's other work gets its turns too. */
+  /** Reads one slice per task, so that the loop's other work is not starved. */
   private CompletableFuture<List<FeedSlice>> read(
       EventLoop loop, Feed request, List<FeedSlice> feedSlices, long untilMillis) {
     return loop.submit(

@@ -99,8 +99,8 @@ public final class ShardReadService {
             copy.store(),
             span,
             Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2));
-    // A later cut is purged only after this generation has left the metadata; so it was not, just
-    // now.
+    // A later cut is purged only after this generation has left the metadata. So if the generation
+    // is still there, the read saw no such purge.
     generation(metadataCache.metadata(), generation);
     BundleBuilder bundler =
         BUNDLER

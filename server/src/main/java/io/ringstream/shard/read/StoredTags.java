@@ -46,14 +46,14 @@ final class StoredTags {
     return stored.tagged(rows, SEPARATOR).tagged(rows, number + " " + tag);
   }
 
-  /** The links as users see them, with what the first so many jobs added. */
+  /** The links as users see them, with what the first {@code jobs} jobs added. */
   Chunk visibleAfter(int jobs) {
     return highest == 0
         ? stored
         : stored.withTagSets(stored.tagSets().stream().map(tags -> visible(tags, jobs)).toList());
   }
 
-  /** Clears the rows that a purge has already taken through that order. */
+  /** Clears the rows that a purge has already taken through that job. */
   void clearRowsPast(int order, BitSet rows) {
     if (order <= highest) {
       for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {

@@ -36,7 +36,7 @@ final class FindNamesTask implements ScanTask<FoundNames> {
   private static final int STEP_NAMES = 16;
   private static final int STEP_KEYS = 4096;
 
-  /** A muted hub would take all the time, so only so many spans are read for a name in a run. */
+  /** A muted hub would take all the time, so only this many spans are read for a name in a run. */
   private static final int MAX_SPANS = 4;
 
   private final LinkSource source;

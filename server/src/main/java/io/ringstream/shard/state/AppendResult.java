@@ -4,13 +4,13 @@ import io.ringstream.api.Code;
 
 /** The result of appending a batch to a shard. */
 public sealed interface AppendResult {
-  /** It is stored up to that position, but the shard does not know its watermark yet. */
+  /** The batch is stored up to that position, but the shard does not know its watermark yet. */
   record Stored(long end) implements AppendResult {}
 
   record Stamped(long watermark) implements AppendResult {}
 
   record Refused(Code code, String why) implements AppendResult {}
 
-  /** Not all of its fragments are in the log, or not yet. */
+  /** Not all of the batch's fragments are in the log, or not yet. */
   record Incomplete() implements AppendResult {}
 }

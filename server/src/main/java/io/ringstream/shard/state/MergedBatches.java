@@ -47,7 +47,9 @@ public record MergedBatches(List<Part> parts, PackedChunk chunk) {
         + WIDEST_ROW_BYTES * fragment.links();
   }
 
-  /** As few as will hold those fragments, all of which it {@link #takes}. */
+  /**
+   * Packs those fragments, all of which it {@link #takes}, into as few merged batches as possible.
+   */
   public static List<MergedBatches> of(List<BatchFragment> fragments) {
     ChunkBuilder builder = BUILDER.get();
     var mergedBatches = new ArrayList<MergedBatches>();

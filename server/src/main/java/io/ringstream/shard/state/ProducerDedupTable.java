@@ -76,14 +76,14 @@ public final class ProducerDedupTable {
     return 160 + (long) FIELDS * Long.BYTES * Math.ceilDiv(WINDOW, shards);
   }
 
-  /** Whether it is known, or its token has yet to use up its share of {@code places}. */
+  /** Whether the producer is known, or its token has yet to use up its share of {@code places}. */
   boolean hasPlaceFor(String producer, long places) {
     return byName.containsKey(producer)
         || countByToken.getOrDefault(Batch.Origin.tokenOf(producer), 0)
             < HELD_PER_FREE * (places - byName.size() - 1);
   }
 
-  /** Null if the batch is new. */
+  /** Returns the result of an earlier attempt of this batch, or null if the batch is new. */
   @Nullable AppendResult recall(Batch.Origin origin) {
     Producer producer = byName.get(origin.producer());
     if (producer == null) {
@@ -144,7 +144,10 @@ public final class ProducerDedupTable {
     covered.clear();
   }
 
-  /** Time is what leaders have measured between entries, so no wrong clock makes a shard forget. */
+  /**
+   * Advances the table's clock by the time that leaders have measured between entries, so a wrong
+   * wall clock cannot expire producers.
+   */
   void age(long elapsedMillis) {
     boolean sweep =
         (clockMillis + elapsedMillis) / SWEEP_EVERY_MILLIS > clockMillis / SWEEP_EVERY_MILLIS;

@@ -58,7 +58,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
    * What the leader appends. Its outcomes are those of the merged batches' parts, and then those of
    * the fragments.
    *
-   * @param elapsedMillis the time since it last did
+   * @param elapsedMillis the time since its last entry
    */
   @StoredFormat
   public record Entry(
@@ -93,7 +93,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     return stampedThrough;
   }
 
-  /** The first so many jobs have been applied to the stored bytes. Ask before reading from it. */
+  /**
+   * How many of the first jobs have been applied to the stored bytes. Call it before reading from
+   * the store.
+   */
   public int purgedThrough() {
     return purgedThrough;
   }
@@ -106,7 +109,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     purgedThrough = through;
   }
 
-  /** Null if the batch is new, and there is room to remember it. */
+  /**
+   * Returns the result of an earlier attempt, or null if the batch is new and the table has room
+   * for it.
+   */
   public synchronized @Nullable AppendResult recall(Batch.Origin origin, long maxProducers) {
     return !producers.hasPlaceFor(origin.producer(), maxProducers)
         ? new AppendResult.Refused(
@@ -286,7 +292,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       // Version 0.1 wrote four bytes, and its purges left out the taggings.
       return bytes.length == Long.BYTES ? (int) ByteBuffer.wrap(bytes).getLong() : 0;
     } catch (CorruptFileException _) {
-      return 0; // Purging again is harmless.
+      return 0; // Purging is idempotent, so it is simply repeated.
     }
   }
 }

@@ -19,7 +19,7 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
     return new BlockIndex(new long[16], new long[16], 0, from, 0);
   }
 
-  /** With one more frame, of {@code bytes} bytes, which reaches {@code newTo}. */
+  /** Returns the index with one more frame, of {@code bytes} bytes, which reaches {@code newTo}. */
   BlockIndex plus(long newTo, int bytes) {
     if (blocks > 0 && frameBytes - offsets[blocks - 1] + bytes <= BLOCK_BYTES) {
       return new BlockIndex(positions, offsets, blocks, newTo, frameBytes + bytes);
@@ -33,7 +33,8 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
   }
 
   /**
-   * Whether it starts there and only goes on, as one that was read from a file must be shown to.
+   * Whether the index starts at {@code from} and only ascends. An index that was read from a file
+   * must pass this check.
    */
   boolean ascendsFrom(long from) {
     return from >= 0

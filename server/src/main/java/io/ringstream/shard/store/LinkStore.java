@@ -61,12 +61,12 @@ public final class LinkStore implements AutoCloseable {
     open.append(StoredChunk.vacant(new PositionRange(position, position + 1)));
   }
 
-  /** Shows readers all that was tentative, and moves {@link #end} past it. */
+  /** Makes all tentative links visible to readers, and moves {@link #end} past them. */
   public void commit() {
     open.commit();
   }
 
-  /** Forgets all that is tentative. Its positions will be given again. */
+  /** Discards all tentative links. Their positions will be reused. */
   public void abandon() {
     open.abandon();
   }

@@ -34,10 +34,10 @@ final class SegmentDirectory {
     this.path = path;
   }
 
-  /** Clears away what a crash left, and lists, in order, the segments that start before an end. */
+  /** Deletes what a crash left, and lists, in order, the segments that start before an end. */
   List<ClosedSegment> recover(long end) {
     DurableFiles.createDirectories(path);
-    // A merged file's name must be safe on disk before the files that it replaces are deleted.
+    // A merged file's name must be durable before the files that it replaces are deleted.
     sync();
     var found = new ArrayList<ClosedSegment>();
     for (Path file : list()) {
@@ -59,7 +59,7 @@ final class SegmentDirectory {
     return new SegmentWriter(path.resolve(OPEN_SEGMENT), SegmentSummary.startingAt(from, false));
   }
 
-  /** Starts the one file that maintenance may have under way. */
+  /** Starts the one temporary file that maintenance may be writing. */
   SegmentWriter startPendingState(SegmentSummary empty) {
     return new SegmentWriter(path.resolve("draft" + DurableFiles.TEMPORARY_SUFFIX), empty);
   }
@@ -68,7 +68,7 @@ final class SegmentDirectory {
     return lastSerial.incrementAndGet();
   }
 
-  /** Gives a finished file its name, which lasts once {@link #sync} is called. */
+  /** Gives a finished file its name, which is durable once {@link #sync} is called. */
   void admit(SegmentWriter finished, ClosedSegment segment) {
     finished.moveInto(path, segment.name());
   }
@@ -81,7 +81,7 @@ final class SegmentDirectory {
     delete(fileOf(segment));
   }
 
-  /** Takes a damaged file out of use, but keeps it: there may be no other replica to replace it. */
+  /** Quarantines a damaged file, and keeps it: there may be no other replica to replace it. */
   void condemn(Path file, CorruptFileException damage) {
     LOG.warn("{}. Its links must come from another replica.", damage.getMessage());
     if (!Files.exists(file)) {

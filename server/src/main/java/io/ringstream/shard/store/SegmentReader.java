@@ -52,7 +52,7 @@ final class SegmentReader implements AutoCloseable {
     }
     ByteBuffer frame = file.takeFrame(block);
     PositionRange span = SegmentFile.spanOf(frame);
-    // A write that landed in the wrong place has a sound checksum.
+    // A write that landed in the wrong place has a valid checksum.
     if (span.from() != position || span.to() > index.to()) {
       throw file.damaged("chunk " + span + " is where position " + position + " belongs");
     }

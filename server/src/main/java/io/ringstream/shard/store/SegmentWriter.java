@@ -72,7 +72,7 @@ final class SegmentWriter implements AutoCloseable {
     committed = written;
   }
 
-  /** Takes back all that was appended since the last commit. */
+  /** Discards all that was appended since the last commit. */
   synchronized void abandon() {
     written = committed;
     long keptBytes = committedBytes();

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppendQueue {
   /**
-   * A refusal, or the way through the log and a round, must still fit into the sender's timeout.
+   * A refusal, or a Raft commit and a round of the controller, must still fit into the sender's
+   * timeout.
    */
   private static final long MARGIN_MILLIS = 600;
 
@@ -34,7 +35,7 @@ public final class AppendQueue {
   private final Map<Long, Arriving> arriving = new HashMap<>();
   private long links;
 
-  /** The memory that all of a node's lobbies share. */
+  /** The memory that all of a node's append queues share. */
   public static final class MemoryPool {
     private long freeBytes;
 
@@ -99,12 +100,15 @@ public final class AppendQueue {
     return queue.isEmpty();
   }
 
-  /** It keeps its room until it is {@link #release}d. */
+  /** Removes the next batch. Its memory stays reserved until {@link #release}. */
   PendingBatch takeNext() {
     return queue.takeNext();
   }
 
-  /** Senders' next batches, for as long as {@code fits} takes them. They too keep their room. */
+  /**
+   * Removes senders' next batches for as long as {@code fits} accepts them. Their memory stays
+   * reserved too.
+   */
   List<PendingBatch> takeWhile(Predicate<PendingBatch> fits) {
     return queue.takeWhile(fits);
   }

@@ -70,7 +70,7 @@ public final class ShardLeader {
   private record Logging(PendingBatch batch, BatchFragment fragment) {}
 
   /**
-   * What one entry holds: batches for merged batches, and then the fragments that stay as they are.
+   * What one entry holds: small batches to be merged, and then the fragments that stay as they are.
    */
   private record Load(List<Logging> small, List<Logging> others) {}
 
@@ -273,7 +273,7 @@ public final class ShardLeader {
     }
   }
 
-  /** False if no watermark is known to cover it yet. */
+  /** Acknowledges a batch, or returns false if no watermark is known to cover it yet. */
   private boolean acknowledge(Unacknowledged batch) {
     for (WatermarkRange stamp : stamps) {
       if (stamp.covers(batch.end())) {
@@ -315,8 +315,8 @@ public final class ShardLeader {
   private void covered(ShardProgressResponse covered, long linksReported) {
     reporting = false;
     if (covered.end() > machine.store().end()) {
-      // Either another leader has gone on, or all replicas have lost links. It must not go on from
-      // here.
+      // Either another leader has taken over, or all replicas have lost links. This leader must not
+      // continue.
       LOG.warn(
           "This replica of shard {} is behind, at {} of {}, and takes no links. That is usual when"
               + " another node has taken the lead; the status would warn if any were lost",

@@ -16,7 +16,10 @@ final class SmallBatchAllowance {
     links = Math.min(MAX_LINKS, links + creditedLinks / EARNED_ONE_IN);
   }
 
-  /** False, with nothing spent, if the batch is not small or too little is left. */
+  /**
+   * Charges a batch to the allowance. Returns false, with nothing spent, if the batch is not small
+   * or too little is left.
+   */
   boolean spend(long batchLinks) {
     long cost = Math.max(1, batchLinks);
     boolean fits = cost <= Math.min(MAX_BATCH_LINKS, links);

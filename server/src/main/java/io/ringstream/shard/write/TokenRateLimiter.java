@@ -16,7 +16,7 @@ import java.util.Map;
  * than the bucket could never pass.
  */
 public final class TokenRateLimiter {
-  /** A token that has been quiet may send this many seconds of its rate at once. */
+  /** A token that has been quiet may send this many seconds' worth of its rate at once. */
   private static final long BURST_SECONDS = 10;
 
   /** One for each token in the metadata at most. */

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Link;
 
-/** One field of the link being read, held to the contract's limits, as UTF-8 in a reused array. */
+/**
+ * A buffer for one field of a link, checked against the contract's limits, as UTF-8 in a reused
+ * array.
+ */
 public final class LinkFieldBuffer {
   private final String field;
   private final int maxBytes;
