@@ -54,6 +54,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Batches wait out a loss at their shard](after-a-loss.md) | In part | Before and after |
 | [The head avoids replicas that fail slowly](sources.md) | Yes | Tests |
 | [A third node relays requests round a broken connection](detours.md) | Yes | Before and after |
+| [Work moves off a node that is slow but alive](slow-nodes.md) | Yes | Before and after |
 
 ## Load
 

@@ -21,10 +21,11 @@ import org.slf4j.LoggerFactory;
  * Decides which nodes the metadata lists as slow, from the delays that each node measures on
  * itself.
  *
- * <p>A node is compared with the median of its peers, so a burst that slows them all marks none. If
- * more than a quarter of the nodes lag, none is marked either, because the rest would be
- * overloaded. Each judgement counts as one second, so a pause of this leader counts as nothing. A
- * new leader keeps the metadata's marks and starts counting again.
+ * <p>At most a quarter of the nodes may be marked, or the rest would be overloaded. A node is
+ * therefore compared with the slowest of the peers that would be left. The median would not do:
+ * when every disk is slow, the busier half of the nodes lags far behind the idler half. Each
+ * judgement counts as one second, so a pause of this leader counts as nothing. A new leader keeps
+ * the metadata's marks and starts counting again.
  */
 public final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -50,7 +51,7 @@ public final class SlowNodeDetector {
     int clearAfterSeconds = CLEAR_AFTER_SECONDS;
   }
 
-  /** One node's delay in one resource, and the median of the other nodes' delays. */
+  /** One node's delay in one resource, and that of the peer with which it is compared. */
   private record Comparison(Cause cause, int millis, int peersMillis) {
     /** Below the floor a difference costs clients too little to be worth moving anything. */
     int thresholdMillis() {
@@ -101,7 +102,7 @@ public final class SlowNodeDetector {
             .filter(up::contains)
             .distinct()
             .count();
-    if (up.size() >= ClusterMetadata.COPIES && affected <= Math.max(1, up.size() / 4)) {
+    if (up.size() >= ClusterMetadata.COPIES && affected <= maxSlow(up.size())) {
       lagging.stream()
           .filter(next -> !metadata.isSlow(next.node()))
           .filter(next -> history(next.node()).laggingSeconds >= MARK_AFTER_SECONDS)
@@ -175,7 +176,12 @@ public final class SlowNodeDetector {
             .lastNodeReport(node)
             .map(nodeReport -> millis(nodeReport.delays(), cause))
             .orElse(0);
-    return new Comparison(cause, own, peers.length == 0 ? own : peers[(peers.length - 1) / 2]);
+    return new Comparison(
+        cause, own, peers.length == 0 ? own : peers[peers.length - maxSlow(peers.length + 1)]);
+  }
+
+  private static int maxSlow(int nodesUp) {
+    return Math.max(1, nodesUp / 4);
   }
 
   private static int millis(Delays delays, Cause cause) {

@@ -47,6 +47,13 @@ class SlowNodeDetectorTest {
     assertThat(pass(60, node -> new Delays(300, 200 + 50 * node, node == 0 ? 700 : 200))).isEmpty();
   }
 
+  /** These delays were measured on eight machines whose disks all had the same low limit. */
+  @Test
+  void theBusiestNodesAreNotMarkedWhenEveryDiskIsSlow() {
+    int[] diskMillis = {85, 109, 2, 158, 28, 2, 14, 3};
+    assertThat(pass(60, node -> new Delays(0, diskMillis[node], 1))).isEmpty();
+  }
+
   @Test
   void aLargeRatioOfSmallDelaysMarksNone() {
     assertThat(pass(60, Map.of(3, new Delays(150, 80, 80)))).isEmpty();
@@ -55,7 +62,7 @@ class SlowNodeDetectorTest {
   @Test
   void atMostAQuarterAreMarkedAndOneAtATime() {
     assertThat(pass(60, Map.of(1, SLOW_DISK, 2, SLOW_DISK, 3, SLOW_DISK))).isEmpty();
-    assertThat(pass(1, Map.of(1, SLOW_DISK, 2, SLOW_DISK))).hasSize(1);
+    assertThat(pass(MARK_AFTER_SECONDS, Map.of(1, SLOW_DISK, 2, SLOW_DISK))).hasSize(1);
     assertThat(pass(1, Map.of(1, SLOW_DISK, 2, SLOW_DISK))).hasSize(2);
   }
 
