@@ -1,0 +1,92 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.ManualLog;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.watch.WatchEnvironment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How the active controller turns the reports of three shards into watermarks. */
+class ActiveControllerTest {
+  private static final int SHARDS = 3;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ControllerStateMachine machine = CommitBatcherTest.founded(SHARDS);
+  private final ManualLog<Boolean> log = new ManualLog<>(machine);
+  private ActiveController controller;
+
+  @BeforeEach
+  void lead(@TempDir Path data) {
+    Duration day = Duration.ofDays(1);
+    controller =
+        new ActiveController(
+            new LoopRpc(new ManualRpc(), loop),
+            log,
+            machine,
+            Configs.of("c", 0, TestMetadata.members(SHARDS), data, day, day),
+            0,
+            InstantSource.fixed(Instant.EPOCH),
+            new WatchEnvironment(null, null, new Random(1)));
+  }
+
+  @Test
+  void reportsThatArriveTogetherShareOneCommitAndOneWatermark() {
+    var first = report(0, 5);
+    var second = report(2, 8);
+    runRound();
+    assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
+
+    commit();
+
+    assertThat(first.resultNow().stamps()).containsExactly(new WatermarkRange(0, 5, 1));
+    assertThat(second.resultNow().stamps()).containsExactly(new WatermarkRange(0, 8, 1));
+  }
+
+  @Test
+  void aReportThatArrivesDuringACommitGetsTheNextWatermark() {
+    var first = report(0, 5);
+    runRound();
+    var second = report(0, 9);
+
+    commit();
+    assertThat(first.resultNow().end()).isEqualTo(5);
+    assertThat(second).isNotDone();
+
+    commit();
+    assertThat(second.resultNow().stamps())
+        .containsExactly(new WatermarkRange(0, 5, 1), new WatermarkRange(5, 9, 2));
+  }
+
+  private CompletableFuture<ShardProgressResponse> report(int shard, long end) {
+    return controller.reached(
+        new ReportShardProgress(shard, shard, end, 0, new LogEntryId(1, end), 0));
+  }
+
+  private void commit() {
+    log.commit();
+    runRound();
+  }
+
+  private void runRound() {
+    loop.runFor(CommitInterval.controlMillis(SHARDS));
+  }
+}

@@ -1,0 +1,289 @@
+package io.ringstream.shard.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Batch;
+import io.ringstream.model.Chunks;
+import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.ManualLog;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.ShardStateMachine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shard's leader with a real state machine. The test plays its log and the controller. */
+class ShardLeaderTest {
+  private static final long PACE_MILLIS = 10;
+  private static final long TIMEOUT_MILLIS = 3_000;
+  private static final long AMPLE_CREDIT = 100_000;
+
+  /** Too many links for the {@link SmallBatchAllowance}. */
+  private static final int LARGE = 1_000;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+  private final LoopRpc endpoint = new LoopRpc(peers, loop);
+  private ShardStateMachine machine;
+  private ManualLog<List<AppendResult>> log;
+  private ControllerClient controller;
+  private ShardLeader leader;
+  private long batchesSent;
+
+  @BeforeEach
+  void open(@TempDir Path data) {
+    machine = new ShardStateMachine(data.resolve("shard"), 1);
+    machine.open(null);
+    log = new ManualLog<>(machine);
+    controller =
+        new ControllerClient(
+            Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO),
+            endpoint,
+            TestMetadata.metadataCache(data, TestMetadata.founding(1)));
+    beginTerm();
+  }
+
+  @AfterEach
+  void close() {
+    machine.close();
+  }
+
+  @Test
+  void aBatchIsAcknowledgedOnlyOnceAWatermarkCoversIt() {
+    grantCredit(AMPLE_CREDIT);
+    var first = save("a", 2);
+    assertThat(peers.waiting(ReportShardProgress.class)).isEmpty();
+    commit();
+    var second = save("b", 3);
+    commit();
+    assertThat(machine.store().end()).isEqualTo(5);
+    assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
+
+    cover(new WatermarkRange(0, 2, 7));
+    assertThat(first).isCompletedWithValue(new Saved(7));
+    assertThat(second).isNotDone();
+
+    cover(new WatermarkRange(0, 2, 7), new WatermarkRange(2, 5, 9));
+    assertThat(second).isCompletedWithValue(new Saved(9));
+  }
+
+  @Test
+  void aRetryGetsTheFirstWatermarkAndIsNotStoredAgain() {
+    grantCredit(AMPLE_CREDIT);
+    var first = save("a", 2);
+    commit();
+    var earlyRetry = save("a", 2);
+    assertThat(earlyRetry).isNotDone();
+
+    cover(new WatermarkRange(0, 2, 7));
+
+    assertThat(first).isCompletedWithValue(new Saved(7));
+    assertThat(earlyRetry).isCompletedWithValue(new Saved(7));
+    assertThat(save("a", 2)).isCompletedWithValue(new Saved(7));
+    assertThat(log.waitingAppends()).isZero();
+    assertThat(machine.store().end()).isEqualTo(2);
+  }
+
+  @Test
+  void theNextLeaderFindsTheWatermarkOfARetryInTheLog() {
+    grantCredit(AMPLE_CREDIT);
+    var first = save("a", 2);
+    commit();
+    cover(new WatermarkRange(0, 2, 7));
+    assertThat(first).isCompleted();
+    tickAfter(1_000);
+    commit();
+
+    leader.end();
+    beginTerm();
+
+    assertThat(save("a", 2)).isCompletedWithValue(new Saved(7));
+  }
+
+  @Test
+  void aBatchWaitsUntilTheControllerGrantsCredit() {
+    var batch = save("a", LARGE);
+    grantCredit(0);
+    assertThat(batch).isNotDone();
+    assertThat(log.waitingAppends()).isZero();
+    assertThat(peers.waiting(ReportShardProgress.class))
+        .extracting(ReportShardProgress::waitingLinks)
+        .containsExactly((long) LARGE);
+
+    grantCredit(1);
+    commit();
+
+    assertThat(machine.store().end()).isEqualTo(LARGE);
+  }
+
+  @Test
+  void withoutCreditASmallBatchIsStoredAndALargeOneIsRefusedInTime() {
+    var large = save("a", LARGE);
+    grantCredit(0);
+    tickAfter(TIMEOUT_MILLIS - 500);
+    assertRefused(large, Code.BACKPRESSURE);
+
+    var small = save("b", 2);
+    grantCredit(0);
+    commit();
+
+    assertThat(small).isNotDone();
+    assertThat(machine.store().end()).isEqualTo(2);
+  }
+
+  @Test
+  void aFullDiskRefusesEvenASmallBatchThatHasCredit() {
+    var batch = save("a", 2);
+    respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true));
+
+    tickAfter(TIMEOUT_MILLIS - 500);
+
+    assertRefused(batch, Code.DISK_FULL);
+    assertThat(log.waitingAppends()).isZero();
+  }
+
+  @Test
+  void aStoredBatchThatGetsNoWatermarkInTimeIsInDoubt() {
+    grantCredit(AMPLE_CREDIT);
+    var batch = save("a", 2);
+    commit();
+
+    tickAfter(TIMEOUT_MILLIS);
+
+    assertFailed(batch, RpcException.Kind.UNKNOWN);
+  }
+
+  @Test
+  void whenLeadershipEndsAllThatReachedTheLogIsInDoubtAndTheRestIsDeclined() {
+    grantCredit(AMPLE_CREDIT);
+    var stored = save("a", 2);
+    commit();
+    var appended = save("b", 2);
+    var queued = save("c", 2);
+
+    leader.end();
+    commit();
+
+    assertFailed(stored, RpcException.Kind.UNKNOWN);
+    assertFailed(appended, RpcException.Kind.UNKNOWN);
+    assertFailed(queued, RpcException.Kind.DECLINED);
+    assertThat(log.waitingAppends()).isZero();
+  }
+
+  @Test
+  void aFailedAppendEndsTheLeadershipAndIsInDoubt() {
+    grantCredit(AMPLE_CREDIT);
+    var batch = save("a", 2);
+
+    log.failAppend();
+    loop.runFor(0);
+
+    assertFailed(batch, RpcException.Kind.UNKNOWN);
+    assertThat(leader.hasEnded()).isTrue();
+  }
+
+  @Test
+  void aLeaderThatIsBehindTheControllerTakesNoLinksAndResigns() {
+    var batch = save("a", 2);
+
+    cover(new WatermarkRange(0, 10, 7));
+    tickAfter(1_000);
+    assertThat(log.waitingAppends()).isZero();
+    assertThat(peers.waiting(ReportShardProgress.class)).isEmpty();
+    assertThat(leader.hasEnded()).isFalse();
+
+    loop.runFor(5_000);
+    assertThat(leader.hasEnded()).isTrue();
+    assertFailed(batch, RpcException.Kind.DECLINED);
+  }
+
+  @Test
+  void aLateResponseDoesNotReviveALeaderThatHasEnded() {
+    leader.end();
+
+    cover(new WatermarkRange(0, 10, 7));
+
+    assertThat(leader.hasEnded()).isTrue();
+  }
+
+  /** The new leader has committed its empty entry, and waits for a response to its first report. */
+  private void beginTerm() {
+    var limits = new ShardLeader.Limits(PACE_MILLIS, 100, new AppendQueue.MemoryPool(1 << 20));
+    leader =
+        new ShardLeader(
+            0, endpoint, new RaftReplicaHandle.Open<>(log, machine), controller, limits);
+    commit();
+  }
+
+  /** Sends the producer's first batch. To call it again is to retry. */
+  private CompletableFuture<Saved> save(String producer, int count) {
+    List<Link> links =
+        IntStream.range(0, count)
+            .mapToObj(i -> new Link(producer, "host:" + i, Instant.EPOCH, producer, List.of()))
+            .toList();
+    var origin = new Batch.Origin(producer, 0, count);
+    var fragment = new BatchFragment(++batchesSent, 0, true, origin, List.of(Chunks.pack(links)));
+    var reply = leader.save(new Save(0, new ClientKey("t", producer), fragment, TIMEOUT_MILLIS));
+    loop.runFor(PACE_MILLIS);
+    return reply;
+  }
+
+  private void commit() {
+    log.commit();
+    loop.runFor(PACE_MILLIS);
+  }
+
+  private void tickAfter(long millis) {
+    loop.runFor(millis);
+    leader.tick();
+    loop.runFor(PACE_MILLIS);
+  }
+
+  private void grantCredit(long links) {
+    respond(new ShardProgressResponse(0, List.of(), links, false));
+  }
+
+  private void cover(WatermarkRange... ranges) {
+    long end = ranges[ranges.length - 1].to();
+    respond(new ShardProgressResponse(end, List.of(ranges), AMPLE_CREDIT, false));
+  }
+
+  private void respond(ShardProgressResponse response) {
+    peers.reply(ReportShardProgress.class, _ -> true, response);
+    loop.runFor(PACE_MILLIS);
+  }
+
+  private static void assertRefused(CompletableFuture<Saved> reply, Code code) {
+    assertThat(reply.exceptionNow())
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code()).isEqualTo(code));
+  }
+
+  private static void assertFailed(CompletableFuture<Saved> reply, RpcException.Kind kind) {
+    assertThat(reply.exceptionNow())
+        .isInstanceOfSatisfying(RpcException.class, it -> assertThat(it.kind()).isEqualTo(kind));
+  }
+}
