@@ -22,9 +22,9 @@ import java.util.function.IntPredicate;
  * once the nodes have them on disk.
  */
 final class ArchiveRetention {
-  // A backup or a cursor reads at an older watermark, and needs the jobs that have come since.
-  // A cut ends those reads anyway, so the metadata keeps only jobs after the last one, and only so
-  // many.
+  // A backup or a cursor reads at an older watermark, and needs the jobs that have come since. A
+  // cut ends those reads anyway, so the metadata keeps only jobs after the last one, and at most
+  // this many.
   static final int KEPT_JOBS = 128;
   private static final long KEPT_BYTES = 256 << 10;
 

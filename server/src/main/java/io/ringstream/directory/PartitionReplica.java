@@ -292,7 +292,7 @@ final class PartitionReplica {
               : reply.file().equals(file) && reply.length() == length);
     }
 
-    /** The next tick tries the next source. */
+    /** Abandons this fetch. The next tick tries the next source. */
     private void failed() {
       if (!closed) {
         failedFetches = (failedFetches + 1) & Integer.MAX_VALUE;

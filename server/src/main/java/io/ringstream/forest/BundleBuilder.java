@@ -29,7 +29,10 @@ public final class BundleBuilder {
     this.parents = new char[maxLabels];
   }
 
-  /** Overwrites the last bundle with one for so many links, all near {@code firstAddress}. */
+  /**
+   * Overwrites the last bundle with one for the given number of links, all near {@code
+   * firstAddress}.
+   */
   public BundleBuilder begin(Label key, long firstAddress, int links) {
     fingerprints = new NameHasher(key);
     mask = slotsFor(links) - 1;

@@ -5,10 +5,10 @@ import java.util.BitSet;
 import java.util.stream.LongStream;
 
 /**
- * The sizes that a builder's sets had before it joined them, so that it can be read as a histogram
- * saw it while it goes on building. Only sets that a histogram has seen are noted, and mostly just
- * once after each, so new entities and a growing giant cost nothing. The oldest notes are
- * overwritten.
+ * An undo log of the sizes that a builder's sets had before it joined them, so that it can be read
+ * as a histogram saw it while it goes on building. Only sets that a histogram has seen are noted,
+ * and mostly just once after each, so new entities and a growing giant cost nothing. The oldest
+ * notes are overwritten.
  *
  * <pre>
  * note = 0 | root (26) | size (37)
@@ -34,7 +34,7 @@ final class SizeUndoLog {
     return written;
   }
 
-  /** From now on, notes the first change to each set among the first so many blocks. */
+  /** From now on, notes the first change to each set among the first {@code blocks} blocks. */
   void watch(int blocks) {
     if (notes.length == 0) {
       notes = new long[capacity];

@@ -54,7 +54,7 @@ public final class Stage implements AutoCloseable {
     return UnionFind.capacityOf(bytes);
   }
 
-  /** The memory that so many blocks take. */
+  /** The memory that a stage of that capacity takes. */
   public static long bytesOf(int capacity) {
     return UnionFind.bytesOf(capacity);
   }

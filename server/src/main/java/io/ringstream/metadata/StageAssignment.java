@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * The nodes assigned to a stage or a head.
  *
  * @param incarnation the run of the host's process; once that ends, so does the stage's memory
- * @param followers the other nodes that copy its journal
+ * @param followers the other nodes that replicate its journal
  */
 public record StageAssignment(
     int host, long incarnation, @JsonProperty("keepers") List<Integer> followers) {

@@ -1,7 +1,8 @@
 package io.ringstream.model;
 
 /**
- * Where a link is stored, for good, as one long. The forest keeps addresses in place of names.
+ * The permanent address of a stored link, as one long. The forest keeps addresses in place of
+ * names.
  *
  * <pre>
  * 0 (2 bits) | end (1) | shard (11) | position (50)

@@ -48,7 +48,7 @@ public final class JobScheduler {
   private static final int MAX_POLICIES = 16;
 
   // Taggings are applied at every read until all replicas have written them into their links.
-  // Together they may cost what one cut may.
+  // Together they have the cost budget of one cut.
   private static final int MAX_TAGGINGS = 500;
   private static final long MAX_TAGGING_STEPS = 10_000;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation differs each time its process starts
  * @param stageCapacity the blocks that one of its stages holds
- * @param purgedThrough its disk holds nothing that the first so many jobs dropped
+ * @param purgedThrough its disk holds nothing that this many of the first jobs dropped
  */
 public record NodeReport(
     long incarnation,

@@ -102,7 +102,7 @@ public final class RingReconciler {
     int sealed = Math.max(0, pendingState.checkpoint(generation).endStage() - 1);
     ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
     next = next.with(directory.reconcile(pendingState.metadata(), next));
-    // Until the ring runs, a follower that is away may have the only copy of a stage.
+    // Until the ring runs, a follower that is away may have the only replica of a stage's journal.
     Optional<RingCheckpoint> progress = watch.progress(generation);
     if (progress.isPresent()) {
       RingAssignment ring = next.ring();
@@ -191,7 +191,7 @@ public final class RingReconciler {
         .anyMatch(assignment -> !metadata.isSlow(assignment.host()));
   }
 
-  /** A checkpoint waits for every holder of a journal that is neither down nor slow. */
+  /** Saves a checkpoint. It waits for every holder of a journal that is neither down nor slow. */
   private void saveCheckpoint(PendingState pendingState, ForestGeneration generation) {
     RingCheckpoint candidate = watch.awaitingCopies(generation).orElse(null);
     if (candidate == null) {
@@ -241,7 +241,7 @@ public final class RingReconciler {
               liveness,
               new StageAssignment(assignment.host(), assignment.incarnation(), staying),
               stage);
-      // An absent follower is better than none, for it may come back.
+      // A follower that is down is better than none, because it may come back.
       boolean worse =
           repaired.holders().size() < Math.min(ClusterMetadata.COPIES, assignment.holders().size())
               && metadata.workers().containsAll(assignment.followers());

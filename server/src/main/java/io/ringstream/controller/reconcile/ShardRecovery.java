@@ -56,7 +56,10 @@ public final class ShardRecovery {
     return survivors.stream().anyMatch(survivor -> survivor.lastEntry().isAtLeast(floor));
   }
 
-  /** Empty unless one holder is down, the others have no leader, and one is rejoining. */
+  /**
+   * Returns the survivors of a stuck shard. The list is empty unless one holder is down, the others
+   * have no leader, and one is rejoining.
+   */
   private static List<ElectionCandidate> stuckSurvivors(
       NodeLiveness liveness, ReplicaPlacement placement, int shard) {
     List<Integer> holders = placement.holders();

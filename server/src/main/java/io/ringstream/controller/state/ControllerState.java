@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
  *
  * @param round how many rounds led to it
  * @param audit the newest entries, oldest first. It is no part of the metadata.
- * @param auditArchived the nodes have the entries up to this one in their histories
+ * @param auditArchived the nodes have the entries up to this one in their archives
  * @param watches with their alerts. They are no part of the metadata either.
  */
 public record ControllerState(

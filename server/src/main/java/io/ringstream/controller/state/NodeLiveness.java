@@ -265,7 +265,10 @@ public final class NodeLiveness {
         .isPresent();
   }
 
-  /** Empty unless the node is up and has opened that replica. */
+  /**
+   * Returns the node's report on a partition. It is empty unless the node is up and has opened that
+   * replica.
+   */
   public Optional<NodeReport.Partition> partition(int node, long generation, int partition) {
     return nodeReport(node).stream()
         .flatMap(nodeReport -> nodeReport.partitions().stream())

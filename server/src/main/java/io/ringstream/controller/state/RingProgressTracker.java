@@ -47,7 +47,7 @@ public final class RingProgressTracker {
             last.stoodAt() > stoodAt || last.progress().fed() > progress.fed() ? last : now);
   }
 
-  /** A stage's host repeats this for as long as it finds no usable copy of the journal. */
+  /** A stage's host repeats this for as long as it finds no usable replica of the journal. */
   public void stuck(RingEpochId ringEpoch) {
     stuckAtMillis.put(ringEpoch, clock.getAsLong());
   }
@@ -84,9 +84,9 @@ public final class RingProgressTracker {
   }
 
   /**
-   * Whether its present ring epoch was made beside the serving generation. Such a one takes over
-   * only when it has caught up, so it has nothing to recover, though its floor is a round ahead of
-   * it.
+   * Whether the generation's current ring epoch began beside the serving generation. Such a
+   * generation takes over only when it has caught up, so it has nothing to recover, though its
+   * floor is a round ahead of it.
    */
   public boolean wasBuiltForAJob(ForestGeneration generation) {
     return builtForJobs.contains(generation.ringEpochId());

@@ -61,7 +61,7 @@ public final class NamePattern {
     ranges.sort(Comparator.comparing(Range::low, Arrays::compareUnsigned));
   }
 
-  /** In the order of their low ends. One may contain another. */
+  /** Returns the ranges in the order of their low ends. One may contain another. */
   public List<Range> ranges() {
     return ranges;
   }

@@ -57,7 +57,8 @@ final class EntryProposer {
   }
 
   /**
-   * Whatever Ratis says, an entry that failed may be in the log, and the next leader may keep it.
+   * Whatever error Ratis reports, an entry that failed may be in the log, and the next leader may
+   * keep it.
    */
   private static Message messageOf(@Nullable RaftClientReply reply, @Nullable Throwable failure) {
     if (reply == null || !reply.isSuccess()) {

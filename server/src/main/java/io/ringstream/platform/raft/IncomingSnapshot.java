@@ -40,7 +40,10 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
     }
   }
 
-  /** The leader then goes on with the entries after the snapshot. */
+  /**
+   * Builds the reply that the snapshot is already held. The leader then continues with the entries
+   * after the snapshot.
+   */
   InstallSnapshotReplyProto alreadyHeld() {
     return InstallSnapshotReplyProto.newBuilder()
         .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
@@ -83,13 +86,16 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
     }
   }
 
-  /** With the new snapshot and the old members, it could be elected by those who have left. */
+  /**
+   * Records the snapshot's members. With the new snapshot and the old members, this member could be
+   * elected by nodes that have left.
+   */
   private void recordMembers() {
     Path file = folders().getRoot().toPath().resolve(RaftLogVerifier.MEMBERS);
     DurableFiles.write(file, members().toByteArray(), file.getFileName() + ".incoming");
   }
 
-  /** Ratis deletes the last snapshot and the log next. */
+  /** Syncs the received snapshot, because Ratis deletes the last snapshot and the log next. */
   private void syncWhatWasReceived() throws IOException {
     try (Stream<Path> received = Files.walk(folders().getTmpDir().toPath())) {
       received.forEach(DurableFiles::sync);

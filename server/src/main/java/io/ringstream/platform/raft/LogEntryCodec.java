@@ -8,7 +8,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * Encodes the entries of a Raft log.
  *
  * <pre>
- * 'D' | the machine's bytes
+ * 'D' | the state machine's bytes
  * 'N' | nonce i64             ends the rejoin phase of the member that chose the nonce
  * 'F' | zeros                 overfills a log file, since Ratis deletes only full ones
  * 'E'                         every member takes a snapshot, and erases its log up to here

@@ -52,7 +52,10 @@ public final class RaftLogVerifier {
 
   private RaftLogVerifier() {}
 
-  /** The folders that hold {@link #SNAPSHOTS} and {@link #ENTRIES}: one, once it has been open. */
+  /**
+   * The folders that hold {@link #SNAPSHOTS} and {@link #ENTRIES}: there is one once the log has
+   * been opened.
+   */
   public static List<Path> foldersIn(Path log) throws IOException {
     return list(log).stream().filter(Files::isDirectory).toList();
   }
@@ -61,7 +64,7 @@ public final class RaftLogVerifier {
     return match(SNAPSHOT, file).matches();
   }
 
-  /** What {@link ReplicatedStateMachine#snapshot} returned. */
+  /** Reads what {@link ReplicatedStateMachine#snapshot} returned. */
   public static byte[] readSnapshot(Path file) throws CorruptFileException {
     return ChecksummedFile.read(file, SnapshotStore.MAGIC);
   }
@@ -177,7 +180,8 @@ public final class RaftLogVerifier {
         readSnapshot(snapshot);
         DurableFiles.sync(snapshot);
         DurableFiles.syncTree(folder);
-        // Oldest first, so that a crash leaves no gap, and leaves the file that shows the fault.
+        // Files are deleted oldest first, so that a crash leaves no gap, and leaves the file that
+        // shows the fault.
         earlier.forEach(DurableFiles::deleteTree);
       }
     }
@@ -234,7 +238,7 @@ public final class RaftLogVerifier {
         try {
           check.on(file);
         } catch (CorruptFileException | UncheckedIOException failure) {
-          // Otherwise it has been renamed or trimmed since it was listed.
+          // A missing file has been renamed or trimmed since it was listed.
           if (Files.exists(file)) {
             throw failure;
           }

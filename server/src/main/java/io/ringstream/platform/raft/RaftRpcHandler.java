@@ -43,7 +43,7 @@ final class RaftRpcHandler {
   private final LoopRpc endpoint;
   private final Semaphore following = new Semaphore(1);
   private boolean installed;
-  // A commit index that the leader has named, and since when this member has been short of it.
+  // A commit index that the leader has announced, and since when this member has lagged behind it.
   private volatile long owedIndex = -1;
   private volatile long owedSinceMillis;
 
@@ -159,7 +159,8 @@ final class RaftRpcHandler {
       return incoming.alreadyHeld();
     }
     if (member.getInfo().getLastAppliedIndex() < member.getRaftLog().getLastCommittedIndex()) {
-      // One of them may be a list of members, and would be written over the snapshot's.
+      // An entry that is still being applied may be a list of members, and would be written over
+      // the snapshot's.
       throw new IOException("still applying its own entries");
     }
     machine.expect(incoming);

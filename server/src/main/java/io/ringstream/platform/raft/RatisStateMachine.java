@@ -67,12 +67,12 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     this.snapshotBytes = snapshotBytes;
   }
 
-  /** No entry after this one has reached the state machine. */
+  /** Returns an index after which no entry has reached the state machine. */
   long lastDataIndex() {
     return lastDataIndex;
   }
 
-  /** No entry after this one has begun to be applied. */
+  /** Returns an entry after which none has begun to be applied. */
   LogEntryId lastApplied() {
     LogEntryId finished = idOf(getLastAppliedTermIndex());
     LogEntryId begun = lastBegun;

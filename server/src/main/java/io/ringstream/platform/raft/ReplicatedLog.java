@@ -29,7 +29,10 @@ public interface ReplicatedLog<R> {
    */
   Optional<LogEntryId> lastCommitted();
 
-  /** Empty while it knows a leader, unless it is a new member that has yet to catch up. */
+  /**
+   * Returns this member's state for an election. It is empty while the member knows a leader,
+   * unless it is a new member that has yet to catch up.
+   */
   Optional<ElectionCandidate> candidacy();
 
   /** Whether all that the state machine holds is known to belong to the log of that epoch. */
@@ -63,13 +66,16 @@ public interface ReplicatedLog<R> {
    */
   default void handOver(List<Integer> successors) {}
 
-  /** Completes when no entry that this member has applied by now is left in its log files. */
+  /**
+   * Erases the log's entries. It completes when no entry that this member has applied by now is
+   * left in its log files.
+   */
   CompletableFuture<RpcRequest.Done> erase();
 
   /** Reads this member's files, and rewrites them if one is damaged. Blocks. */
   default void scrub() {}
 
-  /** False once it has stopped by itself, and has to be opened again. */
+  /** Returns false once the log has stopped by itself, and has to be opened again. */
   boolean isAlive();
 
   void close();
@@ -77,7 +83,7 @@ public interface ReplicatedLog<R> {
   /** Opens logs. */
   interface Factory {
     /**
-     * Blocks while it reads the disk.
+     * Opens a log, and blocks while it reads the disk.
      *
      * @param members whom to ask about the group, if the disk does not say
      * @param snapshotBytes how much may be logged between snapshots

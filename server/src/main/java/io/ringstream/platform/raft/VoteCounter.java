@@ -13,11 +13,11 @@ public final class VoteCounter {
 
   /** How far a voter can be trusted to remember its votes and the entries that it acknowledged. */
   public enum Memory {
-    /** It is past its {@link RejoinGuard}. */
+    /** The voter has finished its rejoin phase (see {@link RejoinGuard}). */
     SOUND,
-    /** It has restarted, and its disk may be an old copy. */
+    /** The voter has restarted, and its disk may be an old copy. */
     UNPROVEN,
-    /** It has restarted with an empty log. */
+    /** The voter has restarted with an empty log. */
     EMPTY
   }
 

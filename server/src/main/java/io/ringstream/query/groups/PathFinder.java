@@ -108,9 +108,9 @@ final class PathFinder {
   }
 
   /**
-   * How far one round walks into a gap that has so many before it; the rest stays a gap. Those
-   * before it may fill the answer, and walking hundreds to the limit would hold a stage for
-   * seconds.
+   * How far one round walks into a gap that has {@code gapsBefore} others before it; the rest stays
+   * a gap. Those before it may fill the answer, and walking hundreds to the limit would hold a
+   * stage for seconds.
    */
   private static int share(int gapsBefore) {
     return Math.ceilDiv(MAX_CHAIN, gapsBefore + 1);

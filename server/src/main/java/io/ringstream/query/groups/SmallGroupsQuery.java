@@ -28,7 +28,7 @@ final class SmallGroupsQuery {
    * Where the listing goes on.
    *
    * <pre>
-   * edition | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its changes i64
+   * snapshot | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its changes i64
    * </pre>
    *
    * @param left by the histogram, no more groups than this are still to come

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 record HubRanking(LinkQueryContext context, int limit) {
   private static final int CANDIDATES = 256;
 
-  /** All shards' sketches of one candidate together have at most so many values. */
+  /** All shards' sketches of one candidate together have at most this many values. */
   private static final int SKETCH_VALUES = 4096;
 
   CompletableFuture<Answer.Hubs> find() {

@@ -46,7 +46,7 @@ public final class StageRunner {
   private State state = State.LOADING;
   private @Nullable Bundle spent;
 
-  /** Unknown until the ring message arrives that opens this stage. */
+  /** The sequence is unknown until the ring message arrives that opens this stage. */
   private long nextSequence = -1;
 
   private boolean workIsQueued;
@@ -57,7 +57,8 @@ public final class StageRunner {
     LOADING,
     RUNNING,
     /**
-     * Its journal is damaged. The next ring epoch loads the stage again, from an undamaged replica.
+     * The stage's journal is damaged. The next ring epoch loads the stage again, from an undamaged
+     * replica.
      */
     DAMAGED,
     CLOSED

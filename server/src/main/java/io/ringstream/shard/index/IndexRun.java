@@ -7,7 +7,7 @@ import io.ringstream.shard.store.PositionRange;
  * memory for it.
  *
  * @param serial tells apart the files of one replica
- * @param purgedThrough it holds no name that the cuts among the first so many jobs dropped
+ * @param purgedThrough it holds no name that the cuts among this many of the first jobs dropped
  * @param earliestMillis with {@code latestMillis}, the range of its links' times
  */
 public record IndexRun(

@@ -160,7 +160,7 @@ public final class IndexRunFile implements AutoCloseable {
     channel.close();
   }
 
-  /** It covers the block's place, so that a write that landed elsewhere is found out. */
+  /** The checksum covers the block's offset, so that a misdirected write is detected. */
   private static int checksum(long serial, long offset, byte[] bytes, int from, int length) {
     var crc = new CRC32C();
     crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(serial).putLong(offset).array());

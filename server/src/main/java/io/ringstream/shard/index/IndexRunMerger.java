@@ -44,7 +44,7 @@ final class IndexRunMerger implements AutoCloseable {
                 inputs.stream().mapToLong(IndexRun::latestMillis).max().orElseThrow()));
   }
 
-  /** Whether a purge has overtaken it. */
+  /** Whether a purge has made this merge obsolete. */
   boolean isObsolete() {
     return index.isObsolete(writer.run());
   }

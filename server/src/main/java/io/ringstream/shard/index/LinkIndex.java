@@ -158,7 +158,7 @@ public final class LinkIndex implements AutoCloseable {
     return closed;
   }
 
-  /** In the order of their first positions. */
+  /** Returns the runs in the order of their first positions. */
   List<IndexRun> runs() {
     return runs;
   }
@@ -169,7 +169,7 @@ public final class LinkIndex implements AutoCloseable {
         && now.mayHoldDropped().test(run);
   }
 
-  /** What the segments are purged through. Ask before reading from them. */
+  /** The job through which the segments are purged. Call it before reading from them. */
   int purgedThrough() {
     return purge.through();
   }

@@ -135,7 +135,7 @@ final class FindNamesTask implements ScanTask<FoundNames> {
     nextKey = null;
   }
 
-  /** False if the run has gone. */
+  /** Returns false if the run is no longer in the index. */
   private boolean verify(IndexRun current, List<byte[]> names) {
     if (source.includesAllOf(current)) {
       names.forEach(name -> offer(name, 0, name.length));

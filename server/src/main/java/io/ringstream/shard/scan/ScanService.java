@@ -85,7 +85,7 @@ public final class ScanService {
     }
   }
 
-  /** It takes at least one step, so that a caller who asks again always makes progress. */
+  /** Runs a task for at least one step, so that a caller who asks again always makes progress. */
   private <R> void run(
       LinkSource source, ScanTask<R> task, long untilMillis, CompletableFuture<R> reply) {
     try {

@@ -94,7 +94,7 @@ public final class SegmentFile implements AutoCloseable {
         offset += length;
       }
     } catch (CorruptFileException endOfFrames) {
-      // The index, or a torn write.
+      // The remaining bytes are the index, or a torn write.
     }
   }
 
@@ -151,7 +151,7 @@ public final class SegmentFile implements AutoCloseable {
     return new StoredChunk(from, to, survivors, packed);
   }
 
-  /** All that follows the frames. */
+  /** Returns all bytes that follow the frames. */
   static ByteBuffer ending(SegmentSummary contents, BlockIndex index) {
     int blocks = index.blocks();
     ByteBuffer out = ByteBuffer.allocate(indexBytes(blocks) + FOOTER_BYTES + STAMP_BYTES);

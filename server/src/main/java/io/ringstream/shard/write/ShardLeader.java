@@ -281,8 +281,8 @@ public final class ShardLeader {
         return true;
       }
     }
-    // Its watermark has been stored meanwhile, and the controller has forgotten it. A retry will
-    // find it.
+    // The batch's watermark has been stored meanwhile, and the controller has forgotten it. A retry
+    // will find it.
     return batch.end() <= coveredEnd && batch.reply().completeExceptionally(inDoubt());
   }
 
