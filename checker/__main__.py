@@ -84,6 +84,7 @@ def record(client, options, webhook_address, disturb):
     threads += [spawn(client, workload.ask, rng(f"a{n}")) for n in range(ANALYSTS)]
     spawn(client, disturb, workload, rng("faults")).join()
     workload.stopping.set()
+    client.note("load_ends")
     if (finish("every batch and job ends", threads)
             and demand(client, "healthy at the end", options.timeout, lambda: is_healthy(client))
             and finish("a last cut is purged, and every node answers", [spawn(client, last_questions)])):

@@ -178,7 +178,8 @@ def describe(record, events, history, findings):
     answers = succeeded(events["question"])
     slow = [event["at"] - event["sent"] for event in record
             if "sent" in event and event["at"] - event["sent"] > 5 and not is_struck(event)]
-    fresh = sorted(event["at"] for event in answers
+    load_ends = min((event["at"] for event in events["load_ends"]), default=float("inf"))
+    fresh = sorted(event["at"] for event in answers if event["at"] < load_ends
                    if not event["reply"].get("stale") and "cursor" not in event["query"])
     gap, at = max(((later - earlier, earlier) for earlier, later in itertools.pairwise(fresh)), default=(0, 0))
     forests = [generation["directory"] for event in succeeded(events["status"])
