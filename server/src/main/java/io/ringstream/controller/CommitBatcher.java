@@ -35,11 +35,20 @@ final class CommitBatcher {
   private final Listener listener;
   private List<PendingRequest<?>> pendingRequests = new ArrayList<>();
   private List<PendingRequest<?>> reads = new ArrayList<>();
-  private boolean busy;
-  private boolean confirming;
+  private Phase round = Phase.IDLE;
+  private Phase confirmation = Phase.IDLE;
   private boolean ended;
   private long lastStartMillis = Long.MIN_VALUE / 2;
   private long lastConfirmMillis = Long.MIN_VALUE / 2;
+
+  /** Where a round or a confirmation stands. There is at most one of each at a time. */
+  private enum Phase {
+    IDLE,
+    /** It waits for its start, and a request that arrives now joins it. */
+    SCHEDULED,
+    /** It has taken its requests, and one that arrives now waits for the next. */
+    IN_PROGRESS
+  }
 
   /** The callbacks by which the active controller takes part in each round. */
   interface Listener {
@@ -148,8 +157,8 @@ final class CommitBatcher {
   }
 
   private void schedule() {
-    if (!busy) {
-      busy = true;
+    if (round == Phase.IDLE) {
+      round = Phase.SCHEDULED;
       loop.after(Math.max(0, lastStartMillis + paceMillis - loop.nowMillis()), this::run);
     }
   }
@@ -158,17 +167,18 @@ final class CommitBatcher {
     if (ended) {
       return;
     }
-    List<PendingRequest<?>> heard = pendingRequests;
+    round = Phase.IN_PROGRESS;
+    List<PendingRequest<?>> batch = pendingRequests;
     pendingRequests = new ArrayList<>();
     var pendingState = new PendingState(state());
     listener.beforePendingRequests(pendingState);
-    heard.forEach(pendingRequest -> pendingRequest.decide(pendingState));
+    batch.forEach(pendingRequest -> pendingRequest.decide(pendingState));
     listener.afterPendingRequests(pendingState);
     if (!pendingState.isChanged()) {
-      busy = false;
-      if (!heard.isEmpty()) {
+      round = Phase.IDLE;
+      if (!batch.isEmpty()) {
         listener.committed(state());
-        reads.addAll(heard);
+        reads.addAll(batch);
         scheduleConfirmation();
       }
       return;
@@ -176,28 +186,28 @@ final class CommitBatcher {
     lastStartMillis = loop.nowMillis();
     loop.when(
         log.append(CborCodec.encode(pendingState.toRound())),
-        counted -> finish(heard, counted),
-        _ -> finish(heard, false));
+        applied -> finish(batch, applied),
+        _ -> finish(batch, false));
   }
 
-  private void finish(List<PendingRequest<?>> heard, boolean counted) {
-    if (!counted || ended) {
-      fail(heard);
+  private void finish(List<PendingRequest<?>> batch, boolean applied) {
+    if (!applied || ended) {
+      fail(batch);
       end();
       return;
     }
     ControllerState state = state();
     listener.committed(state);
-    heard.forEach(pendingRequest -> pendingRequest.answer(state));
-    busy = false;
+    batch.forEach(pendingRequest -> pendingRequest.answer(state));
+    round = Phase.IDLE;
     if (!pendingRequests.isEmpty()) {
       schedule();
     }
   }
 
   private void scheduleConfirmation() {
-    if (!confirming && !reads.isEmpty()) {
-      confirming = true;
+    if (confirmation == Phase.IDLE && !reads.isEmpty()) {
+      confirmation = Phase.SCHEDULED;
       loop.after(Math.max(0, lastConfirmMillis + paceMillis - loop.nowMillis()), this::confirm);
     }
   }
@@ -206,19 +216,20 @@ final class CommitBatcher {
     if (ended) {
       return;
     }
-    List<PendingRequest<?>> heard = reads;
+    confirmation = Phase.IN_PROGRESS;
+    List<PendingRequest<?>> batch = reads;
     reads = new ArrayList<>();
     lastConfirmMillis = loop.nowMillis();
-    loop.when(log.confirmLeadership(), _ -> confirmed(heard, true), _ -> confirmed(heard, false));
+    loop.when(log.confirmLeadership(), _ -> confirmed(batch, true), _ -> confirmed(batch, false));
   }
 
-  private void confirmed(List<PendingRequest<?>> heard, boolean leads) {
+  private void confirmed(List<PendingRequest<?>> batch, boolean leads) {
     if (leads && !ended) {
-      heard.forEach(read -> read.answer(state()));
+      batch.forEach(read -> read.answer(state()));
     } else {
-      fail(heard);
+      fail(batch);
     }
-    confirming = false;
+    confirmation = Phase.IDLE;
     scheduleConfirmation();
   }
 

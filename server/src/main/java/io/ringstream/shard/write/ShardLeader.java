@@ -40,39 +40,47 @@ public final class ShardLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final long REPORT_TIMEOUT_MILLIS = 2_000;
-  private static final long STAMP_WITHIN_MILLIS = 500;
-  private static final long GIVE_UP_MILLIS = 5_000;
+  private static final long STORE_WATERMARKS_WITHIN_MILLIS = 500;
+  private static final long RESIGN_AFTER_MILLIS = 5_000;
 
   private final int shard;
   private final LoopRpc endpoint;
   private final EventLoop loop;
   private final ReplicatedLog<List<AppendResult>> log;
   private final ShardStateMachine machine;
-  private final ControllerClient control;
+  private final ControllerClient controller;
   private final AppendQueue appendQueue;
   private final Limits limits;
   private final SmallBatchAllowance allowance = new SmallBatchAllowance();
-  private final Deque<Logging> logging = new ArrayDeque<>();
+  private final Deque<PendingFragment> toAppend = new ArrayDeque<>();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
-  private List<WatermarkRange> stamps = List.of();
+  private List<WatermarkRange> watermarks = List.of();
   private long coveredEnd = -1;
   private long creditLinks;
   private long linksSinceReport;
   private boolean diskFull;
   private boolean appending;
   private boolean reporting;
-  private boolean ended;
+  private State state = State.LEADING;
   private long lastEntryMillis;
   private long lastReportMillis;
 
+  /** It only ever moves down this list. */
+  private enum State {
+    LEADING,
+    /** The controller knows of links that this replica lacks. It reports no more, and resigns. */
+    BEHIND,
+    ENDED
+  }
+
   public record Limits(long paceMillis, long maxProducers, AppendQueue.MemoryPool room) {}
 
-  private record Logging(PendingBatch batch, BatchFragment fragment) {}
+  private record PendingFragment(PendingBatch batch, BatchFragment fragment) {}
 
   /**
    * What one entry holds: small batches to be merged, and then the fragments that stay as they are.
    */
-  private record Load(List<Logging> small, List<Logging> others) {}
+  private record EntryContents(List<PendingFragment> small, List<PendingFragment> others) {}
 
   private record Unacknowledged(long end, long deadlineMillis, CompletableFuture<Saved> reply) {}
 
@@ -80,14 +88,14 @@ public final class ShardLeader {
       int shard,
       LoopRpc endpoint,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> replicaHandle,
-      ControllerClient control,
+      ControllerClient controller,
       Limits limits) {
     this.shard = shard;
     this.endpoint = endpoint;
     this.loop = endpoint.loop();
     this.log = replicaHandle.log();
     this.machine = replicaHandle.machine();
-    this.control = control;
+    this.controller = controller;
     this.limits = limits;
     this.appendQueue = new AppendQueue(limits.room());
     this.lastEntryMillis = loop.nowMillis();
@@ -98,7 +106,7 @@ public final class ShardLeader {
   }
 
   public boolean hasEnded() {
-    return ended;
+    return state == State.ENDED;
   }
 
   public CompletableFuture<Saved> save(Save save) {
@@ -124,34 +132,36 @@ public final class ShardLeader {
   }
 
   public void end() {
-    ended = true;
+    state = State.ENDED;
     appendQueue.clear(RpcException.notLeader(RpcException.NOBODY));
-    abandon(List.copyOf(logging));
-    logging.clear();
+    abandon(List.copyOf(toAppend));
+    toAppend.clear();
     unacknowledged.forEach(batch -> batch.reply().completeExceptionally(inDoubt()));
     unacknowledged.clear();
   }
 
   private void proceed() {
-    if (ended) {
+    if (hasEnded()) {
       return;
     }
     long sinceEntryMillis = loop.nowMillis() - lastEntryMillis;
     boolean hasWork =
-        !logging.isEmpty()
+        !toAppend.isEmpty()
             || mayTakeMore()
-            || (hasStampsToStore() && sinceEntryMillis >= STAMP_WITHIN_MILLIS);
+            || (hasWatermarksToStore() && sinceEntryMillis >= STORE_WATERMARKS_WITHIN_MILLIS);
     if (!appending && hasWork) {
       appending = true;
       loop.after(
-          logging.isEmpty() ? Math.max(0, limits.paceMillis() - sinceEntryMillis) : 0,
+          toAppend.isEmpty() ? Math.max(0, limits.paceMillis() - sinceEntryMillis) : 0,
           this::append);
     }
-    boolean needsLeave = !appendQueue.isEmpty() && !mayTakeMore();
-    if (!reporting && (machine.store().end() > coveredEnd || needsLeave)) {
+    boolean needsCredit = !appendQueue.isEmpty() && !mayTakeMore();
+    if (state == State.LEADING
+        && !reporting
+        && (machine.store().end() > coveredEnd || needsCredit)) {
       reporting = true;
       loop.after(
-          needsLeave ? Math.max(0, lastReportMillis + limits.paceMillis() - loop.nowMillis()) : 0,
+          needsCredit ? Math.max(0, lastReportMillis + limits.paceMillis() - loop.nowMillis()) : 0,
           this::report);
     }
   }
@@ -160,24 +170,25 @@ public final class ShardLeader {
     return !appendQueue.isEmpty() && creditLinks > linksSinceReport && !diskFull;
   }
 
-  private boolean hasStampsToStore() {
-    return !stamps.isEmpty() && stamps.getLast().to() > machine.stampedThrough();
+  private boolean hasWatermarksToStore() {
+    return !watermarks.isEmpty() && watermarks.getLast().to() > machine.stampedThrough();
   }
 
   private void append() {
-    if (ended) {
+    if (hasEnded()) {
       return;
     }
-    Load load = sort(takeForEntry());
-    List<Logging> taken = Stream.concat(load.small().stream(), load.others().stream()).toList();
+    EntryContents contents = partition(takeForEntry());
+    List<PendingFragment> taken =
+        Stream.concat(contents.small().stream(), contents.others().stream()).toList();
     List<WatermarkRange> unstored =
-        stamps.stream().filter(stamp -> stamp.to() > machine.stampedThrough()).toList();
+        watermarks.stream().filter(range -> range.to() > machine.stampedThrough()).toList();
     var entry =
         new ShardStateMachine.Entry(
             loop.nowMillis() - lastEntryMillis,
             unstored,
-            MergedBatches.of(load.small().stream().map(Logging::fragment).toList()),
-            load.others().stream().map(Logging::fragment).toList());
+            MergedBatches.of(contents.small().stream().map(PendingFragment::fragment).toList()),
+            contents.others().stream().map(PendingFragment::fragment).toList());
     lastEntryMillis = loop.nowMillis();
     loop.when(
         log.append(CborCodec.encode(entry)),
@@ -188,15 +199,15 @@ public final class ShardLeader {
         });
   }
 
-  private List<Logging> takeForEntry() {
-    var taken = new ArrayList<Logging>();
-    for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!logging.isEmpty() || mayTakeMore()); ) {
-      if (logging.isEmpty()) {
+  private List<PendingFragment> takeForEntry() {
+    var taken = new ArrayList<PendingFragment>();
+    for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!toAppend.isEmpty() || mayTakeMore()); ) {
+      if (toAppend.isEmpty()) {
         PendingBatch batch = appendQueue.takeNext();
         allowance.earn(batch.links());
-        log(batch);
+        enqueue(batch);
       }
-      taken.add(logging.remove());
+      taken.add(toAppend.remove());
       BatchFragment fragment = taken.getLast().fragment();
       bytes +=
           MergedBatches.takes(fragment) ? MergedBatches.mostBytesFor(fragment) : fragment.bytes();
@@ -209,33 +220,33 @@ public final class ShardLeader {
    * No merged batch may come between the fragments of a batch that the last entry began. A retry
    * stays out of them, or each replica would have to pack the chunk again without it.
    */
-  private Load sort(List<Logging> taken) {
+  private EntryContents partition(List<PendingFragment> taken) {
     if (taken.size() < 2 || taken.getFirst().fragment().index() > 0) {
-      return new Load(List.of(), taken);
+      return new EntryContents(List.of(), taken);
     }
-    var load = new Load(new ArrayList<>(), new ArrayList<>());
+    var contents = new EntryContents(new ArrayList<>(), new ArrayList<>());
     var origins = new HashSet<Batch.Origin>();
-    for (Logging next : taken) {
+    for (PendingFragment next : taken) {
       Batch.Origin origin = next.fragment().origin();
       boolean isFirstHere = origin == null || origins.add(origin);
       boolean joins =
           isFirstHere
               && MergedBatches.takes(next.fragment())
               && (origin == null || recall(origin) == null);
-      (joins ? load.small() : load.others()).add(next);
+      (joins ? contents.small() : contents.others()).add(next);
     }
-    return load;
+    return contents;
   }
 
   private @Nullable AppendResult recall(Batch.Origin origin) {
     return machine.recall(origin, limits.maxProducers());
   }
 
-  private void log(PendingBatch batch) {
-    batch.fragments().forEach(fragment -> logging.add(new Logging(batch, fragment)));
+  private void enqueue(PendingBatch batch) {
+    batch.fragments().forEach(fragment -> toAppend.add(new PendingFragment(batch, fragment)));
   }
 
-  private void applied(List<Logging> taken, List<AppendResult> outcomes) {
+  private void applied(List<PendingFragment> taken, List<AppendResult> outcomes) {
     appending = false;
     for (int i = 0; i < taken.size(); i++) {
       if (taken.get(i).fragment().last()) {
@@ -247,8 +258,8 @@ public final class ShardLeader {
     proceed();
   }
 
-  private void abandon(List<Logging> fragments) {
-    for (Logging abandoned : fragments) {
+  private void abandon(List<PendingFragment> fragments) {
+    for (PendingFragment abandoned : fragments) {
       if (abandoned.fragment().last()) {
         appendQueue.release(abandoned.batch());
         abandoned.batch().reply().completeExceptionally(inDoubt());
@@ -264,7 +275,7 @@ public final class ShardLeader {
       case AppendResult.Incomplete _ -> reply.completeExceptionally(inDoubt());
       case AppendResult.Stored stored -> {
         var batch = new Unacknowledged(stored.end(), deadlineMillis, reply);
-        if (ended) {
+        if (hasEnded()) {
           reply.completeExceptionally(inDoubt());
         } else if (!acknowledge(batch)) {
           unacknowledged.add(batch);
@@ -275,9 +286,9 @@ public final class ShardLeader {
 
   /** Acknowledges a batch, or returns false if no watermark is known to cover it yet. */
   private boolean acknowledge(Unacknowledged batch) {
-    for (WatermarkRange stamp : stamps) {
-      if (stamp.covers(batch.end())) {
-        batch.reply().complete(new Saved(stamp.watermark()));
+    for (WatermarkRange range : watermarks) {
+      if (range.covers(batch.end())) {
+        batch.reply().complete(new Saved(range.watermark()));
         return true;
       }
     }
@@ -287,7 +298,7 @@ public final class ShardLeader {
   }
 
   private void report() {
-    if (ended) {
+    if (hasEnded()) {
       return;
     }
     long linksBefore = linksSinceReport;
@@ -304,7 +315,7 @@ public final class ShardLeader {
         new ReportShardProgress(
             endpoint.self(), shard, end, stampedThrough, entry, appendQueue.links());
     loop.when(
-        control.call(report, REPORT_TIMEOUT_MILLIS),
+        controller.call(report, REPORT_TIMEOUT_MILLIS),
         covered -> covered(covered, linksBefore),
         _ -> {
           reporting = false;
@@ -323,18 +334,20 @@ public final class ShardLeader {
           shard,
           machine.store().end(),
           covered.end());
-      reporting = true;
-      loop.after(GIVE_UP_MILLIS, this::end);
+      if (state == State.LEADING) {
+        state = State.BEHIND;
+      }
+      loop.after(RESIGN_AFTER_MILLIS, this::end);
       return;
     }
-    stamps = covered.stamps();
+    watermarks = covered.stamps();
     coveredEnd = covered.end();
     creditLinks = covered.creditLinks();
     linksSinceReport -= linksReported;
     diskFull = covered.diskFull();
     unacknowledged.removeIf(this::acknowledge);
     if (!diskFull && !mayTakeMore()) {
-      appendQueue.takeWhile(batch -> allowance.spend(batch.links())).forEach(this::log);
+      appendQueue.takeWhile(batch -> allowance.spend(batch.links())).forEach(this::enqueue);
     }
     proceed();
   }
