@@ -33,9 +33,10 @@ import java.util.stream.Stream;
 /** The clients that ask about the stored links, and hold each answer against the oracle's. */
 final class Investigators {
   /**
-   * After so many pages a client asks for large ones, or its own pauses would add up to minutes.
+   * When the cluster has a deadline, a client pauses after only so many pages of a listing. Its own
+   * pauses would otherwise use up the time that is meant for the cluster.
    */
-  private static final int SMALL_PAGES = 100;
+  private static final int PAUSES_UNDER_DEADLINE = 100;
 
   private final World world;
   private final Fleet fleet;
@@ -74,7 +75,7 @@ final class Investigators {
   }
 
   private interface PageCall<A> {
-    CompletableFuture<A> ask(LinkQueries node, int page, String cursor, Freshness freshness);
+    CompletableFuture<A> ask(LinkQueries node, String cursor, Freshness freshness);
   }
 
   Investigators(World world, Fleet fleet, Oracle oracle, Analysts analysts) {
@@ -106,39 +107,41 @@ final class Investigators {
 
   /** One of each kind. If {@code calm}, an answer that gave up does not count as an answer. */
   List<Question> questions(boolean calm) {
-    return List.of(neighbors(), links(), reach(calm), search(calm), path(calm), hubs());
+    return List.of(neighbors(calm), links(calm), reach(calm), search(calm), path(calm), hubs());
   }
 
-  private Question neighbors() {
+  private Question neighbors(boolean calm) {
     String entity = entity();
     Filter filter = filter();
     int limit = world.oneOf(List.of(2, 10, 1_000));
     return this.<Answer.Neighbors>listing(
         "neighbors " + entity + filter,
-        (node, page, cursor, freshness) ->
-            node.neighbors(entity, cursor, filter.options(limitOf(page, limit), freshness)),
+        (node, cursor, freshness) ->
+            node.neighbors(entity, cursor, filter.options(limit, freshness)),
         Answer.Neighbors::next,
+        calm,
         (pages, graph) -> {
           Answer.Neighbors last = pages.getLast();
           List<Answer.Neighbor> all = List.copyOf(filter.of(graph).neighborsOf(entity).values());
           var listed = pages.stream().flatMap(page -> page.neighbors().stream()).toList();
           assertThat(listed)
               .isEqualTo(last.next() == null ? all : all.stream().limit(listed.size()).toList());
-          assertThat(last.neighbors()).hasSizeLessThanOrEqualTo(limitOf(pages.size(), limit));
+          assertThat(last.neighbors()).hasSizeLessThanOrEqualTo(limit);
           assertThat(last.unknown()).isEqualTo(filter.unknown(graph, entity));
         });
   }
 
-  private Question links() {
+  private Question links(boolean calm) {
     String entity = world.chance(0.8) ? entity() : null;
     String other = entity != null && world.chance(0.4) ? entity() : null;
     Filter filter = filter();
     int limit = world.oneOf(entity == null ? List.of(200, 10_000) : List.of(3, 20, 1_000));
     return this.<Answer.Links>listing(
         "links " + entity + " " + other + filter,
-        (node, page, cursor, freshness) ->
-            node.links(entity, other, cursor, filter.options(limitOf(page, limit), freshness)),
+        (node, cursor, freshness) ->
+            node.links(entity, other, cursor, filter.options(limit, freshness)),
         Answer.Links::next,
+        calm,
         (pages, graph) -> {
           var all = HashMultiset.<Link>create();
           filter.of(graph).links().stream()
@@ -149,8 +152,7 @@ final class Investigators {
           pages.forEach(page -> listed.addAll(page.links()));
           listed.removeIf(Sensors::isAnonymous);
           assertThat(Multisets.difference(listed, all)).as("links too many").isEmpty();
-          assertThat(pages.getLast().links())
-              .hasSizeLessThanOrEqualTo(limitOf(pages.size(), limit));
+          assertThat(pages.getLast().links()).hasSizeLessThanOrEqualTo(limit);
           if (pages.getLast().next() == null) {
             assertThat(Multisets.difference(all, listed)).as("links left out").isEmpty();
           }
@@ -302,6 +304,7 @@ final class Investigators {
       String words,
       PageCall<A> call,
       Function<A, String> next,
+      boolean calm,
       BiConsumer<List<A>, Graph> verdict) {
     return (freshness, answered, refused) ->
         new Consumer<List<A>>() {
@@ -315,7 +318,7 @@ final class Investigators {
                     cursor == null ? oracle.highestSeen() : 0,
                     oracle.highestCutSeen());
             fleet.ask(
-                node -> call.ask(node.linkQueries(), before.size() + 1, cursor, freshness),
+                node -> call.ask(node.linkQueries(), cursor, freshness),
                 page -> {
                   List<A> pages = Stream.concat(before.stream(), Stream.of(page)).toList();
                   analysts.accept(
@@ -329,7 +332,8 @@ final class Investigators {
                     answered.accept(page);
                   } else {
                     world.happened(Event.LATER_PAGE_OF_LINKS, words);
-                    world.after(world.around(100 * MILLI), () -> accept(pages));
+                    boolean pauses = !calm || pages.size() <= PAUSES_UNDER_DEADLINE;
+                    world.after(pauses ? world.around(100 * MILLI) : 0, () -> accept(pages));
                   }
                 },
                 refusal ->
@@ -339,10 +343,6 @@ final class Investigators {
                             : Analysts.temporary(refusal)));
           }
         }.accept(List.of());
-  }
-
-  private static int limitOf(int page, int limit) {
-    return page <= SMALL_PAGES ? limit : Math.max(limit, 1_000);
   }
 
   private Filter filter() {
