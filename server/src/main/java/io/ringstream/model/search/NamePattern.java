@@ -42,11 +42,14 @@ public final class NamePattern {
     }
   }
 
-  /** {@code text} must not be empty, or hold a control character. */
+  /** {@code text} must not be empty. */
   public NamePattern(String text) {
     for (String kind : KINDS) {
       byte[] prefix = (kind + text).getBytes(UTF_8);
-      ranges.add(Range.between(prefix, prefix));
+      // A prefix that begins like a second key would list names that it does not match.
+      if (Byte.toUnsignedInt(prefix[0]) >= ' ') {
+        ranges.add(Range.between(prefix, prefix));
+      }
     }
     Matcher domain = DOMAIN.matcher(text);
     if (domain.matches()) {

@@ -204,6 +204,32 @@ class TightBudgetTest {
   }
 
   @Test
+  void aSearchThatBeginsWithAControlCharacterFindsNothing() {
+    shards.append(0, List.of(new Link(HUB, "x", Instant.EPOCH, "rare", List.of())));
+    where = PredicateCompiler.compile("sensor == 'rare'", Instant.EPOCH);
+
+    assertThat(await(search("\2", 5)).entities()).isEmpty();
+  }
+
+  @Test
+  void aHubsLinksAreScaledUpFromASampleAndCalledApproximate() {
+    for (int batch = 0; batch < 150; batch++) {
+      List<Link> some = IntStream.range(0, 1_000).mapToObj(_ -> randomLink()).toList();
+      shards.append(batch % SHARDS, some);
+      links.addAll(some);
+    }
+    long ofHub =
+        links.stream().filter(link -> link.src().equals(HUB) || link.dst().equals(HUB)).count();
+    stepMillis = 200;
+
+    Answer.Hubs sampled = await(new HubRanking(context(ANY, 1 << 20), 1).find());
+
+    assertThat(sampled.approximate()).isTrue();
+    assertThat(sampled.sampledLinks()).isLessThan(links.size() / 2);
+    assertThat(sampled.hubs().getFirst().links() / (double) ofHub).isBetween(0.97, 1.03);
+  }
+
+  @Test
   void hubsAreRankedByNeighboursAndNotByLinks() {
     var beacon = new Link("victim", "attacker", Instant.EPOCH, "", List.of());
     for (int batch = 0; batch < 30; batch++) {
