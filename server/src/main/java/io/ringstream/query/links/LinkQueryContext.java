@@ -186,9 +186,9 @@ final class LinkQueryContext {
             failure -> {
               if (RpcException.cause(failure) instanceof Refusal refusal
                   && refusal.code() == Code.BACKPRESSURE) {
-                boolean isHeartbeatResponse =
+                boolean firstRefusal =
                     behindByShard.computeIfAbsent(shard, _ -> new HashSet<>()).add(node);
-                return isHeartbeatResponse ? ask(shard, request) : failedFuture(failure);
+                return firstRefusal ? ask(shard, request) : failedFuture(failure);
               }
               if (!(RpcException.cause(failure) instanceof RpcException)) {
                 return failedFuture(failure);

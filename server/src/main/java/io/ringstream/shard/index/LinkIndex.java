@@ -34,7 +34,7 @@ public final class LinkIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkIndex.class);
 
   private final Path directory;
-  private final Set<IndexRun> pendingStates = new HashSet<>();
+  private final Set<IndexRun> unpublished = new HashSet<>();
   private volatile List<IndexRun> runs = List.of();
   private volatile Purge purge;
   private long lastSerial;
@@ -129,7 +129,7 @@ public final class LinkIndex implements AutoCloseable {
       purge = new Purge(purge.doneThrough(), through, earlier.or(mayHoldDropped));
     }
     long left =
-        Stream.concat(runs.stream(), pendingStates.stream())
+        Stream.concat(runs.stream(), unpublished.stream())
             .filter(this::isObsolete)
             .mapToLong(run -> run.span().length())
             .sum();
@@ -215,8 +215,8 @@ public final class LinkIndex implements AutoCloseable {
     if (closed || run.purgedThrough() < purge.through()) {
       throw new Superseded();
     }
-    var writer = new IndexRunWriter(run, FileChannel.open(pendingStateOf(run), CREATE_NEW, WRITE));
-    pendingStates.add(run);
+    var writer = new IndexRunWriter(run, FileChannel.open(temporaryFileOf(run), CREATE_NEW, WRITE));
+    unpublished.add(run);
     return writer;
   }
 
@@ -227,8 +227,8 @@ public final class LinkIndex implements AutoCloseable {
       if (closed) {
         throw new Superseded();
       }
-      Files.move(pendingStateOf(writer.run()), fileOf(writer.run()), ATOMIC_MOVE);
-      pendingStates.remove(writer.run());
+      Files.move(temporaryFileOf(writer.run()), fileOf(writer.run()), ATOMIC_MOVE);
+      unpublished.remove(writer.run());
       DurableFiles.syncDirectory(directory);
       add(writer.run());
     }
@@ -236,9 +236,9 @@ public final class LinkIndex implements AutoCloseable {
 
   synchronized void abandon(IndexRunWriter writer) throws IOException {
     writer.close();
-    if (!closed && pendingStates.contains(writer.run())) {
-      delete(pendingStateOf(writer.run()));
-      pendingStates.remove(writer.run());
+    if (!closed && unpublished.contains(writer.run())) {
+      delete(temporaryFileOf(writer.run()));
+      unpublished.remove(writer.run());
     }
   }
 
@@ -303,7 +303,7 @@ public final class LinkIndex implements AutoCloseable {
     return directory.resolve(run.span().from() + "-" + run.serial() + IndexRunFile.SUFFIX);
   }
 
-  private Path pendingStateOf(IndexRun run) {
+  private Path temporaryFileOf(IndexRun run) {
     return directory.resolve(run.serial() + DurableFiles.TEMPORARY_SUFFIX);
   }
 
