@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.BATCH;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.COSTLY;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.LIGHT;
+import static io.ringstream.gateway.admission.AdmissionControl.Cost.PLAIN_PATH;
 import static io.ringstream.gateway.request.RoutePermission.ADMINISTER;
 import static io.ringstream.gateway.request.RoutePermission.ASK;
 import static io.ringstream.gateway.request.RoutePermission.MEASURE;
@@ -66,7 +67,7 @@ public final class Routes {
     add(GET, "/v1/links", ASK, 200, COSTLY, filtering("entity", "other", "cursor"), read::links);
     add(GET, "/v1/reach", ASK, 200, COSTLY, filtering("entity", "hops", "max_degree"), read::reach);
     add(GET, "/v1/search", ASK, 200, COSTLY, filtering("q"), read::search);
-    add(GET, "/v1/path", ASK, 200, COSTLY, filtering("a", "b"), read::path);
+    add(GET, "/v1/path", ASK, 200, PLAIN_PATH, filtering("a", "b"), read::path);
     add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), read::hubs);
 
     JobEndpoints jobs = new JobEndpoints(cluster);

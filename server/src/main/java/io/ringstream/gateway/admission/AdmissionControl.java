@@ -24,16 +24,23 @@ public final class AdmissionControl {
     /** One of the many permits for questions. */
     LIGHT,
     /** One of the few permits for questions that read disks or have long answers. */
-    COSTLY
+    COSTLY,
+    /**
+     * One of the permits kept for paths without a filter, so that no other question can crowd them
+     * out. Their answers may be long, so these permits are limited too.
+     */
+    PLAIN_PATH
   }
 
   private final FairShareLimiter memory;
   private final FairSemaphore questions;
   private final FairSemaphore costlyQuestions;
+  private final FairSemaphore plainPaths;
 
   public AdmissionControl(GatewayLimits limits) {
     this.questions = new FairSemaphore(limits.questions());
     this.costlyQuestions = new FairSemaphore(limits.costlyQuestions());
+    this.plainPaths = new FairSemaphore(limits.plainPaths());
     this.memory = new FairShareLimiter(limits.roomBytes());
   }
 
@@ -132,7 +139,11 @@ public final class AdmissionControl {
     }
 
     private List<FairSemaphore> places() {
-      return cost == Cost.COSTLY ? List.of(questions, costlyQuestions) : List.of(questions);
+      return switch (cost) {
+        case COSTLY -> List.of(questions, costlyQuestions);
+        case PLAIN_PATH -> List.of(questions, plainPaths);
+        case BATCH, LIGHT -> List.of(questions);
+      };
     }
   }
 }

@@ -52,6 +52,11 @@ public record GatewayLimits(
     return new GatewayLimits(room, (int) connections, 1024, 16, 1000, 4500, 1500);
   }
 
+  /** A chain has at most a tenth of the rows of another long answer, so more of them fit. */
+  public int plainPaths() {
+    return 4 * costlyQuestions;
+  }
+
   /** However long a request has waited, a healthy cluster gets a moment to answer it. */
   public long replyMillisAfter(long waitedMillis) {
     return Math.max(replyMillis / 10, replyMillis - waitedMillis);

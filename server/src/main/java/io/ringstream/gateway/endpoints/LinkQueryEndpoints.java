@@ -7,7 +7,6 @@ import static io.ringstream.service.ClusterApi.Questions.MAX_CHAIN;
 import static io.ringstream.service.ClusterApi.Questions.MAX_HUBS;
 
 import io.ringstream.api.Answer;
-import io.ringstream.api.LinkFilter;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.StrictDecoding;
@@ -71,15 +70,10 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
     return cluster.linkQueries().hubs(options(call, DEFAULT_HUBS, MAX_HUBS));
   }
 
-  /** An empty {@code where} counts as absent, as an empty cursor does. */
   private static Options options(AdmittedRequest call, int defaultLimit, int maxLimit) {
     QueryParameters query = call.query();
-    String where = query.optional("where");
-    var filter =
-        new LinkFilter(
-            where == null || where.isEmpty() ? null : where, query.isOn("muted", "true", "false"));
     return new Options(
-        filter, query.limit(defaultLimit, maxLimit), query.freshness(), call.sender());
+        query.filter(), query.limit(defaultLimit, maxLimit), query.freshness(), call.sender());
   }
 
   private static @Nullable String optionalEntity(QueryParameters query, String name) {

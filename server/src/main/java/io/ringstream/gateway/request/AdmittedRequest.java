@@ -37,7 +37,7 @@ public final class AdmittedRequest {
     // A producer is the default sensor of its links, so it has a sensor's limits.
     this.producer =
         named == null ? null : StrictDecoding.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
-    this.claim = admission.admit(sender(), route.cost(), declaredBytes());
+    this.claim = admission.admit(sender(), route.costOf(query), declaredBytes());
   }
 
   /** The request has all arrived, and its time begins to run. */

@@ -2,6 +2,7 @@ package io.ringstream.gateway.request;
 
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
+import io.ringstream.api.LinkFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,13 @@ public final class QueryParameters {
       throw StrictDecoding.invalid(name, "must be " + on + " or " + off);
     }
     return on.equals(value);
+  }
+
+  /** An empty {@code where} counts as absent, as an empty cursor does. */
+  public LinkFilter filter() {
+    String where = optional("where");
+    return new LinkFilter(
+        where == null || where.isEmpty() ? null : where, isOn("muted", "true", "false"));
   }
 
   public Freshness freshness() {

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.request;
 
+import io.ringstream.api.LinkFilter;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
@@ -25,6 +26,13 @@ public record Route(
   public interface Endpoint {
     /** The result becomes the reply's JSON, unless it is a {@link HttpReply} already. */
     CompletableFuture<?> serve(AdmittedRequest call);
+  }
+
+  /** A path is costly only with a filter. Without one, the forest can always answer it. */
+  AdmissionControl.Cost costOf(QueryParameters query) {
+    return cost == AdmissionControl.Cost.PLAIN_PATH && !query.filter().equals(LinkFilter.NONE)
+        ? AdmissionControl.Cost.COSTLY
+        : cost;
   }
 
   public boolean takesBody() {

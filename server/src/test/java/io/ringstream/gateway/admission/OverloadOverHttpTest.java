@@ -146,7 +146,7 @@ class OverloadOverHttpTest extends GatewayFixture {
     start(new GatewayLimits(ROOM, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS));
     CompletableFuture<Void> gate = cluster.gate = new CompletableFuture<>();
     RawHttpClient waiting = connect().head("GET /v1/members?entity=a");
-    connect().head("GET /v1/path?a=a&b=b");
+    connect().head("GET /v1/path?a=a&b=b&where=true");
     await("both are under way", () -> cluster.calls.size() == 2);
     cluster.gate = CompletableFuture.completedFuture(null);
 
@@ -158,14 +158,37 @@ class OverloadOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void pathsWithoutAFilterHavePlacesOfTheirOwn() throws Exception {
+    start(new GatewayLimits(ROOM, 100, 10, 1, NEVER_MILLIS, NEVER_MILLIS));
+    CompletableFuture<Void> gate = cluster.gate = new CompletableFuture<>();
+    connect().head("GET /v1/members?entity=a");
+    await("the costly place is taken", () -> cluster.calls.size() == 1);
+    cluster.gate = CompletableFuture.completedFuture(null);
+
+    assertThat(connect().get("/v1/path?a=a&b=b&where=true").status()).isEqualTo(429);
+    assertThat(connect().get("/v1/path?a=a&b=b&muted=true").status()).isEqualTo(429);
+    cluster.gate = gate;
+    List<RawHttpClient> plain = new ArrayList<>();
+    for (String rest : List.of("", "&where=", "&muted=false")) {
+      plain.add(connect().head("GET /v1/path?a=a&b=b" + rest));
+    }
+    await("the client has its share of paths under way", () -> cluster.calls.size() == 4);
+    assertThat(connect().get("/v1/path?a=a&b=b").status()).isEqualTo(429);
+    gate.complete(null);
+    for (RawHttpClient wire : plain) {
+      assertThat(wire.read().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aClientThatNeverReadsItsAnswerLosesItsPlace() throws Exception {
     start(new GatewayLimits(50 * ROOM, 100, 10, 1, 20, NEVER_MILLIS));
     connect().head(LONG_ANSWER);
     await("it is being answered", () -> cluster.calls.size() == 1);
 
     RawHttpClient other = connect();
-    assertThat(other.get("/v1/path?a=a&b=b").status()).isEqualTo(429);
-    for (int tries = 0; other.get("/v1/path?a=a&b=b").status() != 200; tries++) {
+    assertThat(other.get("/v1/path?a=a&b=b&where=true").status()).isEqualTo(429);
+    for (int tries = 0; other.get("/v1/path?a=a&b=b&where=true").status() != 200; tries++) {
       assertThat(tries).isLessThan(3000);
       Thread.sleep(10);
     }
