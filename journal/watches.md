@@ -47,6 +47,13 @@ links that the cut then drops. And a link that arrives just after the cut can re
 anyone has seen it end, so that no second alert comes. `GenerationSwitchBarrier` closes both by giving out no watermark for
 one pass on each side of the switch. Only acknowledgements wait, and for a second at most on each side.
 
+The hold lives in the leader's memory, which was a mistake. The independent checker killed all nodes within 0.1 s of a
+cut, and three names that the cut had disconnected, and later links connected again, raised no second alert. A new leader
+now resumes the hold if no watermark has followed the switch. That covers a change of leader, but not a ring that needs over
+a second to answer again, as after a crash of all nodes. Holding until it answers would stop acknowledgements for as long
+as [a minute](failure-detection.md#after-a-power-cut), so the miss is a [stated limit](../docs/watches.md#limits). The
+complete remedy is to check the new generation before it serves, and to clear the bits in the entry that switches to it.
+
 ## Webhooks
 
 Each watch consumes the alert log with its own committed offset, as a Kafka consumer does. So there is no

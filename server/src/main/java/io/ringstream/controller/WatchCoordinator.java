@@ -82,6 +82,8 @@ final class WatchCoordinator implements WatchLog {
     this.evaluator = new WatchEvaluator(this, world.lookup(), loop, calendar);
     this.dispatcher = new WebhookDispatcher(this, world.sender(), loop, calendar);
     this.barrier = new GenerationSwitchBarrier(evaluator, loop::nowMillis);
+    ControllerState state = rounds.state();
+    barrier.resume(state.watches(), state.metadata().serving().floor(), state.ledger().watermark());
     loop.execute(this::committed);
   }
 

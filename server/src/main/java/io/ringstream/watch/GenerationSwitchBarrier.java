@@ -25,13 +25,24 @@ public final class GenerationSwitchBarrier {
 
   private record AwaitingScope(long scope, long revision, long untilMillis) implements Phase {}
 
-  private record BeforeSwitch(long scope, long watermark, long untilMillis) implements Phase {}
+  private record BeforeSwitch(long scope, long watermark, long untilMillis, boolean isRepeat)
+      implements Phase {}
 
   private record AfterSwitch(long watermark, long untilMillis) implements Phase {}
 
   public GenerationSwitchBarrier(WatchEvaluator evaluator, LongSupplier nowMillis) {
     this.evaluator = evaluator;
     this.nowMillis = nowMillis;
+  }
+
+  /**
+   * Called by a new leader, with the floor of the serving generation. If no watermark has followed
+   * that one, its predecessor may have died before the watches saw the first graph after a switch.
+   */
+  public void resume(WatchState state, long floor, long watermark) {
+    if (floor == watermark) {
+      holdAfterSwitch(state, watermark);
+    }
   }
 
   /** Whether the next round must give no watermark to new links. */
@@ -57,28 +68,40 @@ public final class GenerationSwitchBarrier {
     long now = nowMillis.getAsLong();
     WatchEvaluator.Checked checked = evaluator.checked();
     if (phase instanceof BeforeSwitch hold && hold.scope() == scope) {
-      boolean seen = checked.isExactThrough(hold.watermark());
-      return (seen || now >= hold.untilMillis()) && switching(state, watermark);
+      if (hold.isRepeat() || now < hold.untilMillis() + MAX_HOLD_MILLIS) {
+        boolean seen = checked.isExactThrough(hold.watermark());
+        return (seen || now >= hold.untilMillis()) && switching(state, watermark);
+      }
+      // The job was not ready for a while, so that check is out of date. One repeat is the limit.
+      holdBeforeSwitch(scope, watermark, true);
     } else if (!(phase instanceof AwaitingScope wait && wait.scope() == scope)) {
       if (!holdsWatermark()) {
         phase = new AwaitingScope(scope, state.revision(), now + MAX_WAIT_MILLIS);
       }
     } else if (checked.revision() >= wait.revision() && checked.watermark() >= scope) {
-      phase = new BeforeSwitch(scope, watermark, now + MAX_HOLD_MILLIS);
-      evaluator.hurry(watermark);
+      holdBeforeSwitch(scope, watermark, false);
     } else if (now >= wait.untilMillis()) {
       return switching(state, watermark);
     }
     return false;
   }
 
-  /** The first graph after the switch matters only to names that could stop matching. */
+  private void holdBeforeSwitch(long scope, long watermark, boolean isRepeat) {
+    phase = new BeforeSwitch(scope, watermark, nowMillis.getAsLong() + MAX_HOLD_MILLIS, isRepeat);
+    evaluator.hurry(watermark);
+  }
+
   private boolean switching(WatchState state, long watermark) {
+    holdAfterSwitch(state, watermark + 1);
+    return true;
+  }
+
+  /** The first graph after the switch matters only to names that could stop matching. */
+  private void holdAfterSwitch(WatchState state, long watermark) {
     phase =
         state.hasAlertedNames()
-            ? new AfterSwitch(watermark + 1, nowMillis.getAsLong() + MAX_HOLD_MILLIS)
+            ? new AfterSwitch(watermark, nowMillis.getAsLong() + MAX_HOLD_MILLIS)
             : new Idle();
-    evaluator.hurry(watermark + 1);
-    return true;
+    evaluator.hurry(watermark);
   }
 }

@@ -99,6 +99,43 @@ class WatchEvaluatorTest {
   }
 
   @Test
+  void aNewLeaderHoldsTheFirstWatermarkAfterACutUntilItHasBeenChecked() {
+    control.put("w", List.of("a"), List.of("b"));
+    control.join("a", "b");
+    control.loop.runFor(1_000);
+    control.cutAll();
+
+    barrier.resume(control.state, control.watermark - 1, control.watermark);
+    assertThat(barrier.holdsWatermark()).as("links have followed the cut").isFalse();
+    barrier.resume(control.state, control.watermark, control.watermark);
+    assertThat(barrier.holdsWatermark()).isTrue();
+    control.loop.runFor(2 * FakeControl.LOOKUP_MILLIS);
+    assertThat(barrier.holdsWatermark()).isFalse();
+    control.join("a", "b");
+    control.loop.runFor(1_000);
+
+    assertThat(control.alertedNames()).containsExactly("a", "a");
+  }
+
+  @Test
+  void aCutThatIsDelayedAfterItsCheckWaitsForOneMore() {
+    control.put("w", List.of("a"), List.of("b"));
+    control.loop.runFor(1_000);
+    assertThat(barrier.maySwitch(control.state, 0, control.watermark)).isFalse();
+    assertThat(barrier.maySwitch(control.state, 0, control.watermark)).isFalse();
+    control.loop.runFor(30_000);
+    control.join("a", "b");
+
+    assertThat(barrier.maySwitch(control.state, 0, control.watermark)).isFalse();
+    assertThat(barrier.holdsWatermark()).isTrue();
+    control.loop.runFor(2 * FakeControl.LOOKUP_MILLIS);
+    assertThat(control.alertedNames()).containsExactly("a");
+
+    control.loop.runFor(30_000);
+    assertThat(barrier.maySwitch(control.state, 0, control.watermark)).isTrue();
+  }
+
+  @Test
   void aForestThatDoesNotAnswerDelaysACutButNeverStopsItOrTheSenders() {
     control.silent = true;
     control.put("w", List.of("a"), null);
