@@ -45,6 +45,7 @@ class ImportsTest {
             "..shard..",
             "..query..",
             "..ring..",
+            "..directory",
             "..job",
             "..metadata",
             "..watch")
