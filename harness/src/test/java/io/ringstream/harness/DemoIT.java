@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,7 +19,7 @@ class DemoIT {
   @TempDir Path home;
 
   @Test
-  void followsAnIntrusionFromItsAlertsAndLeavesNothingBehind() throws Exception {
+  void followsAnIntrusionFromItsAlertsSplitsAGroupAndLeavesNothingBehind() throws Exception {
     Path dir = home.resolve("demo");
     Path output = home.resolve("output");
     try (var ports = PortBlock.claim()) {
@@ -50,6 +51,10 @@ class DemoIT {
             "7 of them by a hold")
         .containsPattern("console is at http://127.0.0.1:\\d+/#ticket=\\w")
         .doesNotContain("Exception");
+    List<String> groups = groupsNamedIn(read(output));
+    assertThat(groups).hasSize(4);
+    assertThat(groups.get(0)).isEqualTo(groups.get(1));
+    assertThat(groups.get(2)).isNotEqualTo(groups.get(3));
   }
 
   @Test
@@ -58,6 +63,11 @@ class DemoIT {
     Command demo = Script.run("demo", "--dir", home, "--exit");
     assertThat(demo.exitCode()).as(demo.output()).isEqualTo(2);
     assertThat(precious).exists();
+  }
+
+  private static List<String> groupsNamedIn(String output) {
+    var mention = Pattern.compile("is in group (\\S+),");
+    return mention.matcher(output).results().map(match -> match.group(1)).toList();
   }
 
   private static String read(Path file) {

@@ -4,6 +4,8 @@ import static io.ringstream.cli.demo.Intrusion.BUILD_SERVER;
 import static io.ringstream.cli.demo.Intrusion.COMMAND_SERVER;
 import static io.ringstream.cli.demo.Intrusion.STOLEN_ACCOUNT;
 import static io.ringstream.cli.demo.Intrusion.TAG;
+import static io.ringstream.cli.demo.Traffic.FINANCE_SERVER;
+import static io.ringstream.cli.demo.Traffic.LEGAL_SERVER;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
@@ -103,8 +105,13 @@ final class Tour {
     tell("Keep all that the account has ever done as evidence: tag it, and put the tag on hold.");
     run("tag", TAG, "--entity", STOLEN_ACCOUNT);
     run("hold", "set", TAG, "--tag", TAG);
+    send(Traffic.contractor(Instant.now()));
+    tell("Old links mislead: a contractor's logons from 35 days ago join finance and legal.");
+    run("group", FINANCE_SERVER, LEGAL_SERVER);
     tell("A cut drops what is over 30 days old, and spares the evidence. Nothing stops for it.");
     run("cut", "--older-than", "30d", "--yes");
+    tell("The contractor's logons are gone, so that group has split.");
+    run("group", FINANCE_SERVER, LEGAL_SERVER);
   }
 
   private void send(List<Link> links) {

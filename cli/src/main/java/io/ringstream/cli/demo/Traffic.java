@@ -11,6 +11,9 @@ import java.util.Random;
  * group, until the intruder joins it to another.
  */
 final class Traffic {
+  static final String FINANCE_SERVER = "host:10.0.0.1";
+  static final String LEGAL_SERVER = "host:10.3.0.1";
+
   private static final List<String> SITES =
       List.of(
           "finance", "lab", "sales", "legal", "plant", "depot", "design", "support", "press",
@@ -31,6 +34,14 @@ final class Traffic {
   /** Live traffic leaves the intrusion's hosts alone, so that it reads the same an hour later. */
   Link at(Instant time) {
     return link(time, QUIET_HOSTS);
+  }
+
+  /** The only links between finance and legal. They are old enough for the demo's cut. */
+  static List<Link> contractor(Instant now) {
+    Instant then = now.minus(Duration.ofDays(35));
+    return List.of(
+        new Link("account:contractor", FINANCE_SERVER, then, "finance-tap", List.of(), "logon"),
+        new Link("account:contractor", LEGAL_SERVER, then, "legal-tap", List.of(), "logon"));
   }
 
   private Link link(Instant time, int firstHost) {
