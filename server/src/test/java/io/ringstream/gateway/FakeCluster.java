@@ -69,6 +69,9 @@ public final class FakeCluster
   public volatile boolean slow;
   public volatile long lastSaveTimeoutMillis;
 
+  /** Runs on the parser's thread. */
+  public volatile Runnable duringSave = () -> {};
+
   public final List<Batch> batches = new CopyOnWriteArrayList<>();
   public final List<List<Object>> calls = new CopyOnWriteArrayList<>();
   public volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
@@ -126,6 +129,7 @@ public final class FakeCluster
   public CompletableFuture<Long> save(Batch batch, long timeoutMillis) {
     lastSaveTimeoutMillis = timeoutMillis;
     batches.add(batch);
+    duringSave.run();
     return answer(WATERMARK, "save");
   }
 

@@ -67,6 +67,7 @@ public final class IngestEndpoint implements AutoCloseable {
 
   private final AtomicBoolean called = new AtomicBoolean();
   private boolean reviewing;
+  private long expiredNanos = System.nanoTime();
 
   public IngestEndpoint(ClusterApi cluster) {
     this.cluster = cluster;
@@ -96,6 +97,9 @@ public final class IngestEndpoint implements AutoCloseable {
   private void work() {
     while (ingestWindow.isOpen() && hasWaiting()) {
       takeNext().start();
+      if (System.nanoTime() - expiredNanos >= MILLISECONDS.toNanos(REVIEW_EVERY_MILLIS)) {
+        expire();
+      }
     }
     if (hasWaiting() && !reviewing) {
       reviewing = true;
@@ -123,9 +127,18 @@ public final class IngestEndpoint implements AutoCloseable {
 
   private void review() {
     reviewing = false;
-    takeWhile(ParseTask::isOverdue).forEach(ParseTask::turnAway);
+    expire();
     takeWhile(job -> job.rawBytes <= NEVER_HELD_BYTES).forEach(ParseTask::start);
     work();
+  }
+
+  /**
+   * Refuses all overdue bodies. If each waited for its turn, a flood's line would grow without
+   * limit for as long as other senders kept the parser busy.
+   */
+  private void expire() {
+    expiredNanos = System.nanoTime();
+    takeWhile(ParseTask::isOverdue).forEach(ParseTask::turnAway);
   }
 
   private ParseOptions reading(AdmittedRequest call) {

@@ -67,6 +67,13 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void nodesThatAreStillMarkedCountTowardsTheQuarter() {
+    List<SlowNode> marked = pass(10, Map.of(1, SLOW_DISK, 2, SLOW_DISK));
+    assertThat(pass(CLEAR_AFTER_SECONDS - 1, Map.of(3, SLOW_DISK))).hasSize(2).isEqualTo(marked);
+    assertThat(pass(1, Map.of(3, SLOW_DISK))).containsExactly(new SlowNode(3, Cause.DISK));
+  }
+
+  @Test
   void aNodeNearTheThresholdStaysMarked() {
     pass(10, Map.of(3, SLOW_DISK));
     assertThat(pass(10 * CLEAR_AFTER_SECONDS, Map.of(3, new Delays(0, 80, 1)))).hasSize(1);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 /** How batches wait, take turns and are refused. */
@@ -52,6 +53,27 @@ class IngestOverHttpTest extends GatewayFixture {
     assertThat(send("flood", LARGE).read().code()).isEqualTo("backpressure");
     assertThat(cluster.batches).hasSize(1);
     shards.complete(null);
+  }
+
+  @Test
+  void overdueBodiesDoNotWaitForTheirTurnWhileOthersKeepTheParserBusy() throws Exception {
+    start(new GatewayLimits(SMALLEST_ROOM_BYTES, 100, 10, 2, NEVER_MILLIS, 9_000));
+    var parses = new Semaphore(0);
+    cluster.duringSave = parses::acquireUninterruptibly;
+    try {
+      send("steady", LINK);
+      await("the parser is busy", () -> cluster.batches.size() == 1);
+      List<RawHttpClient> overdue = List.of(arrive("flood"), arrive("flood"), arrive("flood"));
+      Thread.sleep(3_500);
+      arrive("steady");
+      parses.release();
+
+      for (RawHttpClient wire : overdue) {
+        assertThat(wire.read().code()).isEqualTo("backpressure");
+      }
+    } finally {
+      parses.release(100);
+    }
   }
 
   @Test
@@ -98,6 +120,15 @@ class IngestOverHttpTest extends GatewayFixture {
     cluster.gate = completedFuture(null);
     cluster.batches.clear();
     return shards;
+  }
+
+  private RawHttpClient arrive(String producer) throws Exception {
+    long held = gateway.heldBytes();
+    RawHttpClient wire = send(producer, LARGE);
+    await(
+        "the body has arrived",
+        () -> gateway.heldBytes() >= held + LARGE.length() + AdmissionControl.REQUEST_BYTES);
+    return wire;
   }
 
   private RawHttpClient send(String producer, String body) throws Exception {
