@@ -27,24 +27,24 @@ public final class AuditService {
 
   private final EventLoop main;
   private final EventLoop reader;
-  private final JobAndAuditArchive history;
-  private final ControllerClient control;
+  private final JobAndAuditArchive archive;
+  private final ControllerClient controller;
 
   /** For each token that was refused lately, how often each request has been refused since. */
   private final Map<String, Map<String, Long>> repeats = new HashMap<>();
 
   /** {@code reader} is a loop that may wait for the disk. */
   public AuditService(
-      EventLoop main, EventLoop reader, JobAndAuditArchive history, ControllerClient control) {
+      EventLoop main, EventLoop reader, JobAndAuditArchive archive, ControllerClient controller) {
     this.main = main;
     this.reader = reader;
-    this.history = history;
-    this.control = control;
+    this.archive = archive;
+    this.controller = controller;
   }
 
   /** The first entries that have a number above {@code after}. */
   public CompletableFuture<List<AuditEntry>> read(long after, int limit) {
-    return control
+    return controller
         .call(new ReadAudit(after, limit), TIMEOUT_MILLIS)
         .thenCompose(
             recent ->
@@ -73,7 +73,8 @@ public final class AuditService {
 
   private void record(String token, String subject, String detail) {
     main.when(
-        control.call(new RecordAudit(token, "request.forbidden", subject, detail), TIMEOUT_MILLIS),
+        controller.call(
+            new RecordAudit(token, "request.forbidden", subject, detail), TIMEOUT_MILLIS),
         _ -> {},
         _ ->
             LOG.warn(
@@ -99,7 +100,7 @@ public final class AuditService {
   }
 
   private List<AuditEntry> withArchived(AuditPage recent, long after, int limit) {
-    List<AuditEntry> old = history.auditAfter(after, AuditEntryBuilder.PAGE_BYTES);
+    List<AuditEntry> old = archive.auditAfter(after, AuditEntryBuilder.PAGE_BYTES);
     if (old.isEmpty()) {
       throw Refusal.unavailable("This node is still copying the audit log. Ask again.");
     }

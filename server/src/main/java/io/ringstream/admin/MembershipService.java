@@ -10,26 +10,26 @@ import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends changes of membership to the controller. Any thread may call. */
-public record MembershipService(ControllerClient control) implements ClusterApi.Nodes {
+public record MembershipService(ControllerClient controller) implements ClusterApi.Nodes {
   private static final long TIMEOUT_MILLIS = 3_000;
 
   @Override
   public CompletableFuture<Roll> roll() {
-    return control.call(new ListNodes(), TIMEOUT_MILLIS);
+    return controller.call(new ListNodes(), TIMEOUT_MILLIS);
   }
 
   @Override
   public CompletableFuture<Roll> admit(int node, String by) {
-    return control.call(new AddNode(node, by), TIMEOUT_MILLIS);
+    return controller.call(new AddNode(node, by), TIMEOUT_MILLIS);
   }
 
   @Override
   public CompletableFuture<Roll> drain(int node, String by) {
-    return control.call(new DrainNode(node, by), TIMEOUT_MILLIS);
+    return controller.call(new DrainNode(node, by), TIMEOUT_MILLIS);
   }
 
   @Override
   public CompletableFuture<Roll> remove(int node, String by) {
-    return control.call(new RemoveNode(node, by), TIMEOUT_MILLIS);
+    return controller.call(new RemoveNode(node, by), TIMEOUT_MILLIS);
   }
 }

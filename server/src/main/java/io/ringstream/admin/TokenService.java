@@ -36,7 +36,7 @@ public final class TokenService implements ClusterApi.Tokens {
 
   private final EventLoop loop;
   private final MetadataCache metadataCache;
-  private final ControllerClient control;
+  private final ControllerClient controller;
   private final InstantSource calendar;
   private final long startMillis;
   private final Optional<Token> configured;
@@ -45,11 +45,11 @@ public final class TokenService implements ClusterApi.Tokens {
       NodeConfig config,
       EventLoop loop,
       MetadataCache metadataCache,
-      ControllerClient control,
+      ControllerClient controller,
       InstantSource calendar) {
     this.loop = loop;
     this.metadataCache = metadataCache;
-    this.control = control;
+    this.controller = controller;
     this.calendar = calendar;
     this.startMillis = loop.nowMillis();
     String by = "node " + config.id();
@@ -64,19 +64,19 @@ public final class TokenService implements ClusterApi.Tokens {
 
   @Override
   public Optional<Token> recognise(String sha256, boolean forHealth) {
-    OptionalLong briefed = control.briefedAtMillis();
-    long silentMillis = loop.nowMillis() - briefed.orElse(startMillis);
+    OptionalLong lastMetadata = controller.lastMetadataAtMillis();
+    long silentMillis = loop.nowMillis() - lastMetadata.orElse(startMillis);
     boolean trusted =
         forHealth
             ? silentMillis < HEALTH_LEASE_MILLIS
-            : briefed.isPresent() && silentMillis < LEASE_MILLIS;
+            : lastMetadata.isPresent() && silentMillis < LEASE_MILLIS;
     return trusted ? find(sha256) : Optional.empty();
   }
 
   @Override
   public CompletableFuture<Optional<Token>> confirm(String sha256) {
     long deadlineMillis = loop.nowMillis() + CONFIRM_MILLIS;
-    return control
+    return controller
         .call(new ControllerMessages.ReadWatermark(), CONFIRM_MILLIS)
         .thenCompose(present -> awaitMetadata(present.metadataVersion(), deadlineMillis))
         .thenApply(_ -> find(sha256));
@@ -133,7 +133,7 @@ public final class TokenService implements ClusterApi.Tokens {
         .ifPresent(
             first -> {
               if (metadataCache.latest() != null) {
-                control.call(new OfferToken(first), OFFER_EVERY_MILLIS);
+                controller.call(new OfferToken(first), OFFER_EVERY_MILLIS);
               }
               loop.after(OFFER_EVERY_MILLIS, this::offer);
             });
@@ -149,6 +149,6 @@ public final class TokenService implements ClusterApi.Tokens {
   }
 
   private CompletableFuture<List<Token>> ask(RpcRequest<AccessTokens> request) {
-    return control.call(request, TIMEOUT_MILLIS).thenApply(AccessTokens::tokens);
+    return controller.call(request, TIMEOUT_MILLIS).thenApply(AccessTokens::tokens);
   }
 }

@@ -89,11 +89,11 @@ final class ActiveController implements CommitBatcher.Listener {
   private final CommitBatcher rounds;
   private final NodeLiveness liveness;
   private final FailureDetector detector;
-  private final RingProgressTracker watch;
+  private final RingProgressTracker ringProgress;
   private final IngestCredits throttle;
   private final RingReconciler ring;
   private final ForestRebuilder rebuilder;
-  private final ReplicaReconciler copies;
+  private final ReplicaReconciler replicaReconciler;
   private final JobScheduler jobs;
   private final JobLogger jobLogger;
   private final MembershipReconciler members;
@@ -131,20 +131,22 @@ final class ActiveController implements CommitBatcher.Listener {
     this.loop = endpoint.loop();
     this.throttle = new IngestCredits(shards);
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
-    this.watch = new RingProgressTracker(loop::nowMillis);
+    this.ringProgress = new RingProgressTracker(loop::nowMillis);
     var directory = new DirectoryReconciler(liveness, config.replaceAfter());
-    this.ring = new RingReconciler(liveness, watch, directory);
+    this.ring = new RingReconciler(liveness, ringProgress, directory);
     this.rebuilder =
-        new ForestRebuilder(liveness, watch, directory, loop::nowMillis, config.replaceAfter());
-    this.copies = new ReplicaReconciler(liveness, config.replaceAfter());
-    this.jobs = new JobScheduler(liveness, watch, loop::nowMillis);
+        new ForestRebuilder(
+            liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
+    this.replicaReconciler = new ReplicaReconciler(liveness, config.replaceAfter());
+    this.jobs = new JobScheduler(liveness, ringProgress, loop::nowMillis);
     this.jobLogger = new JobLogger(requireNonNull(machine.state()).metadata());
     this.retention = new ArchiveRetention(liveness::isUp);
     this.members = new MembershipReconciler(liveness);
     this.slowNodes = new SlowNodeDetector(liveness, loop::nowMillis);
     this.recovery = new ShardRecovery(liveness);
     this.reported = new ArrayList<>(Collections.nCopies(shards, ShardProgress.NONE));
-    this.rounds = new CommitBatcher(log, machine, loop, CommitInterval.controlMillis(shards), this);
+    this.rounds =
+        new CommitBatcher(log, machine, loop, CommitInterval.controllerMillis(shards), this);
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
     this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
@@ -175,7 +177,7 @@ final class ActiveController implements CommitBatcher.Listener {
         state ->
             new HeartbeatResponse(
                 isNewer.test(state)
-                    ? MetadataUpdate.instalment(state.metadata(), beat.settledJobs())
+                    ? MetadataUpdate.page(state.metadata(), beat.settledJobs())
                     : null,
                 ready));
   }
@@ -212,7 +214,7 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<WatermarkResponse> poll(PollWatermark poll) {
     if (poll.progress() != null
         && rounds.state().metadata().generation(poll.ringEpoch()).isPresent()) {
-      watch.heard(poll.ringEpoch(), poll.progress(), poll.stoodAt());
+      ringProgress.heard(poll.ringEpoch(), poll.progress(), poll.stoodAt());
     }
     Function<ControllerState, WatermarkResponse> answer =
         state -> {
@@ -250,7 +252,7 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<Done> lost(ReportJournalLost report) {
-    watch.stuck(report.ringEpoch());
+    ringProgress.stuck(report.ringEpoch());
     return completedFuture(Done.DONE);
   }
 
@@ -304,7 +306,7 @@ final class ActiveController implements CommitBatcher.Listener {
         by(event.by(), pendingState -> pendingState.audit().record(event)), _ -> Done.DONE);
   }
 
-  HistoryPage history(PullHistory request) {
+  HistoryPage archivePage(PullHistory request) {
     return retention.pull(rounds.state(), request);
   }
 
@@ -320,7 +322,7 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<Status> status(GetStatus asker) {
     return rounds.read(
         state ->
-            new StatusBuilder(state, liveness, watch, throttle, security)
+            new StatusBuilder(state, liveness, ringProgress, throttle, security)
                 .describe(self, asker, watches.warnings()));
   }
 
@@ -345,7 +347,7 @@ final class ActiveController implements CommitBatcher.Listener {
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
       ring.reconcile(pendingState);
-      copies.reconcile(pendingState);
+      replicaReconciler.reconcile(pendingState);
       recovery.reconcile(pendingState);
       ready =
           pendingState.metadata().memberIds().stream()
@@ -358,10 +360,10 @@ final class ActiveController implements CommitBatcher.Listener {
   public void committed(ControllerState state) {
     liveness.committed(state.metadata());
     jobLogger.committed(state.metadata());
-    watch.committed(state);
+    ringProgress.committed(state);
     watches.committed();
     ForestGeneration serving = state.metadata().serving();
-    watch
+    ringProgress
         .progress(serving)
         .filter(_ -> !rebuilder.isLost(serving))
         .ifPresentOrElse(
@@ -394,12 +396,12 @@ final class ActiveController implements CommitBatcher.Listener {
       return new Jobs(found, metadata.retiredJobs(), 0, null);
     }
     long saved = state.ledger().saved();
-    long fed = watch.progress(building).orElse(state.checkpoint(building)).fed();
+    long fed = ringProgress.progress(building).orElse(state.checkpoint(building)).fed();
     return new Jobs(
         found,
         metadata.retiredJobs(),
         Math.min(1, fed / (double) Math.max(1, saved)),
-        watch.secondsLeft(building, saved));
+        ringProgress.secondsLeft(building, saved));
   }
 
   private <R> CompletableFuture<R> hold(

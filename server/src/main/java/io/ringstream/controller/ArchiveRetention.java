@@ -66,10 +66,10 @@ final class ArchiveRetention {
     retireJobs(pendingState, purgedThrough);
     ClusterMetadata metadata = pendingState.metadata();
     List<Integer> up = metadata.memberIds().stream().filter(isUp::test).toList();
-    List<Integer> control = metadata.control().holders();
+    List<Integer> controllerGroup = metadata.control().holders();
     // The audit log must not wait for a lost node, and must be as safe as it was in the
     // controller's log.
-    if (2 * control.stream().filter(up::contains).count() > control.size()) {
+    if (2 * controllerGroup.stream().filter(up::contains).count() > controllerGroup.size()) {
       pendingState.forgetAudit(
           up.stream().mapToLong(node -> savedBy(node).audit()).min().orElse(0));
     }

@@ -14,7 +14,7 @@ public final class CommitInterval {
    * The controller's interval. Every question waits for a round, and every shard's report goes into
    * one.
    */
-  static long controlMillis(int shards) {
+  static long controllerMillis(int shards) {
     return 25L + shards / 8;
   }
 }

@@ -89,7 +89,7 @@ public final class ControllerReplica {
   private volatile Supplier<List<String>> policyWarnings = List::of;
   private boolean mayFound;
   private boolean asking;
-  private boolean warnedOfDiscord;
+  private boolean warnedOfDisagreement;
 
   public ControllerReplica(
       NodeConfig config,
@@ -112,7 +112,7 @@ public final class ControllerReplica {
     this.watches = watches;
     this.replicaHandle =
         new RaftReplicaHandle<>(
-            ClusterMetadata.CONTROL_GROUP,
+            ClusterMetadata.CONTROLLER_GROUP,
             config.data().resolve("control"),
             SNAPSHOT_BYTES,
             logs,
@@ -207,7 +207,7 @@ public final class ControllerReplica {
         ListTokens.class, _ -> activeController().tokens(AuditEntryBuilder.CLUSTER, _ -> {}));
     WatchCoordinator.serve(endpoint, () -> activeController().watches());
     endpoint.serve(RecordAudit.class, request -> activeController().record(request));
-    endpoint.answer(PullHistory.class, request -> activeController().history(request));
+    endpoint.answer(PullHistory.class, request -> activeController().archivePage(request));
     endpoint.serve(ReadAudit.class, request -> activeController().audit(request));
     endpoint.serve(ReadWatermark.class, _ -> activeController().read());
     endpoint.serve(
@@ -226,7 +226,7 @@ public final class ControllerReplica {
     policyWarnings = warnings;
   }
 
-  public boolean leaderTerms() {
+  public boolean isActive() {
     return activeController != null && !activeController.hasEnded();
   }
 
@@ -234,7 +234,8 @@ public final class ControllerReplica {
     return replicaHandle
         .taken()
         .map(
-            taken -> NodeReport.ReplicaStatus.of(ClusterMetadata.CONTROL_GROUP, taken.log(), true));
+            taken ->
+                NodeReport.ReplicaStatus.of(ClusterMetadata.CONTROLLER_GROUP, taken.log(), true));
   }
 
   private void check() {
@@ -251,7 +252,9 @@ public final class ControllerReplica {
             .taken()
             .ifPresent(
                 taken ->
-                    taken.log().handOver(metadataCache.fitToLead(ClusterMetadata.CONTROL_GROUP)));
+                    taken
+                        .log()
+                        .handOver(metadataCache.fitToLead(ClusterMetadata.CONTROLLER_GROUP)));
       }
     } else if (client.isConfirmed(metadata)) {
       replicaHandle.leave();
@@ -263,7 +266,7 @@ public final class ControllerReplica {
     ClusterMetadata metadata = metadataCache.latest();
     return new MetadataResponse(
         metadata != null && metadata.version() > ask.knownVersion()
-            ? MetadataUpdate.instalment(metadata, ask.settledJobs())
+            ? MetadataUpdate.page(metadata, ask.settledJobs())
             : null,
         configured());
   }
@@ -278,8 +281,8 @@ public final class ControllerReplica {
   private boolean areFounders(List<MetadataResponse> all) {
     boolean blank = all.stream().allMatch(its -> its.revision() == null);
     boolean agree = all.stream().allMatch(its -> its.configured().equals(configured()));
-    if (blank && !agree && !warnedOfDiscord) {
-      warnedOfDiscord = true;
+    if (blank && !agree && !warnedOfDisagreement) {
+      warnedOfDisagreement = true;
       LOG.warn(
           "No member knows of a cluster, and their members settings differ: to found one, make them the same");
     }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 record StatusBuilder(
     ControllerState state,
     NodeLiveness liveness,
-    RingProgressTracker watch,
+    RingProgressTracker ringProgress,
     IngestCredits throttle,
     SecurityConfig security) {
   private static final double WARN_AT_DISK_FILL = 0.8;
@@ -51,10 +51,10 @@ record StatusBuilder(
                         metadata.placement(group).isAtRest()
                             && liveness.leaderOf(metadata, group).isPresent())
             && metadata.control().target().size()
-                >= metadata.wantedCopies(ClusterMetadata.CONTROL_GROUP)
+                >= metadata.wantedReplicas(ClusterMetadata.CONTROLLER_GROUP)
             && generations.getFirst().state() != Status.RingState.RECOVERING
             && !liveness.hasShortShard()
-            && hasAllCopies(metadata.serving());
+            && hasAllReplicas(metadata.serving());
     long saved = state.ledger().saved();
     return new Status(
         whole,
@@ -90,7 +90,7 @@ record StatusBuilder(
                 .allMatch(
                     group ->
                         !metadata.placement(group).target().contains(id)
-                            || liveness.hasCompleteCopy(id, group));
+                            || liveness.hasCompleteReplica(id, group));
     return new Status.Node(
         id,
         security.url(member),
@@ -109,10 +109,10 @@ record StatusBuilder(
 
   private Status.Shard shard(int shard) {
     List<Integer> members = state.metadata().placement(shard).target();
-    int copies =
-        (int) members.stream().filter(node -> liveness.hasCompleteCopy(node, shard)).count();
+    int replicas =
+        (int) members.stream().filter(node -> liveness.hasCompleteReplica(node, shard)).count();
     return new Status.Shard(
-        shard, members, liveness.leaderOf(state.metadata(), shard).orElse(null), copies);
+        shard, members, liveness.leaderOf(state.metadata(), shard).orElse(null), replicas);
   }
 
   private Status.Generation generation(ForestGeneration generation) {
@@ -121,16 +121,16 @@ record StatusBuilder(
         generation.ring().stageNumbers().mapToObj(i -> stage(generation, reached, i)).toList();
     boolean serving = generation.id() == state.metadata().serving().id();
     boolean running =
-        watch.progress(generation).isPresent()
+        ringProgress.progress(generation).isPresent()
             && (!serving
-                || watch.wasBuiltForAJob(generation)
-                || watch.stoodAt(generation) >= generation.floor());
+                || ringProgress.wasBuiltForAJob(generation)
+                || ringProgress.stoodAt(generation) >= generation.floor());
     return new Status.Generation(
         generation.id(),
         serving,
         generation.ringEpoch(),
         running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
-        Math.max(0, Math.max(watch.stoodAt(generation), generation.base().watermark())),
+        Math.max(0, Math.max(ringProgress.stoodAt(generation), generation.base().watermark())),
         generation.isLaidOut() ? generation.head() : null,
         stages,
         directory(generation, reached));
@@ -174,19 +174,19 @@ record StatusBuilder(
   }
 
   private RingCheckpoint reached(ForestGeneration generation) {
-    return watch.progress(generation).orElse(state.checkpoint(generation));
+    return ringProgress.progress(generation).orElse(state.checkpoint(generation));
   }
 
-  private boolean hasAllCopies(ForestGeneration generation) {
+  private boolean hasAllReplicas(ForestGeneration generation) {
     RingCheckpoint saved = state.checkpoint(generation);
-    int copies = Math.min(ClusterMetadata.COPIES, state.metadata().workers().size());
+    int replicas = Math.min(ClusterMetadata.REPLICAS, state.metadata().workers().size());
     return liveness.hasAllReplicas(generation)
-        && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= copies)
+        && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= replicas)
         && IntStream.range(generation.directory().retired(), generation.ring().endStage())
             .allMatch(
                 stage -> {
                   List<Integer> holders = generation.ring().assignment(stage).holders();
-                  return holders.size() >= copies
+                  return holders.size() >= replicas
                       && holders.stream()
                           .allMatch(
                               node ->
@@ -224,7 +224,7 @@ record StatusBuilder(
     var warnings = new ArrayList<String>();
     boolean hasNodeToSpare =
         state.metadata().workers().stream().filter(node -> !liveness.isDown(node)).count()
-            >= ClusterMetadata.COPIES;
+            >= ClusterMetadata.REPLICAS;
     for (Status.Node node : nodes) {
       if (liveness.isDown(node.id())) {
         warnings.add(

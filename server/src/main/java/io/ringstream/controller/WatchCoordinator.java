@@ -187,7 +187,7 @@ final class WatchCoordinator implements WatchLog {
           "'webhook' does not begin with a prefix that an admin has allowed.",
           Map.of("field", "webhook"));
     }
-    requireRoom(request, state);
+    requireCapacity(request, state);
     var changes = new ArrayList<WatchChange>();
     byte[] lists = CborCodec.encode(request.lists());
     for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {
@@ -255,7 +255,7 @@ final class WatchCoordinator implements WatchLog {
     return new Webhook(url, request.authorization(), secret);
   }
 
-  private static void requireRoom(PutWatch request, WatchState state) {
+  private static void requireCapacity(PutWatch request, WatchState state) {
     var all = new ArrayList<>(List.of(request.lists()));
     state.watches().values().stream()
         .filter(watch -> !watch.id().equals(request.id()))

@@ -13,9 +13,9 @@ public record ForestTotals(
   public static final ForestTotals EMPTY = new ForestTotals(0, 0, 0, 0, 0, List.of());
 
   /** Adds the statistics of the next stages. */
-  public ForestTotals plus(List<StageStats> allStats) {
+  public ForestTotals plus(List<StageStats> stageStats) {
     ForestTotals sum = this;
-    for (StageStats stats : allStats) {
+    for (StageStats stats : stageStats) {
       sum = sum.plus(stats);
     }
     return sum;

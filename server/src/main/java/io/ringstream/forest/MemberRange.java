@@ -1,5 +1,6 @@
 package io.ringstream.forest;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.ringstream.api.Link;
 import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
@@ -24,7 +25,8 @@ public sealed interface MemberRange {
   }
 
   /** Not a member, but the tree link that joined the list before it to the list after it. */
-  record Seam(long address) implements MemberRange {
+  @JsonTypeName("Seam")
+  record TreeLink(long address) implements MemberRange {
     @Override
     public long size() {
       return 0;

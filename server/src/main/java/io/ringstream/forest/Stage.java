@@ -28,7 +28,7 @@ public final class Stage implements AutoCloseable {
   private final int index;
   private final UnionFind blocks;
   private final StageJournal journal;
-  private final JournalContents history;
+  private final JournalContents journalContents;
   private final SizeUndoLog changes;
 
   /** What this stage adds to the number of groups in each of a histogram's buckets. */
@@ -45,7 +45,7 @@ public final class Stage implements AutoCloseable {
     this.index = index;
     this.blocks = new UnionFind(capacity);
     this.journal = journal;
-    this.history = new JournalContents(journal);
+    this.journalContents = new JournalContents(journal);
     this.changes = new SizeUndoLog(Math.min(2 * capacity, MAX_CHANGES));
   }
 
@@ -66,7 +66,7 @@ public final class Stage implements AutoCloseable {
       if (blocks.count() + JournalFrame.blocksIn(contents) > blocks.capacity()) {
         return false;
       }
-      replay(history.replay(contents));
+      replay(journalContents.replay(contents));
     }
     blocks.enterFrom(first);
     return true;
@@ -144,8 +144,9 @@ public final class Stage implements AutoCloseable {
 
   /** The stage must be sealed, and must stay open while the export is used. */
   public StageExport export(long generation, DirectoryPartitioner partitioning, Path folder) {
-    history.closeFrame();
-    return new StageExport(generation, index, blocks, journal, history, partitioning, folder);
+    journalContents.closeFrame();
+    return new StageExport(
+        generation, index, blocks, journal, journalContents, partitioning, folder);
   }
 
   /**
@@ -153,16 +154,16 @@ public final class Stage implements AutoCloseable {
    * point.
    */
   public StageStats stats() {
-    history.closeFrame();
+    journalContents.closeFrame();
     List<Long> buckets =
         LongStream.of(groups).limit(GroupSizeHistogram.bucket(largest) + 1).boxed().toList();
     return new StageStats(
         journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest, buckets);
   }
 
-  public StageReader evidence() {
-    history.closeFrame();
-    return new StageReader(index, blocks, history);
+  public StageReader reader() {
+    journalContents.closeFrame();
+    return new StageReader(index, blocks, journalContents);
   }
 
   /** The snapshot point must come from {@link #mark} on this same object. */
@@ -209,7 +210,7 @@ public final class Stage implements AutoCloseable {
     int dstRoot = blocks.root(dst);
     if (srcRoot != dstRoot) {
       int root = blocks.smaller(srcRoot, dstRoot);
-      history.addJoin(src, dst, root, blocks.first(root), address);
+      journalContents.addJoin(src, dst, root, blocks.first(root), address);
       joinSets(src, srcRoot, dst, dstRoot);
     }
     return true;
@@ -220,7 +221,7 @@ public final class Stage implements AutoCloseable {
       long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
       found[label] =
           blocks.append(bundle.labels[2 * label], bundle.labels[2 * label + 1], count(origin));
-      history.addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
+      journalContents.addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
     }
   }
 

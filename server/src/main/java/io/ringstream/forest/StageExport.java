@@ -29,7 +29,7 @@ public final class StageExport implements AutoCloseable {
   private final int stage;
   private final UnionFind blocks;
   private final StageJournal journal;
-  private final JournalContents history;
+  private final JournalContents journalContents;
   private final DirectoryPartitioner partitioning;
   private final Path folder;
 
@@ -43,14 +43,14 @@ public final class StageExport implements AutoCloseable {
       int stage,
       UnionFind blocks,
       StageJournal journal,
-      JournalContents history,
+      JournalContents journalContents,
       DirectoryPartitioner partitioning,
       Path folder) {
     this.generation = generation;
     this.stage = stage;
     this.blocks = blocks;
     this.journal = journal;
-    this.history = history;
+    this.journalContents = journalContents;
     this.partitioning = partitioning;
     this.folder = folder;
     steps.add(
@@ -145,10 +145,10 @@ public final class StageExport implements AutoCloseable {
 
     private void writeLandmarks() {
       offsets.add(out.offset());
-      for (int landmark = 0; landmark < history.landmarks(); landmark++) {
-        out.putLong(history.offset(landmark));
-        out.putInt(history.blocksBefore(landmark));
-        out.putInt(history.joinsBefore(landmark));
+      for (int landmark = 0; landmark < journalContents.landmarks(); landmark++) {
+        out.putLong(journalContents.offset(landmark));
+        out.putInt(journalContents.blocksBefore(landmark));
+        out.putInt(journalContents.joinsBefore(landmark));
       }
       offsets.add(out.offset());
       writeBlocks(0);

@@ -51,7 +51,7 @@ public final class StageFile implements AutoCloseable {
     this.zones = new Rows(3, ZONE_BYTES);
   }
 
-  public StageReader evidence() {
+  public StageReader reader() {
     return new StageReader(stage, new StoredTree(), new StoredJournal());
   }
 

@@ -20,7 +20,7 @@ public final class StageReader {
 
   private final int stage;
   private final StageTreeView blocks;
-  private final JournalIndex history;
+  private final JournalIndex journalIndex;
 
   /** A tree link on a path, which crosses it from source to destination if {@code forward}. */
   public record Hop(long address, boolean forward) {}
@@ -28,16 +28,16 @@ public final class StageReader {
   /** A tree link from the block {@code near} to {@code far}, on the way to {@code goal}. */
   private record Crossing(Hop hop, int near, int far, int goal) {}
 
-  StageReader(int stage, StageTreeView blocks, JournalIndex history) {
+  StageReader(int stage, StageTreeView blocks, JournalIndex journalIndex) {
     this.stage = stage;
     this.blocks = blocks;
-    this.history = history;
+    this.journalIndex = journalIndex;
   }
 
   /**
    * Breaks a run of this stage into its blocks, as far as the first {@code limit} members reach.
    */
-  public List<MemberRange> listMembers(MemberRange.Run run, long limit, boolean withSeams) {
+  public List<MemberRange> listMembers(MemberRange.Run run, long limit, boolean withTreeLinks) {
     var listedMembers = new ArrayList<MemberRange>();
     int block = run.block();
     long members = 0;
@@ -48,10 +48,10 @@ public final class StageReader {
       if (members == run.size()) {
         return listedMembers;
       }
-      JournalFrame.Join seam = history.join(blocks.joinNumber(block));
-      block = seam.next();
-      if (withSeams) {
-        listedMembers.add(new MemberRange.Seam(seam.address()));
+      JournalFrame.Join join = journalIndex.join(blocks.joinNumber(block));
+      block = join.next();
+      if (withTreeLinks) {
+        listedMembers.add(new MemberRange.TreeLink(join.address()));
       }
     }
     listedMembers.add(new MemberRange.Run(stage, block, run.size() - members));
@@ -116,10 +116,10 @@ public final class StageReader {
   }
 
   private MemberRange memberRangeOf(int block) {
-    long origin = history.origin(block);
+    long origin = journalIndex.origin(block);
     return origin >= 0
         ? new MemberRange.Entity(origin)
-        : new MemberRange.Inherited(history.label(block), -origin, stage);
+        : new MemberRange.Inherited(journalIndex.label(block), -origin, stage);
   }
 
   /** The join that first put two blocks in one set. */
@@ -129,7 +129,7 @@ public final class StageReader {
     while (true) {
       boolean climbA = blocks.joinNumber(a) < blocks.joinNumber(b);
       int number = blocks.joinNumber(climbA ? a : b);
-      JournalFrame.Join join = history.join(number);
+      JournalFrame.Join join = journalIndex.join(number);
       if (join.root() == (climbA ? b : a)) {
         return rootBefore(number, join.src()) == a
             ? new Crossing(new Hop(join.address(), true), join.src(), join.dst(), to)
@@ -143,7 +143,7 @@ public final class StageReader {
   private int rootBefore(int joinNumber, int block) {
     int root = block;
     while (blocks.joinNumber(root) < joinNumber) {
-      root = history.join(blocks.joinNumber(root)).root();
+      root = journalIndex.join(blocks.joinNumber(root)).root();
     }
     return root;
   }

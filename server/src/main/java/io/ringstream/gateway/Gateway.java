@@ -32,7 +32,7 @@ public final class Gateway implements AutoCloseable {
   private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
 
   /** As much as one read brings, so that a body comes in few pieces. */
-  private static final int MAX_PIECE_BYTES = 64 << 10;
+  private static final int MAX_BODY_BUFFER_BYTES = 64 << 10;
 
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -185,7 +185,7 @@ public final class Gateway implements AutoCloseable {
         .setPerFrameWebSocketCompressionSupported(false)
         .setPerMessageWebSocketCompressionSupported(false)
         .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-        .setMaxChunkSize(MAX_PIECE_BYTES)
+        .setMaxChunkSize(MAX_BODY_BUFFER_BYTES)
         .setAcceptBacklog(ACCEPT_BACKLOG);
   }
 }

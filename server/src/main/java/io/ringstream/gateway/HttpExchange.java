@@ -192,15 +192,15 @@ final class HttpExchange {
     return request.headers().contains(HttpHeaders.EXPECT, "100-continue", true);
   }
 
-  private void receive(Buffer piece) {
-    receivedBytes += piece.length();
+  private void receive(Buffer buffer) {
+    receivedBytes += buffer.length();
     if (receivedBytes > MAX_DRAINED_BYTES) {
       connection.close();
     } else if (arriving != null && arriving.route().takesBody()) {
       try {
         AdmissionControl.requireAllowedLength(receivedBytes);
         arriving.claim().growTo(receivedBytes);
-        arriving.body().append(piece);
+        arriving.body().append(buffer);
       } catch (RuntimeException e) {
         refuseWhenDue(e);
       }

@@ -7,7 +7,7 @@ import static io.ringstream.gateway.admission.AdmissionControl.Cost.PLAIN_PATH;
 import static io.ringstream.gateway.request.RoutePermission.ADMINISTER;
 import static io.ringstream.gateway.request.RoutePermission.ASK;
 import static io.ringstream.gateway.request.RoutePermission.MEASURE;
-import static io.ringstream.gateway.request.RoutePermission.ORDER;
+import static io.ringstream.gateway.request.RoutePermission.OPERATE;
 import static io.ringstream.gateway.request.RoutePermission.SEND;
 import static io.ringstream.gateway.request.RoutePermission.WATCH;
 import static io.vertx.core.http.HttpMethod.DELETE;
@@ -72,20 +72,20 @@ public final class Routes {
 
     JobEndpoints jobs = new JobEndpoints(cluster);
     add(GET, "/v1/cuts", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
-    add(PUT, "/v1/cuts/{id}", ORDER, 202, LIGHT, NONE, jobs::cut);
+    add(PUT, "/v1/cuts/{id}", OPERATE, 202, LIGHT, NONE, jobs::cut);
     add(GET, "/v1/cuts/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.CUT));
-    add(DELETE, "/v1/cuts/{id}", ORDER, 200, LIGHT, NONE, jobs.withdrawing(Kind.CUT));
-    add(POST, "/v1/dry-runs", ORDER, 200, COSTLY, NONE, jobs::dryRun);
+    add(DELETE, "/v1/cuts/{id}", OPERATE, 200, LIGHT, NONE, jobs.withdrawing(Kind.CUT));
+    add(POST, "/v1/dry-runs", OPERATE, 200, COSTLY, NONE, jobs::dryRun);
 
     add(GET, "/v1/mutes", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.MUTE, "mutes"));
-    add(PUT, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, jobs::mute);
+    add(PUT, "/v1/mutes/{id}", OPERATE, 202, LIGHT, NONE, jobs::mute);
     add(GET, "/v1/mutes/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.MUTE));
-    add(DELETE, "/v1/mutes/{id}", ORDER, 202, LIGHT, NONE, jobs.withdrawing(Kind.MUTE));
+    add(DELETE, "/v1/mutes/{id}", OPERATE, 202, LIGHT, NONE, jobs.withdrawing(Kind.MUTE));
 
     add(GET, "/v1/taggings", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.TAGGING, "taggings"));
-    add(PUT, "/v1/taggings/{id}", ORDER, 202, LIGHT, NONE, jobs::tag);
+    add(PUT, "/v1/taggings/{id}", OPERATE, 202, LIGHT, NONE, jobs::tag);
     add(GET, "/v1/taggings/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.TAGGING));
-    add(DELETE, "/v1/taggings/{id}", ORDER, 200, LIGHT, NONE, jobs.withdrawing(Kind.TAGGING));
+    add(DELETE, "/v1/taggings/{id}", OPERATE, 200, LIGHT, NONE, jobs.withdrawing(Kind.TAGGING));
 
     add(GET, "/v1/holds", ASK, 200, LIGHT, NONE, _ -> cluster.jobs().holds());
     add(PUT, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setHold);
@@ -97,9 +97,9 @@ public final class Routes {
 
     WatchEndpoints watches = new WatchEndpoints(cluster);
     add(GET, "/v1/watches", ASK, 200, LIGHT, NONE, _ -> watches.list());
-    add(PUT, "/v1/watches/{id}", ORDER, 200, COSTLY, NONE, watches::put);
+    add(PUT, "/v1/watches/{id}", OPERATE, 200, COSTLY, NONE, watches::put);
     add(GET, "/v1/watches/{id}", ASK, 200, COSTLY, NONE, watches::lists);
-    add(DELETE, "/v1/watches/{id}", ORDER, 200, LIGHT, NONE, watches::delete);
+    add(DELETE, "/v1/watches/{id}", OPERATE, 200, LIGHT, NONE, watches::delete);
     add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit"), watches::alerts);
     add(GET, "/v1/webhook-prefixes", ASK, 200, LIGHT, NONE, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);

@@ -16,14 +16,14 @@ import java.util.stream.Stream;
  * Finds retired jobs on the disk of the node that was asked, so that the controller's loop never
  * reads a file. {@code loop} may wait for the disk.
  */
-record JobArchiveReader(JobAndAuditArchive history, EventLoop loop) {
+record JobArchiveReader(JobAndAuditArchive archive, EventLoop loop) {
   private static final long MAX_LIST_BYTES = 4 << 20;
 
   CompletableFuture<JobAndAuditArchive.Lookup> lookUp(Job.Kind kind, String id) {
-    return history
+    return archive
         .lookUpIfAbsent(kind, id)
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> loop.submitReadOnly(() -> completedFuture(history.lookUp(kind, id))));
+        .orElseGet(() -> loop.submitReadOnly(() -> completedFuture(archive.lookUp(kind, id))));
   }
 
   /** The newest retired jobs of that kind, and then those that the controller has listed. */
@@ -33,9 +33,9 @@ record JobArchiveReader(JobAndAuditArchive history, EventLoop loop) {
     }
     return loop.submitReadOnly(
         () -> {
-          boolean wasComplete = history.jobs().last() >= listed.retired();
-          List<JobRecord> retired = history.newest(kind, listed.retired(), MAX_LIST_BYTES);
-          if (!wasComplete || history.jobs().last() < listed.retired()) {
+          boolean wasComplete = archive.jobs().last() >= listed.retired();
+          List<JobRecord> retired = archive.newest(kind, listed.retired(), MAX_LIST_BYTES);
+          if (!wasComplete || archive.jobs().last() < listed.retired()) {
             throw Refusal.unavailable(JobAndAuditArchive.INCOMPLETE);
           }
           return completedFuture(Stream.concat(retired.stream(), listed.jobs().stream()).toList());

@@ -64,8 +64,8 @@ public final class JobService implements ClusterApi.Jobs {
   private final LoopRpc endpoint;
   private final EventLoop compiler;
   private final MetadataCache metadataCache;
-  private final ControllerClient control;
-  private final JobArchiveReader history;
+  private final ControllerClient controller;
+  private final JobArchiveReader archive;
   private final InstantSource calendar;
 
   /** {@code compiler} is a loop that may be blocked: the first predicate takes a second or so. */
@@ -73,13 +73,13 @@ public final class JobService implements ClusterApi.Jobs {
       LoopRpc endpoint,
       EventLoop compiler,
       MetadataCache metadataCache,
-      ControllerClient control,
+      ControllerClient controller,
       InstantSource calendar) {
     this.endpoint = endpoint;
     this.compiler = compiler;
     this.metadataCache = metadataCache;
-    this.control = control;
-    this.history = new JobArchiveReader(metadataCache.history(), compiler);
+    this.controller = controller;
+    this.archive = new JobArchiveReader(metadataCache.archive(), compiler);
     this.calendar = calendar;
   }
 
@@ -169,7 +169,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<Holds> holds() {
-    return control
+    return controller
         .call(new ListHolds(), TIMEOUT_MILLIS)
         .thenApply(list -> describe(list, List.of()));
   }
@@ -180,7 +180,8 @@ public final class JobService implements ClusterApi.Jobs {
     return compile(keep, now)
         .thenApply(
             formula -> Math.max(CborCodec.encode(formula).length, CborCodec.encode(keep).length))
-        .thenCompose(bytes -> control.call(new SetHold(id, keep, bytes, by, now), TIMEOUT_MILLIS))
+        .thenCompose(
+            bytes -> controller.call(new SetHold(id, keep, bytes, by, now), TIMEOUT_MILLIS))
         .thenApply(
             list ->
                 describe(
@@ -192,7 +193,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<Holds> liftHold(String id, String by) {
-    return control
+    return controller
         .call(new LiftHold(id, by), TIMEOUT_MILLIS)
         .thenApply(list -> describe(list, List.of()));
   }
@@ -204,11 +205,11 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<List<Job>> list(Job.Kind kind) {
-    return control
+    return controller
         .call(new GetJobs(kind, null, JobAndAuditArchive.Lookup.NOTHING), TIMEOUT_MILLIS)
         .thenCompose(
             reply ->
-                history
+                archive
                     .withRetired(kind, reply)
                     .thenApply(all -> all.stream().map(job -> describe(job, reply)).toList()));
   }
@@ -256,7 +257,7 @@ public final class JobService implements ClusterApi.Jobs {
     return compile(predicate, now)
         .thenCompose(
             formula ->
-                control
+                controller
                     .call(new ReadWatermark(), TIMEOUT_MILLIS)
                     .thenCompose(
                         present ->
@@ -270,7 +271,7 @@ public final class JobService implements ClusterApi.Jobs {
     ClusterMetadata metadata = metadataCache.metadata();
     return metadata.version() >= present.metadataVersion()
         ? completedFuture(StoredHold.predicates(metadata.holds()))
-        : control
+        : controller
             .call(new ListHolds(), TIMEOUT_MILLIS)
             .thenApply(list -> StoredHold.predicates(list.holds()));
   }
@@ -291,22 +292,22 @@ public final class JobService implements ClusterApi.Jobs {
               held,
               COUNT_MATCHES_MILLIS);
       shards.add(
-          askCopies(metadata, request).exceptionallyCompose(_ -> askAgain(metadata, request)));
+          askReplicas(metadata, request).exceptionallyCompose(_ -> askAgain(metadata, request)));
     }
     return Futures.all(shards)
         .thenApply(countedMatches -> new Findings(present.watermark(), countedMatches));
   }
 
-  private CompletableFuture<CountedMatches> askCopies(
+  private CompletableFuture<CountedMatches> askReplicas(
       ClusterMetadata metadata, CountMatches request) {
-    List<Integer> copies = metadata.placement(request.shard()).holders();
-    return endpoint.callAny(copies, request, COUNT_MATCHES_MILLIS + 1_000);
+    List<Integer> replicas = metadata.placement(request.shard()).holders();
+    return endpoint.callAny(replicas, request, COUNT_MATCHES_MILLIS + 1_000);
   }
 
   /** A replica may be slightly behind the controller, so the request is retried once. */
   private CompletableFuture<CountedMatches> askAgain(
       ClusterMetadata metadata, CountMatches request) {
-    return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askCopies(metadata, request));
+    return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askReplicas(metadata, request));
   }
 
   private CompletableFuture<Formula> compile(String predicate, long nowMillis) {
@@ -314,7 +315,7 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   private CompletableFuture<Map<String, Policy>> policies(RpcRequest<Policies> request) {
-    return control
+    return controller
         .call(request, TIMEOUT_MILLIS)
         .thenApply(
             reply -> {
@@ -326,9 +327,9 @@ public final class JobService implements ClusterApi.Jobs {
 
   private CompletableFuture<Job> one(
       Job.Kind kind, String id, Function<JobAndAuditArchive.Lookup, RpcRequest<Jobs>> request) {
-    return history
+    return archive
         .lookUp(kind, id)
-        .thenCompose(earlier -> control.call(request.apply(earlier), TIMEOUT_MILLIS))
+        .thenCompose(earlier -> controller.call(request.apply(earlier), TIMEOUT_MILLIS))
         .thenApply(reply -> describe(reply.jobs().getFirst(), reply));
   }
 

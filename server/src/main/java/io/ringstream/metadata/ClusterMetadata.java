@@ -59,15 +59,15 @@ public record ClusterMetadata(
     long upgradedMillis) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
-  public static final int CONTROL_GROUP = -1;
+  public static final int CONTROLLER_GROUP = -1;
 
-  public static final int COPIES = 3;
+  public static final int REPLICAS = 3;
 
   /**
    * The controller is founded with three members, and grows to this many if there are enough nodes.
    * Any four of five can start again after a power cut, even if one of their disks is an old copy.
    */
-  private static final int CONTROL_COPIES = 5;
+  private static final int CONTROLLER_REPLICAS = 5;
 
   private static final int MAX_STAGES_IN_MEMORY = 16;
 
@@ -105,18 +105,18 @@ public record ClusterMetadata(
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
     List<Integer> ids = founders.stream().map(NodeAddress::id).sorted().toList();
     return ReplicaPlacement.at(
-        IntStream.range(0, Math.min(COPIES, ids.size()))
+        IntStream.range(0, Math.min(REPLICAS, ids.size()))
             .mapToObj(i -> ids.get((first + i) % ids.size()))
             .toList());
   }
 
   public ReplicaPlacement placement(int group) {
-    return group == CONTROL_GROUP ? control : shards.get(group);
+    return group == CONTROLLER_GROUP ? control : shards.get(group);
   }
 
   /** The controller's group, and then every shard's. */
   public List<Integer> groups() {
-    return IntStream.range(CONTROL_GROUP, shards.size()).boxed().toList();
+    return IntStream.range(CONTROLLER_GROUP, shards.size()).boxed().toList();
   }
 
   public Optional<NodeAddress> member(int id) {
@@ -140,11 +140,11 @@ public record ClusterMetadata(
    * How many members a group grows to. Four would stop in an even split, so the controller skips
    * it.
    */
-  public int wantedCopies(int group) {
+  public int wantedReplicas(int group) {
     int workers = workers().size();
-    return group == CONTROL_GROUP && workers >= CONTROL_COPIES
-        ? CONTROL_COPIES
-        : Math.min(COPIES, workers);
+    return group == CONTROLLER_GROUP && workers >= CONTROLLER_REPLICAS
+        ? CONTROLLER_REPLICAS
+        : Math.min(REPLICAS, workers);
   }
 
   /** The members that may be given replicas and stages. */
@@ -370,7 +370,7 @@ public record ClusterMetadata(
 
   public ClusterMetadata withPlacement(int group, ReplicaPlacement placement) {
     var changed = new ArrayList<>(shards);
-    if (group != CONTROL_GROUP) {
+    if (group != CONTROLLER_GROUP) {
       changed.set(group, placement);
     }
     return new ClusterMetadata(
@@ -379,7 +379,7 @@ public record ClusterMetadata(
         members,
         draining,
         removed,
-        group == CONTROL_GROUP ? placement : control,
+        group == CONTROLLER_GROUP ? placement : control,
         List.copyOf(changed),
         serving,
         building,

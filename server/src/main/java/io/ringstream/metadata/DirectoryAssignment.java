@@ -25,7 +25,7 @@ public record DirectoryAssignment(List<List<Integer>> partitions, int sealed, in
 
   /** The replicas that are to keep the partition. */
   public List<Integer> target(int partition) {
-    return replicas(partition).stream().limit(ClusterMetadata.COPIES).toList();
+    return replicas(partition).stream().limit(ClusterMetadata.REPLICAS).toList();
   }
 
   public DirectoryAssignment withReplicas(int partition, List<Integer> replicas) {

@@ -26,7 +26,7 @@ public final class MetadataCache {
   public static final int MAGIC = 0x5253504c; // RSPL
 
   private final Path file;
-  private final JobAndAuditArchive history;
+  private final JobAndAuditArchive archive;
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable ClusterMetadata metadata;
   private volatile Set<Integer> ready = Set.of();
@@ -36,7 +36,7 @@ public final class MetadataCache {
 
   public MetadataCache(Path file) {
     this.file = file;
-    this.history = new JobAndAuditArchive(file.resolveSibling("history"));
+    this.archive = new JobAndAuditArchive(file.resolveSibling("history"));
     if (Files.exists(file)) {
       try {
         ClusterMetadata saved =
@@ -77,8 +77,8 @@ public final class MetadataCache {
   }
 
   /** The settled jobs, among them those that the metadata no longer has, and the audit log. */
-  public JobAndAuditArchive history() {
-    return history;
+  public JobAndAuditArchive archive() {
+    return archive;
   }
 
   /** How many jobs an update for this node may leave out. */

@@ -19,7 +19,7 @@ public record MetadataUpdate(
     @JsonProperty("ordersLeftOut") int jobsLeftOut,
     List<Integer> stillNeeded,
     boolean partial) {
-  private static final long INSTALMENT_BYTES = 1 << 20;
+  private static final long PAGE_BYTES = 1 << 20;
 
   public static MetadataUpdate of(ClusterMetadata metadata, int settledJobsKnown) {
     int leftOut = Math.min(settledJobsKnown, metadata.settledJobs());
@@ -30,9 +30,9 @@ public record MetadataUpdate(
    * Returns one page of an update, for a node that may lack more jobs than one message holds, as a
    * new one does.
    */
-  public static MetadataUpdate instalment(ClusterMetadata metadata, int settledJobsKnown) {
+  public static MetadataUpdate page(ClusterMetadata metadata, int settledJobsKnown) {
     List<JobRecord> missed = metadata.jobs(settledJobsKnown, metadata.settledJobs());
-    List<JobRecord> next = JobRecord.asManyAsFit(missed, INSTALMENT_BYTES, JobRecord::bytes);
+    List<JobRecord> next = JobRecord.asManyAsFit(missed, PAGE_BYTES, JobRecord::bytes);
     return next.size() == missed.size()
         ? of(metadata, settledJobsKnown)
         : with(metadata, settledJobsKnown, next, true);

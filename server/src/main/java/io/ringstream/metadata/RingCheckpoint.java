@@ -64,7 +64,7 @@ public record RingCheckpoint(
   public RingCheckpoint startingAt(int stage) {
     int count = Math.max(0, stage - firstStage());
     return startingAfter(retired.plus(stages.subList(0, count)))
-        .withAllStats(List.copyOf(stages.subList(count, stages.size())));
+        .withStages(List.copyOf(stages.subList(count, stages.size())));
   }
 
   /** The same positions, before any stage in memory has been passed. */
@@ -72,12 +72,12 @@ public record RingCheckpoint(
     return new RingCheckpoint(watermark, positions, links, counts, totals, List.of());
   }
 
-  public RingCheckpoint withAllStats(List<StageStats> allStats) {
-    return new RingCheckpoint(watermark, positions, links, counts, retired, allStats);
+  public RingCheckpoint withStages(List<StageStats> newStages) {
+    return new RingCheckpoint(watermark, positions, links, counts, retired, newStages);
   }
 
   public RingCheckpoint withStagesOf(RingCheckpoint other) {
-    return startingAfter(other.retired).withAllStats(other.stages);
+    return startingAfter(other.retired).withStages(other.stages);
   }
 
   /** Whether it is further on than another point of its generation, and behind it in nothing. */

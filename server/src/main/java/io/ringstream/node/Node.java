@@ -52,7 +52,7 @@ public final class Node implements ClusterApi {
   private final NodeEnvironment world;
   private final long incarnation;
   private final MetadataCache metadataCache;
-  private final ControllerClient control;
+  private final ControllerClient controller;
   private final ControllerReplica replicaHandle;
   private final LocalShardReplicas shards;
   private final DirectoryServer directory;
@@ -74,7 +74,7 @@ public final class Node implements ClusterApi {
     this.world = world;
     this.incarnation = random.nextLong();
     this.metadataCache = new MetadataCache(config.data().resolve("plan"));
-    this.control = new ControllerClient(config, main, metadataCache);
+    this.controller = new ControllerClient(config, main, metadataCache);
     this.replicaHandle =
         new ControllerReplica(
             config,
@@ -83,7 +83,7 @@ public final class Node implements ClusterApi {
             loops.maintenance(),
             world.logs(),
             metadataCache,
-            control,
+            controller,
             world.calendar(),
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(
@@ -96,7 +96,7 @@ public final class Node implements ClusterApi {
             loops,
             world.logs(),
             metadataCache,
-            control,
+            controller,
             world.forest());
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     this.directory =
@@ -110,7 +110,7 @@ public final class Node implements ClusterApi {
             world.peers(),
             loops,
             metadataCache,
-            control,
+            controller,
             directory,
             world.counters());
     this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
@@ -125,7 +125,8 @@ public final class Node implements ClusterApi {
                 world.calendar(),
                 config.budget().queryBytes()),
             loops.main());
-    this.service = new JobService(main, loops.compiler(), metadataCache, control, world.calendar());
+    this.service =
+        new JobService(main, loops.compiler(), metadataCache, controller, world.calendar());
     var policies =
         new PolicyRunner(
             loops.main(),
@@ -133,18 +134,19 @@ public final class Node implements ClusterApi {
             service,
             this::status,
             world.calendar(),
-            replicaHandle::leaderTerms);
+            replicaHandle::isActive);
     replicaHandle.reportPolicyWarnings(policies::warnings);
     metadataCache.watch(loops.main(), this::advise);
-    this.tokens = new TokenService(config, loops.main(), metadataCache, control, world.calendar());
+    this.tokens =
+        new TokenService(config, loops.main(), metadataCache, controller, world.calendar());
     this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache);
-    this.audit = new AuditService(loops.main(), loops.scan(), metadataCache.history(), control);
+    this.audit = new AuditService(loops.main(), loops.scan(), metadataCache.archive(), controller);
     new ArchiveFollower(
         new LoopRpc(world.peers(), loops.maintenance()),
         metadataCache,
-        control,
+        controller,
         config.scrubEvery());
-    control.startHeartbeats(this::nodeReport);
+    controller.startHeartbeats(this::nodeReport);
   }
 
   @Override
@@ -169,12 +171,12 @@ public final class Node implements ClusterApi {
 
   @Override
   public Nodes nodes() {
-    return asMember(new MembershipService(control));
+    return asMember(new MembershipService(controller));
   }
 
   @Override
   public Watches watches() {
-    return asMember(new WatchService(control, world.loops().feed()));
+    return asMember(new WatchService(controller, world.loops().feed()));
   }
 
   @Override
@@ -188,7 +190,7 @@ public final class Node implements ClusterApi {
         new BackupService(
             new LoopRpc(world.peers(), world.loops().scan()),
             metadataCache,
-            control,
+            controller,
             dispatch,
             service,
             world.calendar()));
@@ -206,7 +208,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public CompletableFuture<Status> status() {
-    return control
+    return controller
         .call(new GetStatus(config.id(), incarnation), STATUS_TIMEOUT_MILLIS)
         .exceptionally(
             _ ->
@@ -218,7 +220,7 @@ public final class Node implements ClusterApi {
                     0,
                     0,
                     false,
-                    List.of(control.whyControllerUnreachable()),
+                    List.of(controller.whyControllerUnreachable()),
                     List.of(),
                     List.of(),
                     List.of()));
@@ -226,7 +228,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public boolean isReady() {
-    return control.isControllerReachable() && metadataCache.ready().contains(config.id());
+    return controller.isControllerReachable() && metadataCache.ready().contains(config.id());
   }
 
   @Override
@@ -266,7 +268,7 @@ public final class Node implements ClusterApi {
                 && directory.hasOnlyGenerationsOf(metadata)
             ? shards.purgedThrough(metadata)
             : 0;
-    List<NodeReport.ReplicaStatus> copies =
+    List<NodeReport.ReplicaStatus> replicas =
         Stream.concat(replicaHandle.nodeReport().stream(), shards.nodeReport().stream()).toList();
     return new NodeReport(
         incarnation,
@@ -274,7 +276,7 @@ public final class Node implements ClusterApi {
         world.disk().get(),
         world.forest().stageCapacity(),
         purgedThrough,
-        copies,
+        replicas,
         ring.nodeReport(),
         directory.report(),
         probes.delays());

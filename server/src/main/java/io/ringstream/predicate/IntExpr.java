@@ -6,7 +6,7 @@ import java.util.List;
 public sealed interface IntExpr extends FormulaNode {
   record Whole(long value) implements IntExpr {}
 
-  /** In code points. */
+  /** The length of {@code text}, in code points. */
   record Length(StringExpr text) implements IntExpr {}
 
   /** How many of {@code formulas} are true. */
@@ -20,10 +20,10 @@ public sealed interface IntExpr extends FormulaNode {
   /** A part of the link's time, as read in a {@link java.time.ZoneId}. */
   record TimePart(Part part, String zone) implements IntExpr {}
 
-  /** The same, of the time at which the link was received. */
+  /** A part of the time at which the link was received, as read in a time zone. */
   record ReceivedPart(Part part, String zone) implements IntExpr {}
 
-  /** The compiler has shown that it cannot overflow. */
+  /** An arithmetic operation. The compiler has shown that it cannot overflow. */
   record Arithmetic(IntExpr left, Operator operator, IntExpr right) implements IntExpr {}
 
   enum Operator {

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** A mutable cursor on the link that is being evaluated. It belongs to one thread. */
 public final class RowCursor {
-  /** How deep loops over the tags may nest. */
+  /** The maximum nesting depth of loops over the tags. */
   public static final int MAX_TAG_VARIABLES = 2;
 
   final Chunk chunk;

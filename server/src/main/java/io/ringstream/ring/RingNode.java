@@ -26,10 +26,10 @@ import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.FetchJournal;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
-import io.ringstream.ring.protocol.RingMessages.PendingLookup;
 import io.ringstream.ring.protocol.RingMessages.RecoverJournal;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
+import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
 import io.ringstream.ring.stage.StageReplica;
 import io.ringstream.ring.stage.StageRunner;
 import java.nio.file.Files;
@@ -77,7 +77,7 @@ public final class RingNode {
       Rpc peers,
       EventLoops loops,
       MetadataCache metadataCache,
-      ControllerClient control,
+      ControllerClient controller,
       DirectoryServer directory,
       Counters counters) {
     // A node that has never run a head exports this counter too.
@@ -89,7 +89,7 @@ public final class RingNode {
             endpoint,
             loops.maintenance(),
             metadataCache,
-            control,
+            controller,
             counters,
             folders,
             stageCapacity);
@@ -101,7 +101,7 @@ public final class RingNode {
         RingResult.class,
         ringMessage -> tell(ringMessage.ringEpoch(), head -> head.returned(ringMessage)));
     endpoint.answer(
-        PendingLookup.class,
+        WaitingForStage.class,
         ringMessage -> tell(ringMessage.ringEpoch(), head -> head.waiting(ringMessage)));
     endpoint.serve(
         LookupRequest.class,

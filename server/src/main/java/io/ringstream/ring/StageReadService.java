@@ -47,12 +47,13 @@ final class StageReadService {
     serve(
         ListMembers.class,
         ListMembers::stage,
-        ask -> evidence(ask.stage(), in -> listMembers(in, ask)));
+        ask -> withReader(ask.stage(), in -> listMembers(in, ask)));
     serve(
         FindPath.class,
         FindPath::stage,
         ask ->
-            new FoundPath(evidence(ask.stage(), in -> in.path(ask.from(), ask.to(), ask.limit()))));
+            new FoundPath(
+                withReader(ask.stage(), in -> in.path(ask.from(), ask.to(), ask.limit()))));
     serve(FindSets.class, FindSets::stage, ask -> new FoundSets(findSets(ask)));
     serve(
         LookUpInStage.class,
@@ -70,17 +71,17 @@ final class StageReadService {
                 .submitReadOnly(() -> completedFuture(handler.apply(request))));
   }
 
-  static ListedMembers listMembers(StageReader evidence, ListMembers ask) {
+  static ListedMembers listMembers(StageReader reader, ListMembers ask) {
     return new ListedMembers(
         ask.runs().stream()
-            .map(part -> evidence.listMembers(part.run(), part.limit(), ask.withSeams()))
+            .map(part -> reader.listMembers(part.run(), part.limit(), ask.withTreeLinks()))
             .toList());
   }
 
-  private <T> T evidence(StageRef ref, Function<StageReader, T> read) {
+  private <T> T withReader(StageRef ref, Function<StageReader, T> read) {
     return ref.retired()
-        ? onDisk(ref, file -> read.apply(file.evidence()))
-        : inMemory(ref, stage -> read.apply(stage.evidence()));
+        ? onDisk(ref, file -> read.apply(file.reader()))
+        : inMemory(ref, stage -> read.apply(stage.reader()));
   }
 
   /** Only a stage in memory can be read as of a point before it was sealed. */

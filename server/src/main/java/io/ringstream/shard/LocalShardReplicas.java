@@ -53,15 +53,15 @@ public final class LocalShardReplicas {
   private final EventLoop indexLoop;
   private final ReplicatedLog.Factory logs;
   private final MetadataCache metadataCache;
-  private final ControllerClient control;
-  private final AppendQueue.MemoryPool room;
-  private final Map<Integer, Replica> copies = new ConcurrentHashMap<>();
+  private final ControllerClient controller;
+  private final AppendQueue.MemoryPool memoryPool;
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private long arrangedVersion;
 
   private static final class Replica {
     final RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
     final TokenRateLimiter rates = new TokenRateLimiter();
-    RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> caredFor;
+    RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> maintained;
     @Nullable ShardLeader shardLeader;
 
     Replica(RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle) {
@@ -76,7 +76,7 @@ public final class LocalShardReplicas {
       EventLoops loops,
       ReplicatedLog.Factory logs,
       MetadataCache metadataCache,
-      ControllerClient control,
+      ControllerClient controller,
       ForestMemoryLimits forest) {
     this.config = config;
     this.incarnation = incarnation;
@@ -85,8 +85,8 @@ public final class LocalShardReplicas {
     this.indexLoop = loops.index();
     this.logs = logs;
     this.metadataCache = metadataCache;
-    this.control = control;
-    this.room = new AppendQueue.MemoryPool(config.budget().intakeBytes());
+    this.controller = controller;
+    this.memoryPool = new AppendQueue.MemoryPool(config.budget().appendQueueBytes());
     new ShardReadService(
         new LoopRpc(peers, loops.feed()),
         new LoopRpc(peers, loops.scan()),
@@ -100,17 +100,18 @@ public final class LocalShardReplicas {
     main.loop()
         .afterEvery(
             config.scrubEvery().toMillis(),
-            () -> copies.values().forEach(copy -> copy.replicaHandle.scrub()));
-    main.loop().every(TICK_MILLIS, () -> copies.forEach(this::tick));
+            () -> replicas.values().forEach(replica -> replica.replicaHandle.scrub()));
+    main.loop().every(TICK_MILLIS, () -> replicas.forEach(this::tick));
   }
 
   public List<NodeReport.ReplicaStatus> nodeReport() {
     var all = new ArrayList<NodeReport.ReplicaStatus>();
-    new TreeMap<>(copies)
+    new TreeMap<>(replicas)
         .forEach(
-            (shard, copy) ->
+            (shard, replica) ->
                 all.add(
-                    copy.replicaHandle
+                    replica
+                        .replicaHandle
                         .taken()
                         .map(
                             taken ->
@@ -122,26 +123,27 @@ public final class LocalShardReplicas {
 
   /** Any thread may call. */
   public long unindexedLinks() {
-    return copies.values().stream()
-        .flatMap(copy -> copy.replicaHandle.taken().stream())
+    return replicas.values().stream()
+        .flatMap(replica -> replica.replicaHandle.taken().stream())
         .mapToLong(taken -> taken.machine().index().unindexed(taken.machine().store().end()))
         .sum();
   }
 
   /** Reads apply only the jobs in the metadata, so a replica must have purged the retired ones. */
-  private boolean canServeAll(ShardStateMachine copy) {
-    return copy.store().gaps().isEmpty()
-        && copy.purgedThrough() >= metadataCache.metadata().retiredJobs();
+  private boolean canServeAll(ShardStateMachine replica) {
+    return replica.store().gaps().isEmpty()
+        && replica.purgedThrough() >= metadataCache.metadata().retiredJobs();
   }
 
   /** How many of the metadata's first jobs every replica on this node has purged. */
   public int purgedThrough(ClusterMetadata metadata) {
     return arrangedVersion != metadata.version()
         ? 0
-        : copies.values().stream()
+        : replicas.values().stream()
             .mapToInt(
-                copy ->
-                    copy.replicaHandle
+                replica ->
+                    replica
+                        .replicaHandle
                         .taken()
                         .map(taken -> taken.machine().purgedThrough())
                         .orElse(0))
@@ -152,43 +154,44 @@ public final class LocalShardReplicas {
     for (int shard = 0; shard < metadata.shards().size(); shard++) {
       ReplicaPlacement placement = metadata.placement(shard);
       Path folder = folder(shard);
-      if (!copies.containsKey(shard)
+      if (!replicas.containsKey(shard)
           && (placement.holders().contains(config.id()) || Files.exists(folder))) {
         Supplier<ShardStateMachine> machine =
             () -> new ShardStateMachine(folder, metadata.shards().size());
-        copies.put(
+        replicas.put(
             shard,
             new Replica(
                 new RaftReplicaHandle<>(
                     shard, folder, SNAPSHOT_BYTES, logs, maintenance.loop(), machine)));
       }
     }
-    copies.forEach(this::tick);
+    replicas.forEach(this::tick);
     arrangedVersion = metadata.version();
   }
 
-  private void tick(int shard, Replica copy) {
+  private void tick(int shard, Replica replica) {
     ReplicaPlacement placement = metadataCache.metadata().placement(shard);
     if (placement.holders().contains(config.id())) {
-      copy.replicaHandle.take(placement.members(), placement.epoch().seenBy(incarnation));
-    } else if (copy.replicaHandle.isVacated()) {
-      copies.remove(shard);
-    } else if (control.isConfirmed(metadataCache.metadata())) {
-      copy.replicaHandle.leave();
+      replica.replicaHandle.take(placement.members(), placement.epoch().seenBy(incarnation));
+    } else if (replica.replicaHandle.isVacated()) {
+      replicas.remove(shard);
+    } else if (controller.isConfirmed(metadataCache.metadata())) {
+      replica.replicaHandle.leave();
     }
-    copy.replicaHandle
+    replica
+        .replicaHandle
         .taken()
         .ifPresent(
             taken -> {
               reconfigure(shard, placement, taken.log());
-              if (copy.caredFor != taken) {
-                copy.caredFor = taken;
+              if (replica.maintained != taken) {
+                replica.maintained = taken;
                 new ReplicaMaintenance(
                     shard,
                     folder(shard),
                     maintenance,
                     metadataCache,
-                    copy.replicaHandle,
+                    replica.replicaHandle,
                     taken,
                     config.scrubEvery());
                 new Indexer(
@@ -200,7 +203,7 @@ public final class LocalShardReplicas {
                         config.budget().indexBytes()));
               }
             });
-    shardLeader(shard, copy).ifPresent(ShardLeader::tick);
+    shardLeader(shard, replica).ifPresent(ShardLeader::tick);
   }
 
   /** The first member of a placement leads if it is fit to, and a slow node leads nothing. */
@@ -213,44 +216,45 @@ public final class LocalShardReplicas {
   }
 
   /** Starts or stops the {@link ShardLeader} when this replica gains or loses Raft leadership. */
-  private Optional<ShardLeader> shardLeader(int shard, Replica copy) {
-    var leading = copy.replicaHandle.taken().filter(taken -> taken.log().isLeader());
-    if (copy.shardLeader != null && (leading.isEmpty() || copy.shardLeader.hasEnded())) {
-      copy.shardLeader.end();
-      copy.shardLeader = null;
+  private Optional<ShardLeader> shardLeader(int shard, Replica replica) {
+    var leading = replica.replicaHandle.taken().filter(taken -> taken.log().isLeader());
+    if (replica.shardLeader != null && (leading.isEmpty() || replica.shardLeader.hasEnded())) {
+      replica.shardLeader.end();
+      replica.shardLeader = null;
     }
-    if (copy.shardLeader == null && leading.isPresent()) {
+    if (replica.shardLeader == null && leading.isPresent()) {
       int shards = metadataCache.metadata().shards().size();
       long maxProducers =
           config.budget().producerBytes()
-              / Math.min(shards, ClusterMetadata.COPIES)
+              / Math.min(shards, ClusterMetadata.REPLICAS)
               / ProducerDedupTable.bytesEach(shards);
-      copy.shardLeader =
+      replica.shardLeader =
           new ShardLeader(
               shard,
               main,
               leading.get(),
-              control,
-              new ShardLeader.Limits(CommitInterval.SHARD_MILLIS, maxProducers, room));
+              controller,
+              new ShardLeader.Limits(CommitInterval.SHARD_MILLIS, maxProducers, memoryPool));
     }
-    return Optional.ofNullable(copy.shardLeader);
+    return Optional.ofNullable(replica.shardLeader);
   }
 
   private CompletableFuture<Saved> save(Save save) {
-    Replica copy = copies.get(save.shard());
-    if (copy == null) {
+    Replica replica = replicas.get(save.shard());
+    if (replica == null) {
       throw RpcException.notLeader(RpcException.NOBODY);
     }
     ShardLeader leader =
-        shardLeader(save.shard(), copy)
+        shardLeader(save.shard(), replica)
             .orElseThrow(
                 () ->
                     RpcException.notLeader(
-                        copy.replicaHandle
+                        replica
+                            .replicaHandle
                             .taken()
                             .map(taken -> taken.log().leader())
                             .orElse(RpcException.NOBODY)));
-    copy.rates.admit(save, metadataCache.metadata(), main.loop().nowMillis());
+    replica.rates.admit(save, metadataCache.metadata(), main.loop().nowMillis());
     return leader.save(save);
   }
 
@@ -264,8 +268,8 @@ public final class LocalShardReplicas {
    * make sure that this node's metadata is as new as its positions.
    */
   private ShardStateMachine machine(int shard) {
-    return Optional.ofNullable(copies.get(shard))
-        .flatMap(copy -> copy.replicaHandle.taken())
+    return Optional.ofNullable(replicas.get(shard))
+        .flatMap(replica -> replica.replicaHandle.taken())
         .filter(
             taken ->
                 taken

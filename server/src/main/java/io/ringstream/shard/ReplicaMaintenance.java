@@ -148,7 +148,7 @@ final class ReplicaMaintenance {
     List<StoredChunk> chunks = rangeResponse.chunks();
     for (int purged = rangeResponse.purgedThrough(); purged < metadata.endedJobs(); ) {
       ReadFilter rules =
-          ReadFilter.toPurge(metadata, metadataCache.history(), shard, purged).orElse(null);
+          ReadFilter.toPurge(metadata, metadataCache.archive(), shard, purged).orElse(null);
       if (rules == null) {
         lender++;
         rest();
@@ -165,7 +165,7 @@ final class ReplicaMaintenance {
   private void purge(ClusterMetadata metadata) {
     if (purge == null) {
       purge =
-          ReadFilter.toPurge(metadata, metadataCache.history(), shard, machine.purgedThrough())
+          ReadFilter.toPurge(metadata, metadataCache.archive(), shard, machine.purgedThrough())
               .map(rules -> new Purge(rules.jobsThrough(), rules))
               .orElse(null);
     }

@@ -28,7 +28,7 @@ class AuditServiceTest {
     NodeConfig config =
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var control = new ControllerClient(config, new LoopRpc(peers, loop), metadataCache);
-    var audit = new AuditService(loop, loop, metadataCache.history(), control);
+    var audit = new AuditService(loop, loop, metadataCache.archive(), control);
 
     for (int tries = 0; tries < 1_000; tries++) {
       audit.recordForbidden("mallory", "GET /v1/tokens");

@@ -87,6 +87,6 @@ class ActiveControllerTest {
   }
 
   private void runRound() {
-    loop.runFor(CommitInterval.controlMillis(SHARDS));
+    loop.runFor(CommitInterval.controllerMillis(SHARDS));
   }
 }

@@ -63,7 +63,7 @@ class StatusBuilderTest {
         first
             .with(new DirectoryAssignment(List.of(List.of(0)), 1, 1))
             .with(first.ring().with(1, first.ring().assignment(0)))
-            .restartedFrom(first.base().withAllStats(List.of(stage, stage)));
+            .restartedFrom(first.base().withStages(List.of(stage, stage)));
     ClusterMetadata metadata = running(founded().with(serving));
 
     for (int stages = 0; stages <= 1; stages++) {

@@ -170,7 +170,7 @@ public final class Forest implements AutoCloseable {
       one = stage.pass(one);
       other = stage.pass(other);
       if (one.isConnectedTo(other)) {
-        return stage.evidence().path(one.block(), other.block(), limit);
+        return stage.reader().path(one.block(), other.block(), limit);
       }
     }
     throw new AssertionError(from + " and " + to + " are not connected");
@@ -185,7 +185,7 @@ public final class Forest implements AutoCloseable {
       switch (memberRange) {
         case MemberRange.Run run when left > 0 ->
             expanded.addAll(
-                expand(stage(run.stage()).evidence().listMembers(run, left, false), left));
+                expand(stage(run.stage()).reader().listMembers(run, left, false), left));
         case MemberRange.Inherited set when left > 0 -> {
           EntityLookup made = EntityLookup.of(set.label());
           for (Stage stage : stages.subList(0, set.before())) {

@@ -103,11 +103,11 @@ class RetiredStagesTest {
                 .max(Comparator.comparingLong(EntityLookup::size))
                 .orElseThrow();
         var members = new MemberRange.Run(0, largest.first(), largest.size());
-        assertThat(file.evidence().listMembers(members, 5_000, true))
-            .isEqualTo(stage.evidence().listMembers(members, 5_000, true));
-        assertThat(file.evidence().path(largest.block(), StageReader.ROOT, 1_000))
+        assertThat(file.reader().listMembers(members, 5_000, true))
+            .isEqualTo(stage.reader().listMembers(members, 5_000, true));
+        assertThat(file.reader().path(largest.block(), StageReader.ROOT, 1_000))
             .isNotEmpty()
-            .isEqualTo(stage.evidence().path(largest.block(), StageReader.ROOT, 1_000));
+            .isEqualTo(stage.reader().path(largest.block(), StageReader.ROOT, 1_000));
       }
     }
   }

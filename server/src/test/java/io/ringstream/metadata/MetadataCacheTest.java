@@ -21,8 +21,7 @@ class MetadataCacheTest {
 
     int instalments = 0;
     for (; metadataCache.latest() == null && instalments < 50; instalments++) {
-      byte[] message =
-          CborCodec.encode(MetadataUpdate.instalment(metadata, metadataCache.settledJobs()));
+      byte[] message = CborCodec.encode(MetadataUpdate.page(metadata, metadataCache.settledJobs()));
       assertThat(message.length).isLessThan(2 << 20);
       // One may come from the controller, and the same again from a neighbour.
       metadataCache.adopt(CborCodec.decode(message, MetadataUpdate.class));

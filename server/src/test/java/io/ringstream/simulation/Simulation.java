@@ -94,7 +94,7 @@ final class Simulation {
                 roll -> tell(met, roll, true),
                 refusal -> tell(met, refusal, false)));
     settle();
-    if (fleet.shape().nodes() >= ClusterMetadata.COPIES && world.chance(0.5)) {
+    if (fleet.shape().nodes() >= ClusterMetadata.REPLICAS && world.chance(0.5)) {
       goOnWithout(world.oneOf(fleet.hosts()));
     }
     demandEveryKindOfAnswer(Freshness.FRESH);

@@ -36,7 +36,7 @@ import java.util.stream.LongStream;
 public record BackupService(
     LoopRpc scan,
     MetadataCache metadataCache,
-    ControllerClient control,
+    ControllerClient controller,
     ClusterApi.Links links,
     JobService jobs,
     InstantSource calendar)
@@ -48,11 +48,11 @@ public record BackupService(
 
   @Override
   public CompletableFuture<Backup> begin(String by) {
-    return control
+    return controller
         .call(new ReadWatermark(), TIMEOUT_MILLIS)
         .thenCompose(
             present ->
-                control
+                controller
                     .call(
                         new RecordAudit(by, "backup.begun", Long.toString(present.watermark()), ""),
                         TIMEOUT_MILLIS)
@@ -67,8 +67,8 @@ public record BackupService(
       throw new Refusal(Code.NOT_FOUND, "There is no shard " + shard + ".");
     }
     // The leader comes last, as it has the most to do.
-    List<Integer> copies = metadata.placement(shard).holders().reversed();
-    return ask(copies, new Export(shard, from, to, watermark, metadataVersion))
+    List<Integer> replicas = metadata.placement(shard).holders().reversed();
+    return ask(replicas, new Export(shard, from, to, watermark, metadataVersion))
         .thenApply(
             page ->
                 new Backup.Page(
@@ -120,12 +120,12 @@ public record BackupService(
   /**
    * A replica's refusal is final: asking another that has not heard of the cut would only delay it.
    */
-  private CompletableFuture<Exported> ask(List<Integer> copies, Export request) {
-    return scan.call(copies.getFirst(), request, TIMEOUT_MILLIS)
+  private CompletableFuture<Exported> ask(List<Integer> replicas, Export request) {
+    return scan.call(replicas.getFirst(), request, TIMEOUT_MILLIS)
         .exceptionallyCompose(
             failure ->
-                copies.size() > 1 && RpcException.cause(failure) instanceof RpcException
-                    ? ask(copies.subList(1, copies.size()), request)
+                replicas.size() > 1 && RpcException.cause(failure) instanceof RpcException
+                    ? ask(replicas.subList(1, replicas.size()), request)
                     : failedFuture(failure));
   }
 }

@@ -26,29 +26,29 @@ public final class ArchiveFollower {
 
   private final LoopRpc maintenance;
   private final MetadataCache metadataCache;
-  private final ControllerClient control;
-  private final JobAndAuditArchive history;
+  private final ControllerClient controller;
+  private final JobAndAuditArchive archive;
   private int turn;
 
   public ArchiveFollower(
       LoopRpc maintenance,
       MetadataCache metadataCache,
-      ControllerClient control,
+      ControllerClient controller,
       Duration scrubEvery) {
     this.maintenance = maintenance;
     this.metadataCache = metadataCache;
-    this.control = control;
-    this.history = metadataCache.history();
-    maintenance.answer(CopyHistory.class, this::lend);
-    maintenance.loop().afterEvery(scrubEvery.toMillis(), history::scrub);
+    this.controller = controller;
+    this.archive = metadataCache.archive();
+    maintenance.answer(CopyHistory.class, this::readPage);
+    maintenance.loop().afterEvery(scrubEvery.toMillis(), archive::scrub);
     maintenance.loop().execute(this::pull);
   }
 
   private void pull() {
-    var pull = new PullHistory(maintenance.self(), history.jobs().last(), history.audit().last());
+    var pull = new PullHistory(maintenance.self(), archive.jobs().last(), archive.audit().last());
     EventLoop loop = maintenance.loop();
     loop.when(
-        control.call(pull, TIMEOUT_MILLIS),
+        controller.call(pull, TIMEOUT_MILLIS),
         page -> loop.when(orFromAPeer(page, pull), better -> save(better, pull), _ -> rest()),
         _ -> rest());
   }
@@ -65,8 +65,8 @@ public final class ArchiveFollower {
 
   /** The audit log comes first, because a new replica of a shard waits only for the jobs. */
   private void save(HistoryPage page, PullHistory pull) {
-    history.audit().append(pull.audit(), page.audit());
-    history.jobs().append(pull.jobs(), page.jobs());
+    archive.audit().append(pull.audit(), page.audit());
+    archive.jobs().append(pull.jobs(), page.jobs());
     if (page.isEmpty()) {
       rest();
     } else {
@@ -78,10 +78,10 @@ public final class ArchiveFollower {
     maintenance.loop().after(IDLE_MILLIS, this::pull);
   }
 
-  private HistoryPage lend(CopyHistory request) {
+  private HistoryPage readPage(CopyHistory request) {
     return new HistoryPage(
-        history.jobs().after(request.jobs(), PAGE_BYTES),
-        history.audit().after(request.audit(), PAGE_BYTES),
+        archive.jobs().after(request.jobs(), PAGE_BYTES),
+        archive.audit().after(request.audit(), PAGE_BYTES),
         false);
   }
 }

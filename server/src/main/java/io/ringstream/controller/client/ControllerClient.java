@@ -42,9 +42,9 @@ public final class ControllerClient {
   private boolean confirming;
   private boolean toldOfSearch;
   private int outsider;
-  private int informant;
+  private int nextMetadataSource;
   private volatile boolean controllerReachable;
-  private volatile OptionalLong briefedAtMillis = OptionalLong.empty();
+  private volatile OptionalLong lastMetadataAtMillis = OptionalLong.empty();
 
   public ControllerClient(NodeConfig config, LoopRpc endpoint, MetadataCache metadataCache) {
     this.config = config;
@@ -83,8 +83,8 @@ public final class ControllerClient {
    * When, by the main loop's clock, the metadata cache was last known to be the leader's own
    * metadata.
    */
-  public OptionalLong briefedAtMillis() {
-    return briefedAtMillis;
+  public OptionalLong lastMetadataAtMillis() {
+    return lastMetadataAtMillis;
   }
 
   /**
@@ -124,7 +124,7 @@ public final class ControllerClient {
               Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
               if (revision == null || !revision.partial()) {
                 controllerReachable = true;
-                briefedAtMillis = OptionalLong.of(sentMillis);
+                lastMetadataAtMillis = OptionalLong.of(sentMillis);
               }
               // The next report is made after this loop has taken up the new metadata.
               endpoint.loop().execute(() -> beat(nodeReport));
@@ -163,7 +163,7 @@ public final class ControllerClient {
             .filter(member -> member.id() != config.id())
             .toList();
     if (!known.isEmpty()) {
-      int member = known.get(Math.floorMod(informant++, known.size())).id();
+      int member = known.get(Math.floorMod(nextMetadataSource++, known.size())).id();
       var ask =
           new GetMetadata(metadata == null ? 0 : metadata.version(), metadataCache.settledJobs());
       endpoint
@@ -183,12 +183,12 @@ public final class ControllerClient {
   private List<Integer> candidates() {
     ClusterMetadata metadata = metadataCache.latest();
     List<NodeAddress> members = metadata == null ? config.members() : metadata.members();
-    ReplicaPlacement control =
+    ReplicaPlacement controllerGroup =
         metadata == null ? ClusterMetadata.foundingPlacement(members, 0) : metadata.control();
     int other =
         members
-            .get(Math.floorMod(outsider++ / (control.holders().size() + 1), members.size()))
+            .get(Math.floorMod(outsider++ / (controllerGroup.holders().size() + 1), members.size()))
             .id();
-    return Stream.concat(control.holders().stream(), Stream.of(other)).toList();
+    return Stream.concat(controllerGroup.holders().stream(), Stream.of(other)).toList();
   }
 }

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param background sorts and unpacks long lists of names
  */
-public record WatchService(ControllerClient control, EventLoop background)
+public record WatchService(ControllerClient controller, EventLoop background)
     implements ClusterApi.Watches {
   private static final long TIMEOUT_MILLIS = 3_500;
 
@@ -44,7 +44,7 @@ public record WatchService(ControllerClient control, EventLoop background)
           if (lists.bytes() > MAX_WATCH_BYTES) {
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }
-          return control.call(
+          return controller.call(
               new PutWatch(id, lists, watch.webhook(), watch.authorization(), watch.secret(), by),
               TIMEOUT_MILLIS);
         });
@@ -52,34 +52,34 @@ public record WatchService(ControllerClient control, EventLoop background)
 
   @Override
   public CompletableFuture<Watch.Definition> definition(String id) {
-    return control
+    return controller
         .call(new GetWatch(id), TIMEOUT_MILLIS)
         .thenApplyAsync(WatchService::unpack, background);
   }
 
   @Override
   public CompletableFuture<List<Watch>> list() {
-    return control.call(new ListWatches(), TIMEOUT_MILLIS).thenApply(Watches::watches);
+    return controller.call(new ListWatches(), TIMEOUT_MILLIS).thenApply(Watches::watches);
   }
 
   @Override
   public CompletableFuture<List<Watch>> delete(String id, String by) {
-    return control.call(new DeleteWatch(id, by), TIMEOUT_MILLIS).thenApply(Watches::watches);
+    return controller.call(new DeleteWatch(id, by), TIMEOUT_MILLIS).thenApply(Watches::watches);
   }
 
   @Override
   public CompletableFuture<Alert.Page> alerts(long after, int limit) {
-    return control.call(new ReadAlerts(after, limit), TIMEOUT_MILLIS);
+    return controller.call(new ReadAlerts(after, limit), TIMEOUT_MILLIS);
   }
 
   @Override
   public CompletableFuture<List<String>> prefixes() {
-    return control.call(new GetPrefixes(), TIMEOUT_MILLIS).thenApply(Prefixes::prefixes);
+    return controller.call(new GetPrefixes(), TIMEOUT_MILLIS).thenApply(Prefixes::prefixes);
   }
 
   @Override
   public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by) {
-    return control
+    return controller
         .call(new SetPrefixes(prefixes, by), TIMEOUT_MILLIS)
         .thenApply(Prefixes::prefixes);
   }

@@ -54,24 +54,25 @@ public final class JobScheduler {
 
   // No job is retired while a member is down. Once the jobs exceed this size, only small ones are
   // accepted.
-  private static final long AMPLE_HISTORY_BYTES = 4 << 20;
+  private static final long AMPLE_JOB_LIST_BYTES = 4 << 20;
   private static final int SHORT_SPEC_BYTES = 4 << 10;
 
   private static final long MAX_LIST_BYTES = 4 << 20;
 
-  private static final String NO_ROOM =
+  private static final String NO_CAPACITY =
       "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
 
   private final NodeLiveness liveness;
-  private final RingProgressTracker watch;
+  private final RingProgressTracker ringProgress;
   private final JobRateLimiter quotas;
   private final JobSizeCache weights = new JobSizeCache();
   private int purgedEverywhere;
 
-  public JobScheduler(NodeLiveness liveness, RingProgressTracker watch, LongSupplier nowMillis) {
+  public JobScheduler(
+      NodeLiveness liveness, RingProgressTracker ringProgress, LongSupplier nowMillis) {
     this.quotas = new JobRateLimiter(nowMillis);
     this.liveness = liveness;
-    this.watch = watch;
+    this.ringProgress = ringProgress;
   }
 
   /**
@@ -199,15 +200,16 @@ public final class JobScheduler {
           start(pendingState, next);
         }
       } else if (outgrowsTheDisks(pendingState, next, building)) {
-        end(pendingState, next, new Failed(NO_ROOM));
+        end(pendingState, next, new Failed(NO_CAPACITY));
       } else if (exceedsItsLimit(next, pendingState.checkpoint(building).counts())) {
         failOverLimit(pendingState, next);
       } else if (metadata.leavesGroupsAlone(next)) {
         finishCounting(pendingState, next, pendingState.checkpoint(building));
       } else if (pendingState.checkpoint(building).hasReached(next.positions())
-          && watch.hasCaughtUp(building, pendingState.watermark())
+          && ringProgress.hasCaughtUp(building, pendingState.watermark())
           && maySwitch.test(next.scope())) {
-        RingCheckpoint reached = watch.progress(building).orElse(pendingState.checkpoint(building));
+        RingCheckpoint reached =
+            ringProgress.progress(building).orElse(pendingState.checkpoint(building));
         takeEffect(pendingState, pendingState.checkpoint(building).counts(), reached.links());
       }
     }
@@ -255,11 +257,11 @@ public final class JobScheduler {
   private void enqueue(PendingState pendingState, JobSpec spec) {
     ClusterMetadata metadata = pendingState.metadata();
     requireFewerWaiting(metadata, MAX_WAITING);
-    requireRoomInHistory(metadata, spec);
+    requireCapacityInJobList(metadata, spec);
     if (spec.kind() == Job.Kind.TAGGING) {
-      requireRoomForTagging(metadata, spec);
+      requireCapacityForTagging(metadata, spec);
     } else if (spec.kind() == Job.Kind.MUTE) {
-      MuteBudget.requireRoom(metadata, spec, weights);
+      MuteBudget.requireCapacity(metadata, spec, weights);
     }
     // The scope is used up only if the job is accepted.
     pendingState.reviseIfItFits(
@@ -274,7 +276,7 @@ public final class JobScheduler {
   }
 
   /** A tagging may use half of the remaining budget, so that one mistake cannot exhaust it. */
-  private void requireRoomForTagging(ClusterMetadata metadata, JobSpec spec) {
+  private void requireCapacityForTagging(ClusterMetadata metadata, JobSpec spec) {
     LongSummaryStatistics steps =
         list(metadata, Job.Kind.TAGGING).stream()
             .filter(job -> job.number() > purgedEverywhere)
@@ -289,10 +291,10 @@ public final class JobScheduler {
     }
   }
 
-  private void requireRoomInHistory(ClusterMetadata metadata, JobSpec spec) {
+  private void requireCapacityInJobList(ClusterMetadata metadata, JobSpec spec) {
     if (spec.kind() != Job.Kind.UNMUTE
         && CborCodec.encode(spec).length > SHORT_SPEC_BYTES
-        && JobRecord.asManyAsFit(metadata.jobs(), AMPLE_HISTORY_BYTES, weights::bytes).size()
+        && JobRecord.asManyAsFit(metadata.jobs(), AMPLE_JOB_LIST_BYTES, weights::bytes).size()
             < metadata.jobs().size()) {
       throw new Refusal(
           Code.CONFLICT,

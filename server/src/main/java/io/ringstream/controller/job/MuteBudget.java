@@ -15,7 +15,7 @@ final class MuteBudget {
 
   private MuteBudget() {}
 
-  static void requireRoom(ClusterMetadata metadata, JobSpec mute, JobSizeCache weights) {
+  static void requireCapacity(ClusterMetadata metadata, JobSpec mute, JobSizeCache weights) {
     long steps = LinkPredicate.stepsPerLink(mute.formula());
     if (steps > MAX_STEPS) {
       throw new Refusal(

@@ -77,8 +77,8 @@ public record NodeReport(
   /** A journal, of which that many bytes are synced and known to be those of that ring epoch. */
   public record JournalStatus(RingEpochId ringEpoch, int stage, long bytes) {}
 
-  public Optional<ReplicaStatus> copy(int group) {
-    return copies.stream().filter(copy -> copy.group() == group).findFirst();
+  public Optional<ReplicaStatus> replica(int group) {
+    return copies.stream().filter(replica -> replica.group() == group).findFirst();
   }
 
   public boolean keeps(RingEpochId ringEpoch, int stage, JournalOffset extent) {

@@ -84,7 +84,7 @@ public final class DirectoryReconciler {
   /** A node's partitions have different second replicas, which share its lookups if it fails. */
   private static List<Integer> initialReplicas(List<Integer> nodes, int partition) {
     int direction = partition / nodes.size() % 2 == 0 ? 1 : -1;
-    return IntStream.range(0, Math.min(ClusterMetadata.COPIES, nodes.size()))
+    return IntStream.range(0, Math.min(ClusterMetadata.REPLICAS, nodes.size()))
         .mapToObj(i -> nodes.get(Math.floorMod(partition + direction * i, nodes.size())))
         .toList();
   }
@@ -128,7 +128,7 @@ public final class DirectoryReconciler {
                     !metadata.workers().contains(node)
                         || liveness.silentMillis(node) >= replaceAfterMillis)
             .findFirst();
-    if (leaver.isEmpty() && target.size() == ClusterMetadata.COPIES) {
+    if (leaver.isEmpty() && target.size() == ClusterMetadata.REPLICAS) {
       return target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))
           ? target
           : replicas;
@@ -138,7 +138,7 @@ public final class DirectoryReconciler {
         .min(Comparator.comparingLong(node -> load(generation, node)))
         .map(
             joiner ->
-                target.size() < ClusterMetadata.COPIES
+                target.size() < ClusterMetadata.REPLICAS
                     ? Stream.concat(replicas.stream(), Stream.of(joiner)).toList()
                     : moved(generation, partition, leaver.orElseThrow(), joiner))
         .orElse(replicas);

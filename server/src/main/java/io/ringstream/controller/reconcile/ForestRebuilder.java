@@ -24,7 +24,7 @@ public final class ForestRebuilder {
   private static final long REBUILT_LINKS_PER_MILLI = 1_000;
 
   private final NodeLiveness liveness;
-  private final RingProgressTracker watch;
+  private final RingProgressTracker ringProgress;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
   private final long replaceAfterMillis;
@@ -32,12 +32,12 @@ public final class ForestRebuilder {
 
   public ForestRebuilder(
       NodeLiveness liveness,
-      RingProgressTracker watch,
+      RingProgressTracker ringProgress,
       DirectoryReconciler directory,
       LongSupplier clock,
       Duration replaceAfter) {
     this.liveness = liveness;
-    this.watch = watch;
+    this.ringProgress = ringProgress;
     this.directory = directory;
     this.clock = clock;
     this.replaceAfterMillis = replaceAfter.toMillis();
@@ -61,7 +61,7 @@ public final class ForestRebuilder {
       LOG.info("Generation {} is available again, and needs no replacement", serving.id());
       pendingState.revise(metadata.withGenerations(serving, null));
     } else if (metadata.isReplacingForest()
-        && watch.hasCaughtUp(building, pendingState.watermark())) {
+        && ringProgress.hasCaughtUp(building, pendingState.watermark())) {
       LOG.info("Generation {} replaces generation {}", building.id(), serving.id());
       pendingState.revise(
           metadata.withGenerations(building.withFloor(pendingState.watermark()), null));
@@ -76,7 +76,7 @@ public final class ForestRebuilder {
     for (ForestGeneration generation : metadata.generations()) {
       if (isAvailable(generation)) {
         unavailableSinceMillis.remove(generation.id());
-      } else if (watch.isStuck(generation) || !hasDirectory(generation)) {
+      } else if (ringProgress.isStuck(generation) || !hasDirectory(generation)) {
         unavailableSinceMillis.putIfAbsent(generation.id(), clock.getAsLong());
       } else {
         // The forest is only being repaired, and a repair has no time limit.
@@ -90,7 +90,7 @@ public final class ForestRebuilder {
    * nothing until it has more reports.
    */
   private boolean isAvailable(ForestGeneration generation) {
-    return watch.progress(generation).isPresent() && hasDirectory(generation);
+    return ringProgress.progress(generation).isPresent() && hasDirectory(generation);
   }
 
   private boolean hasDirectory(ForestGeneration generation) {

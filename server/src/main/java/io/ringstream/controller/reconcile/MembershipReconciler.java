@@ -66,7 +66,7 @@ public final class MembershipReconciler {
           metadata.withMembers(
               metadata.members(),
               Stream.concat(metadata.draining().stream(), Stream.of(id)).toList());
-      requireRoom(next, id);
+      requireCapacity(next, id);
       LOG.info("Node {} is draining", id);
       pendingState.revise(next);
     }
@@ -85,7 +85,7 @@ public final class MembershipReconciler {
     ClusterMetadata next =
         metadata.withMembers(without(metadata, id), drainingWithout(metadata, id));
     if (!metadata.draining().contains(id)) {
-      requireRoom(next, id);
+      requireCapacity(next, id);
     }
     LOG.info("Node {} is removed", id);
     pendingState.revise(next);
@@ -114,8 +114,8 @@ public final class MembershipReconciler {
     return new Roll(Stream.concat(members, waiting).toList());
   }
 
-  private void requireRoom(ClusterMetadata without, int id) {
-    if (without.workers().size() < ClusterMetadata.COPIES) {
+  private void requireCapacity(ClusterMetadata without, int id) {
+    if (without.workers().size() < ClusterMetadata.REPLICAS) {
       throw conflict(
           "Without node {} there would be too few nodes for three replicas: add one first.", id);
     }

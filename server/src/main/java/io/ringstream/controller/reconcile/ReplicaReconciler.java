@@ -61,8 +61,8 @@ public final class ReplicaReconciler {
                 liveness
                     .nodeReport(node)
                     .filter(nodeReport -> liveness.knowsPlacements(nodeReport, metadata))
-                    .flatMap(nodeReport -> nodeReport.copy(group))
-                    .filter(copy -> copy.complete() && copy.members().equals(target))
+                    .flatMap(nodeReport -> nodeReport.replica(group))
+                    .filter(replica -> replica.complete() && replica.members().equals(target))
                     .isPresent());
   }
 
@@ -78,7 +78,7 @@ public final class ReplicaReconciler {
   /** A better target, if a member must go or there are too few. It differs by one node. */
   private Optional<List<Integer>> repaired(ClusterMetadata metadata, int group) {
     ReplicaPlacement placement = metadata.placement(group);
-    int wanted = metadata.wantedCopies(group);
+    int wanted = metadata.wantedReplicas(group);
     var target = new ArrayList<>(placement.target());
     int leaver =
         IntStream.range(0, target.size())
@@ -103,7 +103,7 @@ public final class ReplicaReconciler {
         .or(
             () ->
                 // If no node can replace it, a member that is gone only raises the quorum.
-                leaver >= 0 && target.size() > ClusterMetadata.COPIES
+                leaver >= 0 && target.size() > ClusterMetadata.REPLICAS
                     ? Optional.of(
                         target.stream().filter(node -> !node.equals(target.get(leaver))).toList())
                     : Optional.empty());
@@ -143,7 +143,7 @@ public final class ReplicaReconciler {
     ReplicaPlacement placement = pendingState.metadata().placement(group);
     LOG.info(
         "{} moves from nodes {} to {}",
-        group == ClusterMetadata.CONTROL_GROUP ? "The controller" : "Shard " + group,
+        group == ClusterMetadata.CONTROLLER_GROUP ? "The controller" : "Shard " + group,
         placement.target(),
         target);
     pendingState.revise(pendingState.metadata().withPlacement(group, placement.towards(target)));

@@ -32,13 +32,13 @@ public final class RingReconciler {
   private static final long FOLLOWER_AWAY_MILLIS = 10_000;
 
   private final NodeLiveness liveness;
-  private final RingProgressTracker watch;
+  private final RingProgressTracker ringProgress;
   private final DirectoryReconciler directory;
 
   public RingReconciler(
-      NodeLiveness liveness, RingProgressTracker watch, DirectoryReconciler directory) {
+      NodeLiveness liveness, RingProgressTracker ringProgress, DirectoryReconciler directory) {
     this.liveness = liveness;
-    this.watch = watch;
+    this.ringProgress = ringProgress;
     this.directory = directory;
   }
 
@@ -103,7 +103,7 @@ public final class RingReconciler {
     ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
     next = next.with(directory.reconcile(pendingState.metadata(), next));
     // Until the ring runs, a follower that is away may have the only replica of a stage's journal.
-    Optional<RingCheckpoint> progress = watch.progress(generation);
+    Optional<RingCheckpoint> progress = ringProgress.progress(generation);
     if (progress.isPresent()) {
       RingAssignment ring = next.ring();
       int first = Math.max(ring.firstStage(), progress.get().firstStage());
@@ -193,7 +193,7 @@ public final class RingReconciler {
 
   /** Saves a checkpoint. It waits for every holder of a journal that is neither down nor slow. */
   private void saveCheckpoint(PendingState pendingState, ForestGeneration generation) {
-    RingCheckpoint candidate = watch.awaitingCopies(generation).orElse(null);
+    RingCheckpoint candidate = ringProgress.awaitingReplication(generation).orElse(null);
     if (candidate == null) {
       return;
     }
@@ -210,7 +210,7 @@ public final class RingReconciler {
         }
       }
     }
-    watch.copied(generation);
+    ringProgress.copied(generation);
     if (candidate.isBeyond(pendingState.checkpoint(generation))) {
       pendingState.save(generation, candidate.startingAt(first));
     }
@@ -228,11 +228,11 @@ public final class RingReconciler {
                           && liveness.silentMillis(node) < FOLLOWER_AWAY_MILLIS)
               .toList();
       // After a repair there may be more than two followers. Those that are down are dropped first.
-      if (staying.size() >= ClusterMetadata.COPIES) {
+      if (staying.size() >= ClusterMetadata.REPLICAS) {
         staying =
             staying.stream()
                 .sorted(Comparator.comparing(liveness::isDown))
-                .limit(ClusterMetadata.COPIES - 1)
+                .limit(ClusterMetadata.REPLICAS - 1)
                 .toList();
       }
       StageAssignment repaired =
@@ -243,7 +243,8 @@ public final class RingReconciler {
               stage);
       // A follower that is down is better than none, because it may come back.
       boolean worse =
-          repaired.holders().size() < Math.min(ClusterMetadata.COPIES, assignment.holders().size())
+          repaired.holders().size()
+                  < Math.min(ClusterMetadata.REPLICAS, assignment.holders().size())
               && metadata.workers().containsAll(assignment.followers());
       next = next.with(stage, worse ? assignment : repaired);
     }

@@ -25,7 +25,7 @@ public final class ShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);
 
   /** One replica may be moving. With more, two lists of members might elect a leader each. */
-  private static final int MAX_HOLDERS = ClusterMetadata.COPIES + 1;
+  private static final int MAX_HOLDERS = ClusterMetadata.REPLICAS + 1;
 
   private final NodeLiveness liveness;
 
@@ -63,7 +63,7 @@ public final class ShardRecovery {
   private static List<ElectionCandidate> stuckSurvivors(
       NodeLiveness liveness, ReplicaPlacement placement, int shard) {
     List<Integer> holders = placement.holders();
-    if (holders.size() < ClusterMetadata.COPIES
+    if (holders.size() < ClusterMetadata.REPLICAS
         || holders.size() > MAX_HOLDERS
         || holders.stream().noneMatch(liveness::isDown)) {
       return List.of();
@@ -72,7 +72,7 @@ public final class ShardRecovery {
         holders.stream()
             .flatMap(
                 node ->
-                    liveness.copy(node, shard).map(NodeReport.ReplicaStatus::candidacy).stream())
+                    liveness.replica(node, shard).map(NodeReport.ReplicaStatus::candidacy).stream())
             .filter(candidacy -> candidacy.epoch() == placement.epoch().number())
             .toList();
     return survivors.size() == holders.size() - 1

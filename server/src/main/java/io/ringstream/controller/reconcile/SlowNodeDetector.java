@@ -102,7 +102,7 @@ public final class SlowNodeDetector {
             .filter(up::contains)
             .distinct()
             .count();
-    if (up.size() >= ClusterMetadata.COPIES && affected <= maxSlow(up.size())) {
+    if (up.size() >= ClusterMetadata.REPLICAS && affected <= maxSlow(up.size())) {
       lagging.stream()
           .filter(next -> !metadata.isSlow(next.node()))
           .filter(next -> history(next.node()).laggingSeconds >= MARK_AFTER_SECONDS)

@@ -70,7 +70,7 @@ final class StagePlacer {
   /** Adds missing followers to a stage, from the living nodes that hold the fewest journals. */
   static StageAssignment withAllFollowers(
       ClusterMetadata metadata, NodeLiveness liveness, StageAssignment assignment, int stage) {
-    if (assignment.holders().size() >= ClusterMetadata.COPIES) {
+    if (assignment.holders().size() >= ClusterMetadata.REPLICAS) {
       return assignment;
     }
     Stream<Integer> more =
@@ -83,7 +83,7 @@ final class StagePlacer {
                             stages(metadata).filter(other -> other.holders().contains(node)).count()
                                 + (isHead(metadata, node) ? 1 : 0))
                     .thenComparingInt(node -> turn(metadata, node, stage)))
-            .limit(ClusterMetadata.COPIES - assignment.holders().size());
+            .limit(ClusterMetadata.REPLICAS - assignment.holders().size());
     return new StageAssignment(
         assignment.host(),
         assignment.incarnation(),

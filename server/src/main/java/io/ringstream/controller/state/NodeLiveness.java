@@ -229,17 +229,17 @@ public final class NodeLiveness {
     return Optional.ofNullable(heard.get(node)).map(Heard::nodeReport);
   }
 
-  public Optional<NodeReport.ReplicaStatus> copy(int node, int group) {
-    return nodeReport(node).flatMap(nodeReport -> nodeReport.copy(group));
+  public Optional<NodeReport.ReplicaStatus> replica(int node, int group) {
+    return nodeReport(node).flatMap(nodeReport -> nodeReport.replica(group));
   }
 
-  public boolean hasCompleteCopy(int node, int group) {
-    return copy(node, group).filter(NodeReport.ReplicaStatus::complete).isPresent();
+  public boolean hasCompleteReplica(int node, int group) {
+    return replica(node, group).filter(NodeReport.ReplicaStatus::complete).isPresent();
   }
 
   public Optional<Integer> leaderOf(ClusterMetadata metadata, int group) {
     return metadata.placement(group).holders().stream()
-        .filter(node -> copy(node, group).filter(NodeReport.ReplicaStatus::leads).isPresent())
+        .filter(node -> replica(node, group).filter(NodeReport.ReplicaStatus::leads).isPresent())
         .findFirst();
   }
 
@@ -292,7 +292,7 @@ public final class NodeLiveness {
     return IntStream.range(0, directory.partitions().size())
         .allMatch(
             partition ->
-                directory.replicas(partition).size() <= ClusterMetadata.COPIES
+                directory.replicas(partition).size() <= ClusterMetadata.REPLICAS
                     && directory.replicas(partition).stream()
                         .allMatch(node -> isCurrent(node, generation, partition)));
   }

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 public final class PendingState {
   private final ControllerState before;
   private final long[] positions;
-  private final List<List<WatermarkRange>> stamps;
+  private final List<List<WatermarkRange>> unloggedWatermarks;
   private final Map<Long, RingCheckpoint> checkpoints;
   private final List<LogEntryId> acknowledged;
   private final AuditEntryBuilder audit;
@@ -41,7 +41,7 @@ public final class PendingState {
     this.audit = new AuditEntryBuilder(before.audit());
     this.watermark = before.ledger().watermark();
     this.positions = before.ledger().positions().clone();
-    this.stamps = new ArrayList<>(before.ledger().stamps());
+    this.unloggedWatermarks = new ArrayList<>(before.ledger().stamps());
     this.acknowledged = new ArrayList<>(before.ledger().acknowledged());
     this.checkpoints = new TreeMap<>(before.ledger().checkpoints());
   }
@@ -133,15 +133,15 @@ public final class PendingState {
           || progress.entry().isAtLeast(acknowledged.get(shard))) {
         acknowledged.set(shard, progress.entry());
       }
-      var unstamped = new ArrayList<>(stamps.get(shard));
-      unstamped.removeIf(stamp -> stamp.to() <= progress.stampedThrough());
+      var unlogged = new ArrayList<>(unloggedWatermarks.get(shard));
+      unlogged.removeIf(range -> range.to() <= progress.stampedThrough());
       if (progress.end() > positions[shard]) {
-        unstamped.add(new WatermarkRange(positions[shard], progress.end(), next));
+        unlogged.add(new WatermarkRange(positions[shard], progress.end(), next));
         positions[shard] = progress.end();
         watermark = next;
         changed = true;
       }
-      stamps.set(shard, unstamped);
+      unloggedWatermarks.set(shard, unlogged);
     }
   }
 
@@ -175,7 +175,8 @@ public final class PendingState {
   }
 
   private ControllerState.Ledger ledger() {
-    return new ControllerState.Ledger(watermark, positions, stamps, checkpoints, acknowledged);
+    return new ControllerState.Ledger(
+        watermark, positions, unloggedWatermarks, checkpoints, acknowledged);
   }
 
   private MetadataUpdate revision(ClusterMetadata next) {

@@ -25,7 +25,7 @@ public final class RingProgressTracker {
   private final LongSupplier clock;
   private final Map<RingEpochId, Heard> heard = new HashMap<>();
   private final Map<RingEpochId, Heard> first = new HashMap<>();
-  private final Map<RingEpochId, RingCheckpoint> awaitingCopies = new HashMap<>();
+  private final Map<RingEpochId, RingCheckpoint> awaitingReplication = new HashMap<>();
   private final Map<RingEpochId, Long> stuckAtMillis = new HashMap<>();
   private final Set<RingEpochId> builtForJobs = new HashSet<>();
   private final TreeMap<Long, Long> millisByWatermark = new TreeMap<>();
@@ -76,7 +76,7 @@ public final class RingProgressTracker {
         List.of(
             heard.keySet(),
             first.keySet(),
-            awaitingCopies.keySet(),
+            awaitingReplication.keySet(),
             stuckAtMillis.keySet(),
             builtForJobs)) {
       ringEpochs.removeIf(ringEpoch -> state.metadata().generation(ringEpoch).isEmpty());
@@ -119,13 +119,13 @@ public final class RingProgressTracker {
    * The point that followers are copying towards. It is held until it is {@link #copied}, since
    * they would never catch up with one that moved on with the ring.
    */
-  public Optional<RingCheckpoint> awaitingCopies(ForestGeneration generation) {
+  public Optional<RingCheckpoint> awaitingReplication(ForestGeneration generation) {
     return progress(generation)
-        .map(latest -> awaitingCopies.computeIfAbsent(generation.ringEpochId(), _ -> latest));
+        .map(latest -> awaitingReplication.computeIfAbsent(generation.ringEpochId(), _ -> latest));
   }
 
   public void copied(ForestGeneration generation) {
-    awaitingCopies.remove(generation.ringEpochId());
+    awaitingReplication.remove(generation.ringEpochId());
   }
 
   public @Nullable Long secondsLeft(ForestGeneration generation, long saved) {

@@ -11,24 +11,24 @@ import java.util.Deque;
  */
 public final class RawBody extends InputStream {
   /** Pieces this small are merged, or their wrappers would outweigh the bytes that are counted. */
-  private static final int SMALL_PIECE_BYTES = 2048;
+  private static final int SMALL_BUFFER_BYTES = 2048;
 
-  private final Deque<Buffer> pieces = new ArrayDeque<>(4);
+  private final Deque<Buffer> buffers = new ArrayDeque<>(4);
   private int readInFirst;
   private int heldBytes;
 
-  public void append(Buffer piece) {
-    if (piece.length() == 0) {
+  public void append(Buffer buffer) {
+    if (buffer.length() == 0) {
       return;
     }
-    heldBytes += piece.length();
-    Buffer last = pieces.peekLast();
-    if (last != null && last.length() + piece.length() <= SMALL_PIECE_BYTES) {
-      pieces.removeLast();
-      pieces.add(
-          Buffer.buffer(last.length() + piece.length()).appendBuffer(last).appendBuffer(piece));
+    heldBytes += buffer.length();
+    Buffer last = buffers.peekLast();
+    if (last != null && last.length() + buffer.length() <= SMALL_BUFFER_BYTES) {
+      buffers.removeLast();
+      buffers.add(
+          Buffer.buffer(last.length() + buffer.length()).appendBuffer(last).appendBuffer(buffer));
     } else {
-      pieces.add(piece);
+      buffers.add(buffer);
     }
   }
 
@@ -50,14 +50,14 @@ public final class RawBody extends InputStream {
   @Override
   public int read(byte[] into, int offset, int length) {
     int copied = 0;
-    while (copied < length && !pieces.isEmpty()) {
-      Buffer first = pieces.getFirst();
+    while (copied < length && !buffers.isEmpty()) {
+      Buffer first = buffers.getFirst();
       int count = Math.min(length - copied, first.length() - readInFirst);
       first.getBytes(readInFirst, readInFirst + count, into, offset + copied);
       copied += count;
       readInFirst += count;
       if (readInFirst == first.length()) {
-        heldBytes -= pieces.removeFirst().length();
+        heldBytes -= buffers.removeFirst().length();
         readInFirst = 0;
       }
     }
@@ -66,7 +66,7 @@ public final class RawBody extends InputStream {
 
   @Override
   public void close() {
-    pieces.clear();
+    buffers.clear();
     heldBytes = 0;
     readInFirst = 0;
   }

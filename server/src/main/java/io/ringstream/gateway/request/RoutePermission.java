@@ -18,7 +18,7 @@ public enum RoutePermission {
   WATCH(VIEWER, ANALYST, ADMIN),
   SEND(SENSOR, ADMIN),
   ASK(VIEWER, ANALYST, ADMIN),
-  ORDER(ANALYST, ADMIN),
+  OPERATE(ANALYST, ADMIN),
   ADMINISTER(ADMIN);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.

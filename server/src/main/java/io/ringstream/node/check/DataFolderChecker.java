@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFolderChecker {
   private static final String SHARD_PREFIX = "shard-";
-  private static final String ONLY_COPY =
+  private static final String ONLY_REPLICA =
       "This was the only replica: keep the folder as it is, and restore a backup into a new cluster.";
 
   private final Path data;
@@ -89,7 +89,7 @@ public final class DataFolderChecker {
                 CborCodec.decodeStored(
                     ChecksummedFile.read(file, MetadataCache.MAGIC), ClusterMetadata.class),
         "Start the node: the controller sends it the metadata again.");
-    checkLog(data.resolve("control"), ClusterMetadata.CONTROL_GROUP, _ -> {});
+    checkLog(data.resolve("control"), ClusterMetadata.CONTROLLER_GROUP, _ -> {});
     for (Path folder : list(data)) {
       String name = folder.getFileName().toString();
       if (name.matches(SHARD_PREFIX + "\\d{1,9}")) {
@@ -103,7 +103,7 @@ public final class DataFolderChecker {
               file,
               it -> ChecksummedFile.read(it, ArchiveLog.MAGIC),
               remedy(
-                  ClusterMetadata.CONTROL_GROUP,
+                  ClusterMetadata.CONTROLLER_GROUP,
                   "Start the node: it copies that file from another node."));
         }
       }
@@ -246,7 +246,7 @@ public final class DataFolderChecker {
     }
     boolean alone =
         metadata.groups().contains(group) && metadata.placement(group).holders().size() == 1;
-    return alone ? ONLY_COPY : ifCopied;
+    return alone ? ONLY_REPLICA : ifCopied;
   }
 
   private void check(Path file, Check check, String remedy) throws IOException {

@@ -103,9 +103,9 @@ public final class ConfigFile {
       String line = (setting.key() + " = " + text(setting)).strip();
       text.append("\n# %s\n%s%s\n".formatted(setting.meaning, isSet(setting) ? "" : "# ", line));
     }
-    Path pendingState = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(pendingState, text);
-    Files.move(pendingState, file, StandardCopyOption.ATOMIC_MOVE);
+    Path temporary = file.resolveSibling(file.getFileName() + ".new");
+    Files.writeString(temporary, text);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private SecurityConfig security() {

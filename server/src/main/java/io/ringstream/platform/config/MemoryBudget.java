@@ -68,7 +68,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   }
 
   /** For batches that wait at the shards that this node leads. */
-  public long intakeBytes() {
+  public long appendQueueBytes() {
     return ingestHeapBytes() / 6;
   }
 

@@ -36,8 +36,8 @@ public final class DurableFiles {
    * Replaces a file for one of several writers, each of which gives its temporary file a name of
    * its own.
    */
-  public static void write(Path file, byte[] bytes, String pendingState) {
-    Path temporary = file.resolveSibling(pendingState + TEMPORARY_SUFFIX);
+  public static void write(Path file, byte[] bytes, String temporaryName) {
+    Path temporary = file.resolveSibling(temporaryName + TEMPORARY_SUFFIX);
     try {
       try (var channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
         FileIo.write(channel, ByteBuffer.wrap(bytes));

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /** A queue in which tokens take turns, and within each token's turns its clients do. */
 public final class FairQueue<T extends FairQueue.Item> {
-  private final RoundRobin<Party<T>> tokens = new RoundRobin<>();
+  private final RoundRobin<TokenQueue<T>> tokens = new RoundRobin<>();
 
   /** Something that waits. */
   public interface Item {
@@ -20,12 +20,12 @@ public final class FairQueue<T extends FairQueue.Item> {
     long weight();
   }
 
-  private static final class Party<T> {
-    final RoundRobin<Line<T>> clients = new RoundRobin<>();
+  private static final class TokenQueue<T> {
+    final RoundRobin<ClientQueue<T>> clients = new RoundRobin<>();
     long weight;
   }
 
-  private static final class Line<T> {
+  private static final class ClientQueue<T> {
     final Deque<T> items = new ArrayDeque<>(2);
     long weight;
   }
@@ -35,18 +35,18 @@ public final class FairQueue<T extends FairQueue.Item> {
   }
 
   public void add(T item) {
-    Party<T> party = tokens.findOrAdd(item.sender().token(), Party::new);
-    Line<T> line = party.clients.findOrAdd(item.sender().client(), Line::new);
-    line.items.add(item);
-    line.weight += item.weight();
-    party.weight += item.weight();
+    TokenQueue<T> token = tokens.findOrAdd(item.sender().token(), TokenQueue::new);
+    ClientQueue<T> client = token.clients.findOrAdd(item.sender().client(), ClientQueue::new);
+    client.items.add(item);
+    client.weight += item.weight();
+    token.weight += item.weight();
   }
 
   /** The oldest item of the sender whose turn it is. There must be one. */
   public T takeNext() {
-    Party<T> party = tokens.next();
-    Line<T> line = party.clients.next();
-    return taken(party, line, line.items.removeFirst());
+    TokenQueue<T> token = tokens.next();
+    ClientQueue<T> client = token.clients.next();
+    return taken(token, client, client.items.removeFirst());
   }
 
   /**
@@ -54,45 +54,45 @@ public final class FairQueue<T extends FairQueue.Item> {
    * have: of another token if one is greedier, or else of another client of its own.
    */
   public Optional<T> takeFromGreedier(ClientKey sender, long moreWeight) {
-    Party<T> own = tokens.find(sender.token()).orElseGet(Party::new);
-    long ownLine = own.clients.find(sender.client()).orElseGet(Line::new).weight;
+    TokenQueue<T> own = tokens.find(sender.token()).orElseGet(TokenQueue::new);
+    long ownClient = own.clients.find(sender.client()).orElseGet(ClientQueue::new).weight;
     return tokens
         .all()
-        .filter(party -> party.weight > own.weight + moreWeight)
-        .max(Comparator.comparingLong(party -> party.weight))
-        .flatMap(party -> takeFromHeaviest(party, 0))
-        .or(() -> takeFromHeaviest(own, ownLine + moreWeight));
+        .filter(token -> token.weight > own.weight + moreWeight)
+        .max(Comparator.comparingLong(token -> token.weight))
+        .flatMap(token -> takeFromHeaviest(token, 0))
+        .or(() -> takeFromHeaviest(own, ownClient + moreWeight));
   }
 
   /** Takes from the front of every line for as long as {@code isDue} holds. */
   public List<T> takeWhile(Predicate<T> isDue) {
     var due = new ArrayList<T>();
-    for (Party<T> party : tokens.all().toList()) {
-      for (Line<T> line : party.clients.all().toList()) {
-        while (!line.items.isEmpty() && isDue.test(line.items.getFirst())) {
-          due.add(taken(party, line, line.items.removeFirst()));
+    for (TokenQueue<T> token : tokens.all().toList()) {
+      for (ClientQueue<T> client : token.clients.all().toList()) {
+        while (!client.items.isEmpty() && isDue.test(client.items.getFirst())) {
+          due.add(taken(token, client, client.items.removeFirst()));
         }
       }
     }
     return due;
   }
 
-  private Optional<T> takeFromHeaviest(Party<T> party, long aboveWeight) {
-    return party
+  private Optional<T> takeFromHeaviest(TokenQueue<T> token, long aboveWeight) {
+    return token
         .clients
         .all()
-        .filter(line -> line.weight > aboveWeight)
-        .max(Comparator.comparingLong(line -> line.weight))
-        .map(line -> taken(party, line, line.items.removeLast()));
+        .filter(client -> client.weight > aboveWeight)
+        .max(Comparator.comparingLong(client -> client.weight))
+        .map(client -> taken(token, client, client.items.removeLast()));
   }
 
-  private T taken(Party<T> party, Line<T> line, T item) {
-    line.weight -= item.weight();
-    party.weight -= item.weight();
-    if (line.items.isEmpty()) {
-      party.clients.remove(item.sender().client());
+  private T taken(TokenQueue<T> token, ClientQueue<T> client, T item) {
+    client.weight -= item.weight();
+    token.weight -= item.weight();
+    if (client.items.isEmpty()) {
+      token.clients.remove(item.sender().client());
     }
-    if (party.clients.isEmpty()) {
+    if (token.clients.isEmpty()) {
       tokens.remove(item.sender().token());
     }
     return item;

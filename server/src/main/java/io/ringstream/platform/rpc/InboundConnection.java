@@ -29,7 +29,7 @@ final class InboundConnection extends FramedConnection {
     this.handler = handler;
   }
 
-  boolean isStranger() {
+  boolean isUnidentified() {
     return open && !greeted;
   }
 

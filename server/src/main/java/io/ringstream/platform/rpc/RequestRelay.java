@@ -31,7 +31,7 @@ final class RequestRelay {
   private final Function<RequestEnvelope, CompletableFuture<EncodedMessage>> post;
   private final LongSupplier clock;
   private final Counters counters;
-  private final Map<Integer, RouteState> doubts = new HashMap<>();
+  private final Map<Integer, RouteState> routes = new HashMap<>();
 
   /** Asks for nothing but a reply. */
   record RelayPing() implements RpcRequest<RpcRequest.Done> {}
@@ -62,19 +62,19 @@ final class RequestRelay {
   }
 
   void lostConnection(int node) {
-    doubts.putIfAbsent(node, new RouteState());
+    routes.putIfAbsent(node, new RouteState());
   }
 
   CompletableFuture<EncodedMessage> send(RequestEnvelope envelope) {
-    RouteState doubt = doubts.get(envelope.to());
-    if (doubt != null && clock.getAsLong() >= doubt.nextProbeMillis) {
-      probe(envelope.to(), doubt);
+    RouteState route = routes.get(envelope.to());
+    if (route != null && clock.getAsLong() >= route.nextProbeMillis) {
+      probe(envelope.to(), route);
     }
-    if (doubt == null || doubt.via == RpcException.NOBODY) {
+    if (route == null || route.via == RpcException.NOBODY) {
       return post.apply(envelope);
     }
     counters.add(Metric.PEER_RELAYED_REQUESTS_TOTAL, 1);
-    return postVia(doubt.via, envelope);
+    return postVia(route.via, envelope);
   }
 
   private CompletableFuture<EncodedMessage> postVia(int node, RequestEnvelope envelope) {
@@ -83,15 +83,15 @@ final class RequestRelay {
   }
 
   /** Tries one third node, the same for as long as it serves, and then the direct connection. */
-  private void probe(int node, RouteState doubt) {
-    doubt.nextProbeMillis = Long.MAX_VALUE;
+  private void probe(int node, RouteState route) {
+    route.nextProbeMillis = Long.MAX_VALUE;
     List<Integer> thirds =
         members.stream().filter(member -> member != self && member != node).sorted().toList();
     if (thirds.isEmpty()) {
-      doubts.remove(node);
+      routes.remove(node);
       return;
     }
-    int third = thirds.get(Math.floorMod(self + node + doubt.failedProbes, thirds.size()));
+    int third = thirds.get(Math.floorMod(self + node + route.failedProbes, thirds.size()));
     succeeds(postVia(third, RequestEnvelope.of(node, new RelayPing(), RELAYED_PING_MILLIS)))
         .thenAccept(
             relayWorks ->
@@ -99,25 +99,25 @@ final class RequestRelay {
                     .thenAccept(
                         linkWorks ->
                             probed(
-                                node, doubt, relayWorks ? third : RpcException.NOBODY, linkWorks)));
+                                node, route, relayWorks ? third : RpcException.NOBODY, linkWorks)));
   }
 
-  private void probed(int node, RouteState doubt, int via, boolean linkWorks) {
-    doubt.nextProbeMillis = clock.getAsLong() + PROBE_EVERY_MILLIS;
+  private void probed(int node, RouteState route, int via, boolean linkWorks) {
+    route.nextProbeMillis = clock.getAsLong() + PROBE_EVERY_MILLIS;
     if (linkWorks) {
-      doubts.remove(node);
-      if (doubt.via != RpcException.NOBODY) {
+      routes.remove(node);
+      if (route.via != RpcException.NOBODY) {
         LOG.info("Node {} answers directly again", node);
-        doubt.via = RpcException.NOBODY;
+        route.via = RpcException.NOBODY;
       }
     } else if (via == RpcException.NOBODY) {
-      doubt.failedProbes++;
-    } else if (via != doubt.via) {
+      route.failedProbes++;
+    } else if (via != route.via) {
       LOG.warn(
           "Node {} is out of reach from here, so requests to it go through node {}: check the network between the two",
           node,
           via);
-      doubt.via = via;
+      route.via = via;
     }
   }
 

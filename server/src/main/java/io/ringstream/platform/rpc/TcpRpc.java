@@ -51,7 +51,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
    * Anyone can open a connection. Beyond this many that have not sent their handshake, the oldest
    * is closed.
    */
-  private static final int MAX_STRANGERS = 256;
+  private static final int MAX_UNIDENTIFIED_CONNECTIONS = 256;
 
   private static final WriteBufferWaterMark SOCKET_QUEUE =
       new WriteBufferWaterMark(64 * 1024, 128 * 1024);
@@ -82,7 +82,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
   private final Map<Lane, OutboundConnection> connections = new HashMap<>();
 
-  private final SequencedSet<InboundConnection> strangers = new LinkedHashSet<>();
+  private final SequencedSet<InboundConnection> unidentified = new LinkedHashSet<>();
   private final RequestRelay relays;
 
   private record Lane(int node, boolean bulk) {}
@@ -171,8 +171,8 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private void tick() {
     List.copyOf(connections.values()).forEach(OutboundConnection::tick);
-    strangers.removeIf(known -> !known.isStranger());
-    strangers.forEach(InboundConnection::closeIfOverdue);
+    unidentified.removeIf(known -> !known.isUnidentified());
+    unidentified.forEach(InboundConnection::closeIfOverdue);
   }
 
   private CompletableFuture<?> callSelf(RpcRequest<?> request, long timeoutMillis) {
@@ -272,10 +272,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     var connection =
         new InboundConnection(
             new Handshake(Handshake.PROTOCOL, cluster, self), network, this::handle);
-    strangers.removeIf(known -> !known.isStranger());
-    strangers.add(connection);
-    if (strangers.size() > MAX_STRANGERS) {
-      strangers.removeFirst().close();
+    unidentified.removeIf(known -> !known.isUnidentified());
+    unidentified.add(connection);
+    if (unidentified.size() > MAX_UNIDENTIFIED_CONNECTIONS) {
+      unidentified.removeFirst().close();
     }
     return connection;
   }

@@ -28,21 +28,21 @@ final class CelTranslator {
       Formula formula = value(tree.getExpr(), VariableScope.ofLink(now)).formula();
       CompileBudget.requireCheapToRun(formula);
       return formula;
-    } catch (UnsupportedExpression objection) {
-      throw refusal(tree.getExpr(), objection);
+    } catch (UnsupportedExpression unsupported) {
+      throw refusal(tree.getExpr(), unsupported);
     }
   }
 
   private SymbolicValue value(CelExpr expression, VariableScope bindings) {
     try {
       return budget.admit(translate(expression, bindings));
-    } catch (UnsupportedExpression objection) {
-      throw refusal(expression, objection);
+    } catch (UnsupportedExpression unsupported) {
+      throw refusal(expression, unsupported);
     }
   }
 
-  private Refusal refusal(CelExpr expression, UnsupportedExpression objection) {
-    return PredicateCompiler.refusal(objection.reason(), tree, expression);
+  private Refusal refusal(CelExpr expression, UnsupportedExpression unsupported) {
+    return PredicateCompiler.refusal(unsupported.reason(), tree, expression);
   }
 
   private SymbolicValue translate(CelExpr expression, VariableScope bindings) {

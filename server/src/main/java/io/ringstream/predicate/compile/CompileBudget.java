@@ -17,7 +17,7 @@ import java.util.Map;
  * size with every loop, so each value is weighed as soon as it is made.
  */
 public final class CompileBudget {
-  /** Going once through so much of a text, at its longest, counts as a step. */
+  /** One pass over this many bytes of a text, at its maximum length, counts as one step. */
   static final int BYTES_PER_STEP = 32;
 
   private static final int CHARS_PER_NODE = 16;

@@ -51,7 +51,7 @@ record LinearTime(BigInteger timeSlope, BigInteger receivedSlope, BigInteger off
             other.timeSlope.negate(), other.receivedSlope.negate(), other.offset.negate()));
   }
 
-  /** The one quantity of a link on which this depends. */
+  /** Returns the one quantity of a link on which this expression depends. */
   TimeAxis axis() {
     if (receivedSlope.signum() == 0) {
       return TimeAxis.TIME;
@@ -66,7 +66,7 @@ record LinearTime(BigInteger timeSlope, BigInteger receivedSlope, BigInteger off
         "Test time and received apart, or their difference, as in received - time > duration(\"1h\").");
   }
 
-  /** Its value when its {@link #axis} has that value. */
+  /** Returns the value of this expression when its {@link #axis} is {@code millis}. */
   BigInteger nanosAt(long millis) {
     BigInteger slope = axis() == TimeAxis.TIME ? timeSlope : receivedSlope;
     return slope.multiply(BigInteger.valueOf(millis)).add(offset);

@@ -28,7 +28,7 @@ public final class RegexValidator {
   private static final java.util.regex.Pattern IGNORE_CASE =
       java.util.regex.Pattern.compile("\\(\\?[msU]*i");
 
-  /** A character from U+1C00 upward, as itself or as an escape. */
+  /** Matches a character from U+1C00 upward, written as itself or as an escape. */
   private static final java.util.regex.Pattern HIGH_CHARACTER =
       java.util.regex.Pattern.compile(
           "[^\\x00-\\x{1BFF}]|\\\\x\\{0*+(?!1[0-9abAB]..})\\p{XDigit}{4}");

@@ -31,7 +31,7 @@ sealed interface SymbolicValue {
   /** A list of a known length, not all constant. */
   record Items(List<SymbolicValue> values) implements SymbolicValue {}
 
-  /** A filtered list, of which only the length can be had. */
+  /** A filtered list. An expression can use only its length. */
   record Filtered(IntExpr size) implements SymbolicValue {}
 
   /**
@@ -117,7 +117,7 @@ sealed interface SymbolicValue {
     };
   }
 
-  /** The elements of a list of known length, or the keys of a map. */
+  /** Returns the elements of a list of known length, or the keys of a map. */
   default List<SymbolicValue> elements() {
     return switch (this) {
       case Items(List<SymbolicValue> values) -> values;

@@ -10,7 +10,7 @@ import java.util.function.LongPredicate;
 enum TimeAxis {
   TIME,
   RECEIVED,
-  /** {@code received - time}. */
+  /** The link's delay, which is {@code received - time}. */
   DELAY;
 
   long min() {

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** What a formula can read of a link. */
 enum LinkColumn {
-  /** Either of its two times. */
+  /** The link's own time, or the time at which it was received. */
   TIME,
   SRC,
   DST,

@@ -43,7 +43,7 @@ public final class LinkPredicate {
     return new TimeRange(earliestMillis, latestMillis).judge(formula);
   }
 
-  /** If false, no tagging can change which links match. */
+  /** Returns whether the predicate reads tags. If not, no tagging can change which links match. */
   public boolean readsTags() {
     return readsTags;
   }

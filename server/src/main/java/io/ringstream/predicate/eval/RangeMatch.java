@@ -3,7 +3,7 @@ package io.ringstream.predicate.eval;
 /** Which of some links a predicate is true of, as far as can be told without reading them. */
 public enum RangeMatch {
   NONE,
-  /** Perhaps none and perhaps all: the links must be read. */
+  /** Any number of the links may match, so they must be read. */
   SOME,
   ALL;
 

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * worked out once for each word.
  */
 interface VectorEvaluator {
-  /** A new set of those of {@code rows} of which the formula is true. */
+  /** Returns a new set of those {@code rows} for which the formula is true. */
   BitSet select(Chunk chunk, BitSet rows);
 
   static VectorEvaluator of(Formula formula) {

@@ -35,11 +35,11 @@ record GroupQueryContext(
 
   /** Tries the shard's replicas in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, RpcRequest<R> request) {
-    List<Integer> copies =
+    List<Integer> replicas =
         metadata.slowLast(metadata.placement(shard).holders()).stream()
             .sorted(Comparator.comparing(node -> !ready.contains(node)))
             .toList();
-    return endpoint.callAny(copies, request, CALL_MILLIS);
+    return endpoint.callAny(replicas, request, CALL_MILLIS);
   }
 
   /** The links at those addresses, in the same order, with their tags as of that watermark. */

@@ -12,14 +12,14 @@ import java.util.List;
  *
  * <pre>
  * snapshot | group (16) | size i64 | for each run: stage i32, block i32, size i64
- *                                 | for each seam: -1 i32, 0 i32, address i64
+ *                                 | for each tree link: -1 i32, 0 i32, address i64
  * </pre>
  */
 record MemberCursor(
     ListingSnapshot listingSnapshot, Label group, long size, List<MemberRange> rest) {
   private static final int HEADER_BYTES = ListingSnapshot.BYTES + 24;
   private static final int MEMBER_RANGE_BYTES = 16;
-  private static final int SEAM = -1;
+  private static final int TREE_LINK = -1;
 
   MemberCursor withRest(List<MemberRange> memberRanges) {
     return new MemberCursor(listingSnapshot, group, size, memberRanges);
@@ -31,7 +31,8 @@ record MemberCursor(
     for (MemberRange memberRange : rest) {
       switch (memberRange) {
         case MemberRange.Run run -> out.putInt(run.stage()).putInt(run.block()).putLong(run.size());
-        case MemberRange.Seam seam -> out.putInt(SEAM).putInt(0).putLong(seam.address());
+        case MemberRange.TreeLink treeLink ->
+            out.putInt(TREE_LINK).putInt(0).putLong(treeLink.address());
         case MemberRange.Entity _, MemberRange.Inherited _ ->
             throw new IllegalStateException("a page was left half unfolded");
       }
@@ -53,8 +54,8 @@ record MemberCursor(
       cursor
           .rest()
           .add(
-              stage == SEAM
-                  ? new MemberRange.Seam(number)
+              stage == TREE_LINK
+                  ? new MemberRange.TreeLink(number)
                   : new MemberRange.Run(stage, block, number));
     }
     return cursor;

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * Each round has two steps. The stages list the blocks of their runs; then the directory says which
  * earlier stage made each block that is a whole set.
  */
-record MemberExpansion(StageClient stages, int limit, boolean withSeams) {
+record MemberExpansion(StageClient stages, int limit, boolean withTreeLinks) {
   CompletableFuture<List<MemberRange>> expand(List<MemberRange> memberRanges) {
     var runsByStage = new TreeMap<Integer, List<ListMembers.Part>>();
     var setsByStage = new TreeMap<Integer, List<MemberRange.Inherited>>();
@@ -34,7 +34,7 @@ record MemberExpansion(StageClient stages, int limit, boolean withSeams) {
                 .add(new ListMembers.Part(run, limit - members));
         case MemberRange.Inherited set ->
             setsByStage.computeIfAbsent(set.before(), _ -> new ArrayList<>()).add(set);
-        case MemberRange.Entity _, MemberRange.Seam _ -> {}
+        case MemberRange.Entity _, MemberRange.TreeLink _ -> {}
       }
       members += memberRange.size();
     }
@@ -57,7 +57,7 @@ record MemberExpansion(StageClient stages, int limit, boolean withSeams) {
   private CompletableFuture<Void> listMembers(
       int stage, List<ListMembers.Part> runs, Map<MemberRange, List<MemberRange>> replacements) {
     return stages
-        .read(stage, at -> new ListMembers(at, runs, withSeams))
+        .read(stage, at -> new ListMembers(at, runs, withTreeLinks))
         .thenAccept(
             listedMembers -> {
               for (int i = 0; i < runs.size(); i++) {

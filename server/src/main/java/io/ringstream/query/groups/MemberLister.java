@@ -23,15 +23,15 @@ final class MemberLister {
   private final GroupQueryContext queryContext;
   private final CursorSigner seal;
   private final int limit;
-  private final boolean withSeams;
+  private final boolean withTreeLinks;
 
-  MemberLister(GroupQueryContext queryContext, String entity, int limit, boolean withSeams) {
+  MemberLister(GroupQueryContext queryContext, String entity, int limit, boolean withTreeLinks) {
     this.queryContext = queryContext;
     this.seal =
         new CursorSigner(
-            queryContext.metadata().key(), (withSeams ? "tree " : "members ") + entity);
+            queryContext.metadata().key(), (withTreeLinks ? "tree " : "members ") + entity);
     this.limit = limit;
-    this.withSeams = withSeams;
+    this.withTreeLinks = withTreeLinks;
   }
 
   CompletableFuture<Answer.Tree> first(EntityLookup seen) {
@@ -52,7 +52,7 @@ final class MemberLister {
   }
 
   private CompletableFuture<Answer.Tree> page(MemberCursor cursor) {
-    return new MemberExpansion(queryContext.stages(), limit, withSeams)
+    return new MemberExpansion(queryContext.stages(), limit, withTreeLinks)
         .expand(cursor.rest())
         .thenCompose(
             memberRanges -> {
@@ -63,7 +63,7 @@ final class MemberLister {
               MemberCursor after =
                   cursor.withRest(memberRanges.subList(listed.size(), memberRanges.size()));
               List<Long> addresses = listed.stream().map(MemberLister::address).toList();
-              return (withSeams
+              return (withTreeLinks
                       ? queryContext.links(addresses, cursor.listingSnapshot().watermark())
                       : queryContext.bareLinks(addresses))
                   .thenApply(fetched -> answer(listed, fetched, after));
@@ -71,8 +71,8 @@ final class MemberLister {
   }
 
   private static long address(MemberRange listed) {
-    return listed instanceof MemberRange.Seam seam
-        ? seam.address()
+    return listed instanceof MemberRange.TreeLink treeLink
+        ? treeLink.address()
         : ((MemberRange.Entity) listed).address();
   }
 

@@ -142,10 +142,10 @@ public final class PendingQueries {
    * Removes and returns the questions that can be answered at {@code watermark}, which the ring is
    * about to reach.
    */
-  List<Question> board(long watermark, long nowMillis) {
+  List<Question> takeAnswerable(long watermark, long nowMillis) {
     var boarding = new ArrayList<Question>();
-    int room = MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE;
-    for (Iterator<Question> all = waiting.iterator(); all.hasNext() && room > 0; ) {
+    int lookupsLeft = MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE;
+    for (Iterator<Question> all = waiting.iterator(); all.hasNext() && lookupsLeft > 0; ) {
       Question question = all.next();
       boolean acceptsStale =
           question.ask.freshness().allowStale()
@@ -154,7 +154,7 @@ public final class PendingQueries {
           && watermark >= question.lowest
           && (watermark >= question.freshAt || acceptsStale)) {
         boarding.add(question);
-        room -= question.ask.entityLookups().size();
+        lookupsLeft -= question.ask.entityLookups().size();
         all.remove();
       }
     }

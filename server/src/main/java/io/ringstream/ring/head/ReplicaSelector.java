@@ -47,10 +47,10 @@ final class ReplicaSelector {
    */
   Source choose(int shard, int leader, long from, long to) {
     ClusterMetadata metadata = metadataCache.metadata();
-    List<Integer> copies =
-        metadata.slowLast(inOrderOfHope(metadata.placement(shard).holders(), leader));
+    List<Integer> replicas =
+        metadata.slowLast(responsiveReplicas(metadata.placement(shard).holders(), leader));
     List<Integer> idle =
-        copies.stream()
+        replicas.stream()
             .filter(
                 node ->
                     metadataCache.ready().contains(node)
@@ -61,7 +61,7 @@ final class ReplicaSelector {
         || refusals[shard] > 0
         || idle.size() < 2
         || idle.contains(leader)) {
-      return new Source(copies.get(refusals[shard] % copies.size()), to);
+      return new Source(replicas.get(refusals[shard] % replicas.size()), to);
     }
     long share = from / SHARE_LINKS;
     return new Source(
@@ -83,7 +83,7 @@ final class ReplicaSelector {
   }
 
   /** Returns the replicas except those that were recently silent, unless that leaves none. */
-  private List<Integer> inOrderOfHope(List<Integer> holders, int leader) {
+  private List<Integer> responsiveReplicas(List<Integer> holders, int leader) {
     silentAtMillis.values().removeIf(at -> clock.getAsLong() - at >= SHUN_MILLIS);
     boolean allSilent = silentAtMillis.keySet().containsAll(holders);
     return holders.stream()

@@ -16,11 +16,11 @@ import io.ringstream.ring.head.PendingQueries.Question;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
-import io.ringstream.ring.protocol.RingMessages.PendingLookup;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingMessages.Shape;
+import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
 import io.ringstream.ring.protocol.RingSender;
 import java.util.List;
 import java.util.TreeMap;
@@ -120,17 +120,17 @@ public final class RingHead {
     Underway sent = closed ? null : underway.remove(ringMessage.sequence());
     if (sent != null) {
       underwayBytes -= sent.bytes();
-      RingCheckpoint point = sent.point().withAllStats(ringMessage.allStats());
+      RingCheckpoint point = sent.point().withStages(ringMessage.allStats());
       progress.returned(ringMessage.sequence(), point);
       reply(sent.questions(), point, ringMessage);
       proceed();
     }
   }
 
-  public void waiting(PendingLookup ringMessage) {
-    Underway sent = underway.get(ringMessage.sequence());
+  public void waiting(WaitingForStage report) {
+    Underway sent = underway.get(report.sequence());
     if (sent != null) {
-      progress.passed(ringMessage.sequence(), sent.point().withAllStats(ringMessage.allStats()));
+      progress.passed(report.sequence(), sent.point().withStages(report.allStats()));
     }
   }
 
@@ -167,7 +167,7 @@ public final class RingHead {
         return;
       }
       List<Question> boarding =
-          fetcher.isAtRest() ? questions.board(fetcher.watermark(), now) : List.of();
+          fetcher.isAtRest() ? questions.takeAnswerable(fetcher.watermark(), now) : List.of();
       if (!boarding.isEmpty()
           || (fetcher.isAtRest() && fetcher.watermark() > lastSent.watermark())) {
         send(boarding, first);
@@ -255,7 +255,7 @@ public final class RingHead {
       context
           .loop()
           .when(
-              context.control().call(poll, POLL_TIMEOUT_MILLIS),
+              context.controller().call(poll, POLL_TIMEOUT_MILLIS),
               watermarkResponse -> {
                 see(watermarkResponse);
                 context
@@ -286,7 +286,7 @@ public final class RingHead {
         .loop()
         .when(
             context
-                .control()
+                .controller()
                 .call(new PollWatermark(ringEpoch, null, 0, 0, true), POLL_TIMEOUT_MILLIS),
             watermarkResponse -> {
               reads--;

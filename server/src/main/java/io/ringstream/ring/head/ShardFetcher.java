@@ -119,13 +119,13 @@ final class ShardFetcher {
     noteArrival();
   }
 
-  /** Asks the shards for more, as far as {@code roomBytes} allows. */
-  void pull(long roomBytes, boolean serving, int retired) {
+  /** Asks the shards for more, as far as {@code freeBytes} allows. */
+  void pull(long freeBytes, boolean serving, int retired) {
     WatermarkResponse watermarkResponse = target;
     for (int turn = 0;
         watermarkResponse != null
             && turn < positions.length
-            && heldBytes + expectedBytes < roomBytes;
+            && heldBytes + expectedBytes < freeBytes;
         turn++) {
       int shard = nextShard;
       nextShard = (nextShard + 1) % positions.length;

@@ -15,7 +15,7 @@ public record RingContext(
     LoopRpc endpoint,
     EventLoop maintenance,
     MetadataCache metadataCache,
-    ControllerClient control,
+    ControllerClient controller,
     Counters counters,
     ForestFolders folders,
     int stageCapacity) {
@@ -31,7 +31,7 @@ public record RingContext(
     if (wanted.getAsBoolean()) {
       loop()
           .when(
-              control.call(request, TIMEOUT_MILLIS),
+              controller.call(request, TIMEOUT_MILLIS),
               answered,
               _ -> loop().after(RETRY_MILLIS, () -> retry(request, wanted, answered)));
     }

@@ -1,5 +1,7 @@
 package io.ringstream.ring.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.ringstream.api.Freshness;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.EntityLookup;
@@ -92,7 +94,8 @@ public final class RingMessages {
    * Sent by the last stage to the head when a message has passed it, and waits for the next stage
    * to open.
    */
-  public record PendingLookup(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)
+  @JsonTypeName("PendingLookup")
+  public record WaitingForStage(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)
       implements RpcRequest<Done> {}
 
   /** Asks the serving head for the groups of these entities, at one watermark. */
@@ -129,7 +132,8 @@ public final class RingMessages {
   public record StageRef(RingEpochId ringEpoch, int index, boolean retired) {}
 
   /** See {@link StageReader#listMembers}. */
-  public record ListMembers(StageRef stage, List<Part> runs, boolean withSeams)
+  public record ListMembers(
+      StageRef stage, List<Part> runs, @JsonProperty("withSeams") boolean withTreeLinks)
       implements RpcRequest<ListedMembers> {
     /** A run, and how many of its members are wanted. */
     public record Part(MemberRange.Run run, long limit) {}

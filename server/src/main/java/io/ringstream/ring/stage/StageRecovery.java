@@ -149,7 +149,9 @@ final class StageRecovery {
             index,
             generation.id());
       }
-      context.control().call(new ReportJournalLost(generation.ringEpochId()), REPORT_EVERY_MILLIS);
+      context
+          .controller()
+          .call(new ReportJournalLost(generation.ringEpochId()), REPORT_EVERY_MILLIS);
     }
     context.loop().after(REPORT_EVERY_MILLIS, this::reportIfStuck);
   }

@@ -12,9 +12,9 @@ import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
-import io.ringstream.ring.protocol.RingMessages.PendingLookup;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
+import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
 import io.ringstream.ring.protocol.RingSender;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -192,7 +192,8 @@ public final class StageRunner {
     if (outbox.isEmpty()) {
       return;
     }
-    sender.send(head, new PendingLookup(ringEpoch, ringMessage.sequence(), ringMessage.allStats()));
+    sender.send(
+        head, new WaitingForStage(ringEpoch, ringMessage.sequence(), ringMessage.allStats()));
     if (!hasAskedForSuccessor) {
       hasAskedForSuccessor = true;
       context.retry(new AddStage(ringEpoch, index + 1), () -> !isClosed(), _ -> {});

@@ -42,16 +42,16 @@ public final class BatchCoalescer {
       return endpoint.peers().call(node, save, save.timeoutMillis());
     }
     if (node != destination || waiting.size() == MAX_BATCHES) {
-      leave(waiting);
+      flush(waiting);
       destination = node;
     }
     if (waiting.isEmpty()) {
-      List<QueuedBatch> party = waiting;
+      List<QueuedBatch> batches = waiting;
       endpoint
           .loop()
           .after(
               Math.max(0, leftMillis + GATHER_MILLIS - endpoint.loop().nowMillis()),
-              () -> leave(party));
+              () -> flush(batches));
     }
     waiting.add(new QueuedBatch(save, new CompletableFuture<>()));
     return waiting.getLast().reply();
@@ -59,25 +59,25 @@ public final class BatchCoalescer {
 
   /** Sends those batches, unless they have been sent already. */
   @SuppressWarnings("ReferenceEquality")
-  private void leave(List<QueuedBatch> party) {
-    if (party != waiting || party.isEmpty()) {
+  private void flush(List<QueuedBatch> batches) {
+    if (batches != waiting || batches.isEmpty()) {
       return;
     }
     waiting = new ArrayList<>();
     leftMillis = endpoint.loop().nowMillis();
-    List<Save> saves = party.stream().map(QueuedBatch::save).toList();
+    List<Save> saves = batches.stream().map(QueuedBatch::save).toList();
     long timeoutMillis = saves.stream().mapToLong(Save::timeoutMillis).max().orElseThrow();
     endpoint
         .loop()
         .when(
             endpoint.peers().call(destination, new SaveAll(saves), timeoutMillis),
             all -> {
-              for (int i = 0; i < party.size(); i++) {
-                all.fates().get(i).tell(party.get(i).reply());
+              for (int i = 0; i < batches.size(); i++) {
+                all.fates().get(i).tell(batches.get(i).reply());
               }
             },
             failure ->
-                party.forEach(queuedBatch -> queuedBatch.reply().completeExceptionally(failure)));
+                batches.forEach(queuedBatch -> queuedBatch.reply().completeExceptionally(failure)));
   }
 
   /**
@@ -86,9 +86,9 @@ public final class BatchCoalescer {
    */
   public static CompletableFuture<AllSaved> arrive(
       SaveAll all, Function<Save, CompletableFuture<Saved>> save) {
-    List<CompletableFuture<SaveResult>> fates =
+    List<CompletableFuture<SaveResult>> results =
         all.saves().stream().map(one -> attempt(one, save).handle(SaveResult::of)).toList();
-    return Futures.all(fates).thenApply(AllSaved::new);
+    return Futures.all(results).thenApply(AllSaved::new);
   }
 
   /** A refusal concerns one batch only. A broken invariant must reach the loop, and stop it. */

@@ -18,21 +18,21 @@ import java.util.function.IntFunction;
 
 /** Reads links for a backup: tagged and cut as they were at its watermark, muted ones too. */
 record BackupReader(
-    EventLoop clock, MetadataCache metadataCache, IntFunction<ShardStateMachine> copies) {
+    EventLoop clock, MetadataCache metadataCache, IntFunction<ShardStateMachine> replicas) {
   private static final int PAGE_LINKS = 131_072;
 
   Exported export(Export request) {
     ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
     requireNoLaterCut(request.watermark());
-    ShardStateMachine copy = copies.apply(request.shard());
+    ShardStateMachine replica = replicas.apply(request.shard());
     var rules =
         new ReadFilter(
             metadata,
             request.shard(),
             metadata.jobsInEffectAt(request.watermark()),
-            copy.purgedThrough());
+            replica.purgedThrough());
     var span = new PositionRange(request.from(), request.to());
-    List<StoredChunk> chunks = ShardReadService.read(copy.store(), span, PAGE_LINKS);
+    List<StoredChunk> chunks = ShardReadService.read(replica.store(), span, PAGE_LINKS);
     requireNoLaterCut(request.watermark());
     var survivors = new ChunkMerger();
     long reached =

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadFilter {
   private static final long BRIEF_MILLIS = 500;
-  private static final long HISTORY_PAGE_BYTES = 4 << 20;
+  private static final long ARCHIVE_PAGE_BYTES = 4 << 20;
 
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
@@ -110,14 +110,14 @@ public final class ReadFilter {
    * while this node's archive lacks those.
    */
   public static Optional<ReadFilter> toPurge(
-      ClusterMetadata metadata, JobAndAuditArchive history, int shard, int purgedThrough) {
+      ClusterMetadata metadata, JobAndAuditArchive archive, int shard, int purgedThrough) {
     if (purgedThrough >= metadata.retiredJobs()) {
       return Optional.of(new ReadFilter(metadata, shard, metadata.endedJobs(), purgedThrough));
     }
     try {
       // The archive may be ahead of the metadata, and a replica must never be.
       List<JobRecord> page =
-          history.jobsAfter(purgedThrough, HISTORY_PAGE_BYTES).stream()
+          archive.jobsAfter(purgedThrough, ARCHIVE_PAGE_BYTES).stream()
               .filter(job -> job.number() <= metadata.endedJobs())
               .toList();
       return page.isEmpty()

@@ -47,7 +47,7 @@ public final class ShardReadService {
   private final MetadataCache metadataCache;
   private final EventLoop clock;
   private final int feedLabels;
-  private final IntFunction<ShardStateMachine> copies;
+  private final IntFunction<ShardStateMachine> replicas;
   private final Map<RulesKey, ReadFilter> rulesCache = new ConcurrentHashMap<>();
 
   private record RulesKey(long metadataVersion, int shard, int jobsThrough, int purgedThrough) {}
@@ -59,19 +59,20 @@ public final class ShardReadService {
       LoopRpc feed,
       LoopRpc scan,
       MetadataCache metadataCache,
-      IntFunction<ShardStateMachine> copies,
+      IntFunction<ShardStateMachine> replicas,
       ForestMemoryLimits limits) {
     this.feedLabels = limits.feedLabels();
     this.clock = feed.loop();
     this.metadataCache = metadataCache;
-    this.copies = copies;
+    this.replicas = replicas;
     feed.peers()
         .serve(
             Feed.class,
             new RingFeedService(feed, scan, metadataCache, this::feedSlice, limits)::feed);
     feed.answerReadOnly(Fetch.class, this::fetch);
     scan.answer(FetchRange.class, this::serveRange);
-    scan.answerReadOnly(Export.class, new BackupReader(scan.loop(), metadataCache, copies)::export);
+    scan.answerReadOnly(
+        Export.class, new BackupReader(scan.loop(), metadataCache, replicas)::export);
     scan.serveReadOnly(CountMatches.class, request -> countMatches(scan.loop(), request));
     metadataCache.watch(feed.loop(), _ -> rulesCache.clear());
   }
@@ -87,16 +88,16 @@ public final class ShardReadService {
   private FeedSlice feedSlice(Feed request) {
     long generation = request.ringEpoch().generation();
     ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
-    ShardStateMachine copy = copies.apply(request.shard());
+    ShardStateMachine replica = replicas.apply(request.shard());
     ReadFilter rules =
-        rules(metadata, request.shard(), generation(metadata, generation).jobsThrough(), copy);
+        rules(metadata, request.shard(), generation(metadata, generation).jobsThrough(), replica);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span =
         new PositionRange(
             request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
     List<StoredChunk> chunks =
         read(
-            copy.store(),
+            replica.store(),
             span,
             Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2));
     // A later cut is purged only after this generation has left the metadata. So if the generation
@@ -126,15 +127,15 @@ public final class ShardReadService {
 
   private Fetched fetch(Fetch request) {
     ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
-    ShardStateMachine copy = copies.apply(request.shard());
+    ShardStateMachine replica = replicas.apply(request.shard());
     int jobsThrough = metadata.jobsInEffectAt(request.watermark());
-    ReadFilter rules = rules(metadata, request.shard(), jobsThrough, copy);
+    ReadFilter rules = rules(metadata, request.shard(), jobsThrough, replica);
     var links = new ArrayList<Link>();
     ReadFilter.Filtered filtered = null;
     for (long position : request.positions()) {
       if (filtered == null || Arrays.binarySearch(filtered.positions(), position) < 0) {
         StoredChunk stored =
-            read(copy.store(), new PositionRange(position, position + 1), 1).getFirst();
+            read(replica.store(), new PositionRange(position, position + 1), 1).getFirst();
         filtered = stored.links() == 0 ? null : rules.applyFilter(stored, stored.span());
       }
       int row = filtered == null ? -1 : Arrays.binarySearch(filtered.positions(), position);
@@ -150,11 +151,11 @@ public final class ShardReadService {
 
   private CompletableFuture<CountedMatches> countMatches(EventLoop loop, CountMatches request) {
     ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
-    ShardStateMachine copy = copies.apply(request.shard());
+    ShardStateMachine replica = replicas.apply(request.shard());
     ReadFilter rules =
-        rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), copy);
+        rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), replica);
     var surveyor = new MatchCounter(request);
-    return new LinkSampler(loop, copy.store(), rules, request.to(), request.budgetMillis())
+    return new LinkSampler(loop, replica.store(), rules, request.to(), request.budgetMillis())
         .feed(surveyor::count)
         .thenApply(
             seen -> {
@@ -167,17 +168,17 @@ public final class ShardReadService {
 
   private RangeResponse serveRange(FetchRange request) {
     metadataCache.inEpoch(request.shard(), request.epoch());
-    ShardStateMachine copy = copies.apply(request.shard());
-    int purgedThrough = copy.purgedThrough();
+    ShardStateMachine replica = replicas.apply(request.shard());
+    int purgedThrough = replica.purgedThrough();
     List<StoredChunk> chunks =
-        read(copy.store(), new PositionRange(request.from(), request.to()), SERVE_RANGE_LINKS);
+        read(replica.store(), new PositionRange(request.from(), request.to()), SERVE_RANGE_LINKS);
     return new RangeResponse(chunks, metadataCache.metadata().version(), purgedThrough);
   }
 
   private ReadFilter rules(
-      ClusterMetadata metadata, int shard, int jobsThrough, ShardStateMachine copy) {
+      ClusterMetadata metadata, int shard, int jobsThrough, ShardStateMachine replica) {
     return rulesCache.computeIfAbsent(
-        new RulesKey(metadata.version(), shard, jobsThrough, copy.purgedThrough()),
+        new RulesKey(metadata.version(), shard, jobsThrough, replica.purgedThrough()),
         key -> new ReadFilter(metadata, shard, jobsThrough, key.purgedThrough()));
   }
 

@@ -43,7 +43,7 @@ final class LinkSample {
     positionsDone += to - from;
   }
 
-  /** The estimate, for the whole scope, of a count of links in the sample. */
+  /** Scales a count of links in the sample up to an estimate for the whole scope. */
   long scaleUp(long count) {
     return isDone() ? count : Math.round(count * ((double) end / positionsDone));
   }

@@ -69,7 +69,7 @@ final class LinkScan {
     }
   }
 
-  /** Every link before this position has been visited or ruled out. */
+  /** Returns the position before which the scan has visited or ruled out every link. */
   long position() {
     return position;
   }
@@ -78,7 +78,7 @@ final class LinkScan {
     return position >= end;
   }
 
-  /** Goes on for a few chunks, or until the visitor leaves a row. */
+  /** Continues the scan for a few chunks, or until the visitor leaves a row unprocessed. */
   void step(Visitor visitor) {
     for (int work = 0; work < STEP_LINKS && !isDone(); work += CALL_LINKS) {
       PositionRange next = candidates.next(position);

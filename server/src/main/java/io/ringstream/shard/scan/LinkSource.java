@@ -25,12 +25,12 @@ record LinkSource(SnapshotReader reader, Scope scope, @Nullable LinkPredicate wh
     return NameHashSet.of(reader.seed(), names);
   }
 
-  /** Whether every name in the run surely has a link in the scope. */
+  /** Returns true if every name in the run is certain to have a link in the scope. */
   boolean includesAllOf(IndexRun run) {
     return where == null && run.span().to() <= scope.end() && reader.keepsAll(scope.muted());
   }
 
-  /** False if the filter rules out every link with a time in that range. */
+  /** Returns false if the filter rules out every link with a time in that range. */
   boolean mayMatch(long earliestMillis, long latestMillis) {
     return earliestMillis <= latestMillis
         && (where == null || where.over(earliestMillis, latestMillis) != RangeMatch.NONE);

@@ -15,7 +15,7 @@ import java.util.SequencedMap;
 final class NeighborCountService {
   private static final int MAX_KEPT = 32;
 
-  /** How many counts of the largest size fit in the cache. */
+  /** The cache holds this many counts of the largest size. */
   private static final int LARGE_COUNTS = 8;
 
   /** A count that took fewer steps is cheaper to repeat than to keep. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that questions about the stored links send to any replica of a shard. */
 public final class ScanMessages {
-  /** What a name or a link is taken to need in memory, besides its text. */
+  /** The estimated memory that a name or a link needs besides its text. */
   private static final int OVERHEAD_BYTES = 96;
 
   private ScanMessages() {}
@@ -59,7 +59,7 @@ public final class ScanMessages {
 
     Budget budget();
 
-    /** The heap that the names in the request take. */
+    /** Returns the bytes of heap that the names in the request take. */
     default long nameBytes() {
       return 0;
     }
@@ -85,7 +85,7 @@ public final class ScanMessages {
     }
   }
 
-  /** All matching links before {@code reached}. */
+  /** A reply that holds all matching links before the position {@code reached}. */
   public record FoundLinks(List<Link> links, long reached) {}
 
   /**
@@ -106,7 +106,7 @@ public final class ScanMessages {
   /** The link at {@code position} joins a neighbour to the request's name number {@code name}. */
   public record Edge(int name, String neighbor, long position) {}
 
-  /** The first neighbours of an entity whose names come after {@code after}. */
+  /** Asks for the first neighbours of an entity whose names come after {@code after}. */
   public record CountNeighbors(Scope scope, Budget budget, String entity, String after, int limit)
       implements Scan<CountedNeighbors> {}
 
@@ -135,13 +135,13 @@ public final class ScanMessages {
   public record FoundNames(
       List<String> names, List<String> unverified, boolean finished, boolean truncated) {}
 
-  /** The names with most distinct neighbours, in a sample of the links. */
+  /** Asks for the names with the most distinct neighbours in a sample of the links. */
   public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}
 
-  /** {@code complete} if these are all the names in the scope. */
+  /** The reply to {@link FindHubs}. It is {@code complete} if it has every name in the scope. */
   public record FoundHubs(Map<String, Long> neighbors, boolean complete) {}
 
-  /** The links and neighbours of some distinct names, in a sample of the links. */
+  /** Asks for the links and neighbours of some distinct names in a sample of the links. */
   public record MeasureHubs(Scope scope, Budget budget, List<String> names, int sketchSize)
       implements Scan<MeasuredHubs> {}
 

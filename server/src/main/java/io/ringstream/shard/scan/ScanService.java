@@ -20,7 +20,7 @@ import java.util.function.BiFunction;
 
 /** Serves the {@link ScanMessages} for this node's replicas. Requests take turns, step by step. */
 public final class ScanService {
-  /** What any request needs for buffers, chunks and sets of buckets. */
+  /** The memory that every request needs for buffers, chunks and sets of buckets. */
   private static final int REQUEST_BYTES = 256 * 1024;
 
   /** Several times what waits to be indexed when all is well, and about 20 ms to scan. */
@@ -36,7 +36,7 @@ public final class ScanService {
    */
   private final Semaphore memory;
 
-  /** A quarter of {@code bytes} keeps the counts of busy entities' neighbours. */
+  /** The service uses a quarter of {@code bytes} to cache the neighbour counts of busy entities. */
   public ScanService(LoopRpc endpoint, SnapshotReader.Factory readers, long bytes) {
     memory = new Semaphore(Math.toIntExact(bytes - bytes / 4));
     this.endpoint = endpoint;

@@ -7,6 +7,6 @@ interface ScanTask<R> {
   /** Does a few milliseconds of the work. */
   void step();
 
-  /** The reply, which says so if the work is not done. */
+  /** Returns the reply. If the task has not finished, the reply says so. */
   R result();
 }

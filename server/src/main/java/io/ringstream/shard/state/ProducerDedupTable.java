@@ -39,7 +39,7 @@ public final class ProducerDedupTable {
   private final long memoryMillis;
   private final Map<String, Producer> byName = new HashMap<>();
   private final Map<String, Integer> countByToken = new HashMap<>();
-  private final TreeMap<Long, Producer> unstampedByEnd = new TreeMap<>();
+  private final TreeMap<Long, Producer> awaitingWatermarkByEnd = new TreeMap<>();
   private long clockMillis;
 
   private static final class Producer {
@@ -129,16 +129,17 @@ public final class ProducerDedupTable {
     kept[length + MARK] = -end;
     producer.outcomes = Arrays.copyOf(kept, length + FIELDS);
     producer.lastSeenMillis = clockMillis;
-    unstampedByEnd.put(end, producer);
+    awaitingWatermarkByEnd.put(end, producer);
   }
 
-  void stamp(WatermarkRange stamp) {
-    Map<Long, Producer> covered = unstampedByEnd.subMap(stamp.from(), false, stamp.to(), true);
+  void assignWatermark(WatermarkRange range) {
+    Map<Long, Producer> covered =
+        awaitingWatermarkByEnd.subMap(range.from(), false, range.to(), true);
     covered.forEach(
         (end, producer) -> {
           int at = producer.find(MARK, -end);
           if (at >= 0) {
-            producer.outcomes[at + MARK] = stamp.watermark();
+            producer.outcomes[at + MARK] = range.watermark();
           }
         });
     covered.clear();
@@ -175,7 +176,7 @@ public final class ProducerDedupTable {
   void clear() {
     byName.clear();
     countByToken.clear();
-    unstampedByEnd.clear();
+    awaitingWatermarkByEnd.clear();
     clockMillis = 0;
   }
 
@@ -189,7 +190,7 @@ public final class ProducerDedupTable {
       for (int at = 0; at < producer.outcomes.length; at++) {
         producer.outcomes[at] = in.readLong();
         if (at % FIELDS == MARK && producer.outcomes[at] < 0) {
-          unstampedByEnd.put(-producer.outcomes[at], producer);
+          awaitingWatermarkByEnd.put(-producer.outcomes[at], producer);
         }
       }
     }

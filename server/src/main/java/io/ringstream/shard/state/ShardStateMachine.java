@@ -125,10 +125,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   public synchronized List<AppendResult> apply(byte[] bytes) {
     Entry entry = CborCodec.decodeStored(bytes, Entry.class);
     producers.age(entry.elapsedMillis());
-    for (WatermarkRange stamp : entry.stamps()) {
-      if (stamp.from() == stampedThrough) {
-        producers.stamp(stamp);
-        stampedThrough = stamp.to();
+    for (WatermarkRange range : entry.stamps()) {
+      if (range.from() == stampedThrough) {
+        producers.assignWatermark(range);
+        stampedThrough = range.to();
       }
     }
     if (entry.fragments().isEmpty()) {

@@ -60,7 +60,7 @@ final class SegmentDirectory {
   }
 
   /** Starts the one temporary file that maintenance may be writing. */
-  SegmentWriter startPendingState(SegmentSummary empty) {
+  SegmentWriter startTemporaryFile(SegmentSummary empty) {
     return new SegmentWriter(path.resolve("draft" + DurableFiles.TEMPORARY_SUFFIX), empty);
   }
 

@@ -18,17 +18,17 @@ import java.util.function.Consumer;
  * The bytes of a segment. The open segment is only frames; closing it adds the rest.
  *
  * <pre>
- * frame | frame | ... | index | footer | stamp
+ * frame | frame | ... | index | footer | trailer
  *
- * frame  = length of the frame i32 | from i64 | to i64 | length of survivors i32
- *          | survivors | packed chunk | CRC32C
- * index  = first position of each block i64 ... | offset of each block i64 ... | CRC32C
- * footer = from i64 | to i64 | links i64 | earliest i64 | latest i64 | chunks i32 | repacked u8
- *          | blocks i32 | length of all frames i64 | CRC32C
- * stamp  = magic i32 | version i32 | CRC32C
+ * frame   = length of the frame i32 | from i64 | to i64 | length of survivors i32
+ *           | survivors | packed chunk | CRC32C
+ * index   = first position of each block i64 ... | offset of each block i64 ... | CRC32C
+ * footer  = from i64 | to i64 | links i64 | earliest i64 | latest i64 | chunks i32 | repacked u8
+ *           | blocks i32 | length of all frames i64 | CRC32C
+ * trailer = magic i32 | version i32 | CRC32C
  * </pre>
  *
- * Each checksum covers its own part, and together they cover every byte. The stamp has its own so
+ * Each checksum covers its own part, and together they cover every byte. The trailer has its own so
  * that any release can tell a newer format from damage. Version 2 differs from 1 only in that its
  * chunks may be of a version that the first release cannot read.
  *
@@ -41,11 +41,11 @@ public final class SegmentFile implements AutoCloseable {
   private static final int FRAME_OVERHEAD_BYTES = 24 + CHECKSUM_BYTES;
   private static final int MAX_FRAME_BYTES = 1024 * 1024;
   private static final int FOOTER_BYTES = 57 + CHECKSUM_BYTES;
-  private static final int STAMP_BYTES = 8 + CHECKSUM_BYTES;
+  private static final int TRAILER_BYTES = 8 + CHECKSUM_BYTES;
 
   record Footer(SegmentSummary contents, int blocks, long frameBytes) {
     long fileBytes() {
-      return frameBytes + indexBytes(blocks) + FOOTER_BYTES + STAMP_BYTES;
+      return frameBytes + indexBytes(blocks) + FOOTER_BYTES + TRAILER_BYTES;
     }
   }
 
@@ -154,7 +154,7 @@ public final class SegmentFile implements AutoCloseable {
   /** Returns all bytes that follow the frames. */
   static ByteBuffer ending(SegmentSummary contents, BlockIndex index) {
     int blocks = index.blocks();
-    ByteBuffer out = ByteBuffer.allocate(indexBytes(blocks) + FOOTER_BYTES + STAMP_BYTES);
+    ByteBuffer out = ByteBuffer.allocate(indexBytes(blocks) + FOOTER_BYTES + TRAILER_BYTES);
     out.asLongBuffer().put(index.positions(), 0, blocks).put(index.offsets(), 0, blocks);
     putChecksum(out.position(indexBytes(blocks) - CHECKSUM_BYTES), 0);
 
@@ -164,15 +164,15 @@ public final class SegmentFile implements AutoCloseable {
     out.putInt(contents.chunks()).put((byte) (contents.repacked() ? 1 : 0));
     putChecksum(out.putInt(blocks).putLong(index.frameBytes()), footer);
 
-    int stamp = out.position();
-    putChecksum(out.putInt(MAGIC).putInt(VERSION), stamp);
+    int trailer = out.position();
+    putChecksum(out.putInt(MAGIC).putInt(VERSION), trailer);
     return out.flip();
   }
 
   Footer readFooter() throws CorruptFileException {
     long size = size();
-    ByteBuffer tail = read(size - FOOTER_BYTES - STAMP_BYTES, FOOTER_BYTES + STAMP_BYTES);
-    checkStamp(verified(tail.slice(FOOTER_BYTES, STAMP_BYTES), "the stamp"));
+    ByteBuffer tail = read(size - FOOTER_BYTES - TRAILER_BYTES, FOOTER_BYTES + TRAILER_BYTES);
+    checkTrailer(verified(tail.slice(FOOTER_BYTES, TRAILER_BYTES), "the trailer"));
     ByteBuffer in = verified(tail.slice(0, FOOTER_BYTES), "the footer");
     var contents =
         new SegmentSummary(
@@ -266,11 +266,11 @@ public final class SegmentFile implements AutoCloseable {
     return length;
   }
 
-  private void checkStamp(ByteBuffer stamp) throws CorruptFileException {
-    if (stamp.getInt() != MAGIC) {
+  private void checkTrailer(ByteBuffer trailer) throws CorruptFileException {
+    if (trailer.getInt() != MAGIC) {
       throw damaged("it is not a segment");
     }
-    int version = stamp.getInt();
+    int version = trailer.getInt();
     if (version < 1 || version > VERSION) {
       throw new NewerFormatException(path, version, VERSION);
     }

@@ -22,18 +22,18 @@ final class SegmentRewriter {
   }
 
   void fill(PositionRange span, List<StoredChunk> chunks) {
-    try (SegmentWriter pendingState =
-        directory.startPendingState(SegmentSummary.startingAt(span.from(), false))) {
+    try (SegmentWriter writer =
+        directory.startTemporaryFile(SegmentSummary.startingAt(span.from(), false))) {
       for (StoredChunk chunk : chunks) {
-        var wanted = new PositionRange(pendingState.nextPosition(), span.to());
+        var wanted = new PositionRange(writer.nextPosition(), span.to());
         if (chunk.span().overlaps(wanted)) {
-          pendingState.append(chunk.within(wanted));
+          writer.append(chunk.within(wanted));
         }
       }
-      if (pendingState.nextPosition() != span.to()) {
+      if (writer.nextPosition() != span.to()) {
         throw new IllegalArgumentException("The chunks do not cover " + span);
       }
-      publish(pendingState);
+      publish(writer);
     }
   }
 
@@ -107,10 +107,10 @@ final class SegmentRewriter {
     }
   }
 
-  private void publish(SegmentWriter pendingState) {
-    pendingState.commit();
-    ClosedSegment segment = pendingState.finish(directory.nextSerial());
-    directory.admit(pendingState, segment);
+  private void publish(SegmentWriter writer) {
+    writer.commit();
+    ClosedSegment segment = writer.finish(directory.nextSerial());
+    directory.admit(writer, segment);
     directory.sync();
     List<ClosedSegment> replaced = segmentSet.put(segment);
     if (!replaced.isEmpty()) {
@@ -121,12 +121,12 @@ final class SegmentRewriter {
 
   /** A repacked segment under way. Unless it is published, closing it leaves no trace. */
   private final class Replacement implements AutoCloseable {
-    private final SegmentWriter pendingState;
+    private final SegmentWriter writer;
     private final ChunkRepacker repacker;
 
     Replacement(long from) {
-      pendingState = directory.startPendingState(SegmentSummary.startingAt(from, true));
-      repacker = new ChunkRepacker(from, pendingState::append);
+      writer = directory.startTemporaryFile(SegmentSummary.startingAt(from, true));
+      repacker = new ChunkRepacker(from, writer::append);
     }
 
     void add(StoredChunk chunk) {
@@ -135,12 +135,12 @@ final class SegmentRewriter {
 
     void publish() {
       repacker.flush();
-      SegmentRewriter.this.publish(pendingState);
+      SegmentRewriter.this.publish(writer);
     }
 
     @Override
     public void close() {
-      pendingState.close();
+      writer.close();
     }
   }
 

@@ -30,7 +30,7 @@ public final class AppendQueue {
    */
   private static final long MARGIN_MILLIS = 600;
 
-  private final MemoryPool room;
+  private final MemoryPool memoryPool;
   private final FairQueue<PendingBatch> queue = new FairQueue<>();
   private final Map<Long, Arriving> arriving = new HashMap<>();
   private long links;
@@ -50,8 +50,8 @@ public final class AppendQueue {
     }
   }
 
-  AppendQueue(MemoryPool room) {
-    this.room = room;
+  AppendQueue(MemoryPool memoryPool) {
+    this.memoryPool = memoryPool;
   }
 
   public static Refusal backpressure() {
@@ -72,14 +72,14 @@ public final class AppendQueue {
     }
     forget(arriving.remove(fragment.batch()));
     batch.fragments().add(fragment);
-    while (room.freeBytes < batch.bytes()) {
+    while (memoryPool.freeBytes < batch.bytes()) {
       refuse(
           queue
               .takeFromGreedier(save.sender(), batch.bytes())
               .orElseThrow(AppendQueue::backpressure),
           backpressure());
     }
-    room.freeBytes -= batch.bytes();
+    memoryPool.freeBytes -= batch.bytes();
     if (!fragment.last()) {
       arriving.put(fragment.batch(), batch);
       return completedFuture(new Saved(0));
@@ -114,7 +114,7 @@ public final class AppendQueue {
   }
 
   void release(PendingBatch batch) {
-    room.freeBytes += batch.bytes();
+    memoryPool.freeBytes += batch.bytes();
     links -= batch.links();
   }
 
@@ -142,6 +142,6 @@ public final class AppendQueue {
   }
 
   private void forget(@Nullable Arriving batch) {
-    room.freeBytes += batch == null ? 0 : batch.bytes();
+    memoryPool.freeBytes += batch == null ? 0 : batch.bytes();
   }
 }

@@ -170,8 +170,8 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private Object reply(Object request) {
     return switch (request) {
-      case ListMembers ask -> evidence(ask.stage(), evidence -> listMembers(evidence, ask));
-      case FindPath ask -> evidence(ask.stage(), evidence -> walk(evidence, ask));
+      case ListMembers ask -> withReader(ask.stage(), reader -> listMembers(reader, ask));
+      case FindPath ask -> withReader(ask.stage(), reader -> walk(reader, ask));
       case FindSets ask when ask.stage().retired() ->
           onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search())));
       case FindSets ask -> {
@@ -192,23 +192,23 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     };
   }
 
-  private static ListedMembers listMembers(StageReader evidence, ListMembers ask) {
+  private static ListedMembers listMembers(StageReader reader, ListMembers ask) {
     return new ListedMembers(
         ask.runs().stream()
-            .map(part -> evidence.listMembers(part.run(), part.limit(), ask.withSeams()))
+            .map(part -> reader.listMembers(part.run(), part.limit(), ask.withTreeLinks()))
             .toList());
   }
 
-  private FoundPath walk(StageReader evidence, FindPath ask) {
-    var walked = new FoundPath(evidence.path(ask.from(), ask.to(), ask.limit()));
+  private FoundPath walk(StageReader reader, FindPath ask) {
+    var walked = new FoundPath(reader.path(ask.from(), ask.to(), ask.limit()));
     hopsWalked += walked.hops().size();
     return walked;
   }
 
-  private <T> T evidence(StageRef stage, Function<StageReader, T> read) {
+  private <T> T withReader(StageRef stage, Function<StageReader, T> read) {
     return stage.retired()
-        ? onDisk(stage, file -> read.apply(file.evidence()))
-        : read.apply(stages.get(stage.index()).evidence());
+        ? onDisk(stage, file -> read.apply(file.reader()))
+        : read.apply(stages.get(stage.index()).reader());
   }
 
   private <T> T onDisk(StageRef stage, Function<StageFile, T> read) {

@@ -26,7 +26,7 @@ class ProducerDedupTableTest {
   void aRetryFindsWhereItsBatchEndsAndLaterItsWatermark() {
     producers.remember(origin(0), 10);
     producers.remember(origin(1), 20);
-    producers.stamp(new WatermarkRange(0, 10, 7));
+    producers.assignWatermark(new WatermarkRange(0, 10, 7));
     assertThat(producers.recall(origin(0))).isEqualTo(new AppendResult.Stamped(7));
     assertThat(producers.recall(origin(1))).isEqualTo(new AppendResult.Stored(20));
     assertThat(producers.recall(origin(2))).isNull();
@@ -65,13 +65,13 @@ class ProducerDedupTableTest {
   void aSnapshotKeepsWhatIsStampedAndWhatHasYetToBe() throws IOException {
     producers.remember(origin(0), 10);
     producers.remember(origin(1), 20);
-    producers.stamp(new WatermarkRange(0, 10, 7));
+    producers.assignWatermark(new WatermarkRange(0, 10, 7));
     var bytes = new ByteArrayOutputStream();
     producers.write(new DataOutputStream(bytes));
 
     var restored = new ProducerDedupTable(SHARDS);
     restored.read(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
-    restored.stamp(new WatermarkRange(10, 20, 9));
+    restored.assignWatermark(new WatermarkRange(10, 20, 9));
     assertThat(restored.recall(origin(0))).isEqualTo(new AppendResult.Stamped(7));
     assertThat(restored.recall(origin(1))).isEqualTo(new AppendResult.Stamped(9));
   }
