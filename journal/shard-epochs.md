@@ -3,7 +3,7 @@
 - **Decision:** control has five members, of which any four can start again. It records the log entry that each shard has acknowledged, and on that evidence lets two members of a shard go on in a new epoch.
 - **Stands:** yes.
 - **Evidence:** reasoned, checked by planted bugs in the simulation, and run on eight separate machines.
-- **Repeat it:** `bin/simulate 1 3000`, the unit test `RaftEpochTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
+- **Repeat it:** `bin/simulate 1 3000`, the unit tests `RaftEpochTest` and `LostDisksTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
 
 ## The problem
 
@@ -59,6 +59,25 @@ terms from n × 10⁹ on. Each copy closes its log, and opens it again in the ne
 Changes of members are entries too, and can be lost beyond the floor. An epoch therefore begins only while at most one copy is moving. At most
 three processes are then vouched for, and two lists of members cannot each find two voters among them.
 
+## When more than one disk has gone back
+
+Two lost disks may lose a link, but the cluster must then refuse. At first only a new epoch enforced the floor. So three restarted members, one
+with an empty disk and one with an old one, elected the third. If that was a deposed leader, its uncommitted links took the acknowledged positions.
+
+| Option | Verdict |
+|---|---|
+| Count an empty voter only in a new epoch | Two *old* disks elect the same deposed leader, and nothing marks them. |
+| Begin an epoch after every power cut | Safe, but every log is opened twice when the nodes are busiest. |
+| Control checks a new leader's first report | Too late: the ring may already have read that leader's links. |
+| **A member reads the floor from control whenever it opens its log** | Chosen. It costs one read, and a shard acknowledges nothing without control anyway. |
+
+Until the answer has come, the member neither votes nor follows. Then it votes only for a log that reaches the floor, and follows no leader of
+an earlier term (`platform.raft.FloorCheck`). Every majority that committed the floor has a member other than the candidate, and that member
+either remembers the entry or has read the floor. After a power cut, the shards' elections therefore come after control's. The times below were measured before this rule.
+
+Control has no witness, so `VoteCounter` refuses even a unanimous vote if a majority of the logs is empty. Founders are exempt while no node knows of a cluster.
+`LostDisksTest` plays these cases with real members, and four of its five fail under the earlier rules. The simulation loses only one disk at a time, so it checks only that the rules stop nothing.
+
 ## Would a mistake be noticed?
 
 The simulation's logs now have their own entries on each disk, and elect by the product's `VoteCounter` and `RaftEpoch`. A new fault lets a leader commit
@@ -102,13 +121,15 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
   completed a quorum which its absence would have denied, and one old disk beside it lost an entry of control. A review found this.
 - That a member without a leader says so. Ratis never times out a new member that is still catching up, so a restart during
   the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `RaftEpochTest` has the case.
+- That Ratis refuses the votes of empty logs. It does so only if the candidate knows of a commit, which after a restart takes a snapshot. So a young control
+  elected with two empty disks of three, while an older one of two members never recovered from one empty disk.
 
 ## Limits
 
 - Two old disks among control's five, while a third member is absent, can elect a leader that lacks entries. That is one fault more than is promised.
 - After a power cut, control waits for all five members if one of them has an empty disk.
-- A group of three whose members all restart, one with an empty disk and one with an old one, elects the third. If that one lacks
-  acknowledged links, the shard refuses, unless the third was a deposed leader with at least as many uncommitted links of its own.
+- Control elects unanimously when a majority of its disks has gone back, unless all of those are empty. It can then lose entries, and the floors with them.
+- Reading the floor fences nobody. If two disks of a shard go back, and a report of its dead leader reaches control only after both members have restarted and read the floor, that floor is too low.
 - A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed its log, though it may have been sound.

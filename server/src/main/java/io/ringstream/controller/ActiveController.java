@@ -23,6 +23,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Policies;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
@@ -56,6 +57,7 @@ import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.watch.WatchEnvironment;
@@ -317,6 +319,10 @@ final class ActiveController implements CommitBatcher.Listener {
                 state.ledger().watermark(),
                 state.ledger().positions(),
                 state.metadata().version()));
+  }
+
+  CompletableFuture<LogEntryId> floor(ReadFloor request) {
+    return rounds.read(state -> state.ledger().acknowledged().get(request.shard()));
   }
 
   CompletableFuture<Status> status(GetStatus asker) {

@@ -24,6 +24,7 @@ import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
@@ -210,6 +211,7 @@ public final class ControllerReplica {
     endpoint.answer(PullHistory.class, request -> activeController().archivePage(request));
     endpoint.serve(ReadAudit.class, request -> activeController().audit(request));
     endpoint.serve(ReadWatermark.class, _ -> activeController().read());
+    endpoint.serve(ReadFloor.class, request -> activeController().floor(request));
     endpoint.serve(
         GetStatus.class,
         request ->
@@ -243,7 +245,7 @@ public final class ControllerReplica {
     if (metadata == null) {
       lookForCluster();
     } else if (metadata.control().holders().contains(config.id())) {
-      replicaHandle.take(metadata.control().members(), RaftEpoch.FIRST);
+      replicaHandle.take(metadata.control().members(), RaftEpoch.ONLY);
       replicaHandle
           .taken()
           .ifPresent(taken -> taken.log().reconfigure(metadata.control().target(), false));

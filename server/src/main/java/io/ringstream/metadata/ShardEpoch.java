@@ -14,7 +14,7 @@ public record ShardEpoch(int number, LogEntryId floor, List<Long> vouchedFor) {
   public static final ShardEpoch FIRST = new ShardEpoch(0, LogEntryId.NONE, List.of());
 
   public RaftEpoch seenBy(long incarnation) {
-    return new RaftEpoch(number, floor, vouchedFor.contains(incarnation));
+    return new RaftEpoch(number, floor, vouchedFor.contains(incarnation), RaftEpoch.Kind.WITNESSED);
   }
 
   ShardEpoch withoutVouching() {

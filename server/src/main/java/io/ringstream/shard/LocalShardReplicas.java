@@ -2,6 +2,7 @@ package io.ringstream.shard;
 
 import io.ringstream.controller.CommitInterval;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.ClusterMetadata;
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class LocalShardReplicas {
   private static final long SNAPSHOT_BYTES = 16 << 20;
   private static final long TICK_MILLIS = 200;
+  private static final long FLOOR_TIMEOUT_MILLIS = 1_000;
+  private static final long FLOOR_RETRY_MILLIS = 50;
 
   private final NodeConfig config;
   private final long incarnation;
@@ -186,6 +189,7 @@ public final class LocalShardReplicas {
               reconfigure(shard, placement, taken.log());
               if (replica.maintained != taken) {
                 replica.maintained = taken;
+                fetchFloor(shard, replica, taken);
                 new ReplicaMaintenance(
                     shard,
                     folder(shard),
@@ -204,6 +208,22 @@ public final class LocalShardReplicas {
               }
             });
     shardLeader(shard, replica).ifPresent(ShardLeader::tick);
+  }
+
+  /**
+   * A log that has just been opened takes no part in its group until the controller has answered.
+   */
+  private void fetchFloor(
+      int shard,
+      Replica replica,
+      RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
+    if (replica.replicaHandle.taken().orElse(null) == taken) {
+      main.loop()
+          .when(
+              control.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
+              taken.log()::learnFloor,
+              _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(shard, replica, taken)));
+    }
   }
 
   /** The first member of a placement leads if it is fit to, and a slow node leads nothing. */

@@ -169,6 +169,7 @@ final class LogGroup {
     for (LogMember<?> voter : open.values()) {
       if (canTalk(candidate, voter.node())
           && !voter.hasLeader()
+          && (voter == candidate || voter.mayVoteFor(last))
           && last.isAtLeast(voter.disk().last())) {
         votes.put(voter.node(), voter.memory());
       }

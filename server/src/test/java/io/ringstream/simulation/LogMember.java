@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.raft.ElectionCandidate;
+import io.ringstream.platform.raft.FloorCheck;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.RaftEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -41,6 +42,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
   private final Path folder;
   private final LogDisk disk;
   private final RaftEpoch epoch;
+  private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
   private final Set<Integer> heard = new HashSet<>();
   private final ReplicatedStateMachine<R> machine;
@@ -74,6 +76,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     this.folder = folder;
     this.disk = disk;
     this.epoch = epoch;
+    this.floorCheck = new FloorCheck(epoch);
     this.snapshotCheck = new SnapshotEpochGuard(epoch);
     this.knowsTerm = epoch.vouched();
     this.machine = machine;
@@ -146,7 +149,15 @@ final class LogMember<R> implements ReplicatedLog<R> {
         ? Optional.empty()
         : Optional.of(
             new ElectionCandidate(
-                epoch.number(), disk.last(), memory() == VoteCounter.Memory.SOUND));
+                epoch.number(),
+                disk.last(),
+                memory() == VoteCounter.Memory.SOUND,
+                floorCheck.isShort(disk.last())));
+  }
+
+  @Override
+  public void learnFloor(LogEntryId acknowledged) {
+    floorCheck.learn(acknowledged);
   }
 
   @Override
@@ -236,10 +247,11 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   VoteCounter.Memory memory() {
-    if (!isRejoining() || epoch.vouched()) {
-      return VoteCounter.Memory.SOUND;
-    }
-    return disk.held() > 0 ? VoteCounter.Memory.UNPROVEN : VoteCounter.Memory.EMPTY;
+    return epoch.memoryOf(!isRejoining() || epoch.vouched(), disk.last());
+  }
+
+  boolean mayVoteFor(LogEntryId lastOfCandidate) {
+    return floorCheck.mayVoteFor(lastOfCandidate);
   }
 
   boolean knowsTerm() {
@@ -248,7 +260,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
 
   /** If its snapshot is not in the leader's log, it stops, and will start again from nothing. */
   boolean mayFollow(long term, LogDisk leaders) {
-    if (!knowsTerm) {
+    if (!knowsTerm || !floorCheck.mayFollow(term)) {
       return false;
     }
     try {

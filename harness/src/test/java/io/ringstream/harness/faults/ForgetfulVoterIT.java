@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -63,9 +62,10 @@ class ForgetfulVoterIT {
   }
 
   /** The two that lag share no shard, so the cluster works on without them. */
-  @Test
-  void itElectsNoLeaderOfControlWithFiveMembers() {
-    electsNoLeaderOfControl(Drill.SEVEN_NODES, List.of(1, 4, 2, 0, 3), Disk.OLDER);
+  @ParameterizedTest
+  @EnumSource
+  void itElectsNoLeaderOfControlWithFiveMembers(Disk disk) {
+    electsNoLeaderOfControl(Drill.SEVEN_NODES, List.of(1, 4, 2, 0, 3), disk);
   }
 
   private static void electsNoLeaderOfControl(ClusterSpec spec, List<Integer> members, Disk disk) {

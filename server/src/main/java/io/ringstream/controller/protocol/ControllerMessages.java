@@ -219,6 +219,9 @@ public final class ControllerMessages {
 
   public record ReadResponse(long watermark, long[] positions, long metadataVersion) {}
 
+  /** A fresh read of the last entry of a shard's log that the controller has acted on. */
+  public record ReadFloor(int shard) implements RpcRequest<LogEntryId> {}
+
   /**
    * Asks for the status, which is healthy only if the controller has heard from this incarnation of
    * the asking node.

@@ -40,6 +40,8 @@ public final class ShardRecovery {
       List<ElectionCandidate> survivors = stuckSurvivors(liveness, placement, shard);
       if (floor.isPresent() && reach(survivors, floor.get())) {
         begin(pendingState, shard, floor.get());
+      } else if (areAllShort(placement, shard)) {
+        liveness.noteShort(shard, true);
       }
     }
   }
@@ -50,6 +52,18 @@ public final class ShardRecovery {
         stuckSurvivors(liveness, state.metadata().placement(shard), shard);
     return !survivors.isEmpty()
         && state.ledger().acknowledgedOf(shard).filter(it -> !reach(survivors, it)).isPresent();
+  }
+
+  /** Such a shard elects no leader that could report the loss. */
+  private boolean areAllShort(ReplicaPlacement placement, int shard) {
+    return placement.holders().stream()
+        .allMatch(
+            node ->
+                liveness
+                    .copy(node, shard)
+                    .map(NodeReport.ReplicaStatus::candidacy)
+                    .filter(ElectionCandidate::isShort)
+                    .isPresent());
   }
 
   private static boolean reach(List<ElectionCandidate> survivors, LogEntryId floor) {

@@ -139,9 +139,7 @@ public final class NodeLiveness {
         .map(Announcement::node);
   }
 
-  /**
-   * Notes whether a shard's leader has less than was acknowledged, which only lost disks explain.
-   */
+  /** Notes whether a shard has less than was acknowledged, which only lost disks explain. */
   public void noteShort(int shard, boolean isShort) {
     if (isShort) {
       long now = clock.getAsLong();

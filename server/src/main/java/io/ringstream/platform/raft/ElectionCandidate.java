@@ -5,5 +5,7 @@ package io.ringstream.platform.raft;
  *
  * @param votesFreely its vote counts like anyone's, because it is past its rejoin phase or vouched
  *     for
+ * @param isShort its log ends before the floor that the witness named when it was opened
  */
-public record ElectionCandidate(int epoch, LogEntryId lastEntry, boolean votesFreely) {}
+public record ElectionCandidate(
+    int epoch, LogEntryId lastEntry, boolean votesFreely, boolean isShort) {}

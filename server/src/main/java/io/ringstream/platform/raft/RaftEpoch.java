@@ -20,11 +20,25 @@ package io.ringstream.platform.raft;
  * @param vouched the witness saw this very process in the epoch before, and the log is opened for
  *     the first time since. So it has forgotten nothing of this epoch, and votes like any member.
  */
-public record RaftEpoch(int number, LogEntryId floor, boolean vouched) {
-  public static final RaftEpoch FIRST = new RaftEpoch(0, LogEntryId.NONE, false);
+public record RaftEpoch(int number, LogEntryId floor, boolean vouched, Kind kind) {
+  /** For a group that is being founded. */
+  public static final RaftEpoch FIRST = new RaftEpoch(0, LogEntryId.NONE, false, Kind.FOUNDING);
+
+  /** For a group that exists and has no witness. It never has another epoch. */
+  public static final RaftEpoch ONLY = new RaftEpoch(0, LogEntryId.NONE, false, Kind.UNWITNESSED);
 
   /** Enough for an election every second for thirty years. */
   private static final long TERMS = 1_000_000_000;
+
+  /** What a member knows of the group's past, apart from its own disk. */
+  public enum Kind {
+    /** No node knows of the group, so an empty log has lost nothing. */
+    FOUNDING,
+    /** A witness names the last entry that matters. See {@link FloorCheck}. */
+    WITNESSED,
+    /** The group has a past, and only its members' disks say what that is. */
+    UNWITNESSED
+  }
 
   static int numberOf(long term) {
     return (int) (term / TERMS);
@@ -50,7 +64,20 @@ public record RaftEpoch(int number, LogEntryId floor, boolean vouched) {
         || (committed.epoch() == floor.epoch() && committed.index() <= floor.index());
   }
 
+  /** How the vote of a member with that last entry counts in a {@link VoteCounter}. */
+  public VoteCounter.Memory memoryOf(boolean votesFreely, LogEntryId last) {
+    if (votesFreely) {
+      return VoteCounter.Memory.SOUND;
+    }
+    if (last.term() > 0 || kind == Kind.FOUNDING) {
+      return VoteCounter.Memory.UNPROVEN;
+    }
+    return kind == Kind.WITNESSED
+        ? VoteCounter.Memory.EMPTY_BUT_WITNESSED
+        : VoteCounter.Memory.EMPTY;
+  }
+
   RaftEpoch unvouched() {
-    return new RaftEpoch(number, floor, false);
+    return new RaftEpoch(number, floor, false, kind);
   }
 }

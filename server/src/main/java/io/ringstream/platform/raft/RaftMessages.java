@@ -18,8 +18,7 @@ final class RaftMessages {
 
   record AskVote(int group, byte[] proto) implements RpcRequest<Vote> {}
 
-  /** {@code free} is false if the voter is rejoining. */
-  record Vote(byte[] proto, boolean free) {}
+  record Vote(byte[] proto, VoteCounter.Memory memory) {}
 
   record GetTermAndConfig(int group) implements RpcRequest<RejoinGuard.TermAndConfig> {}
 

@@ -20,7 +20,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 
@@ -38,6 +37,7 @@ final class RaftRpcHandler {
   private final RatisStateMachine<?> machine;
   private final RejoinGuard rejoinGuard;
   private final RaftEpoch epoch;
+  private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
   private final Supplier<RaftServer.Division> division;
   private final LoopRpc endpoint;
@@ -53,6 +53,7 @@ final class RaftRpcHandler {
       RatisStateMachine<?> machine,
       RejoinGuard rejoinGuard,
       RaftEpoch epoch,
+      FloorCheck floorCheck,
       SnapshotEpochGuard snapshotCheck,
       Supplier<RaftServer.Division> division,
       LoopRpc endpoint) {
@@ -61,6 +62,7 @@ final class RaftRpcHandler {
     this.machine = machine;
     this.rejoinGuard = rejoinGuard;
     this.epoch = epoch;
+    this.floorCheck = floorCheck;
     this.snapshotCheck = snapshotCheck;
     this.division = division;
     this.endpoint = endpoint;
@@ -74,19 +76,21 @@ final class RaftRpcHandler {
   Vote vote(AskVote ask) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(ask.proto());
     requireInEpoch(request.getCandidateTerm());
-    if (!epoch.admits(RatisStateMachine.idOf(TermIndex.valueOf(request.getCandidateLastEntry())))) {
-      throw new IOException("the candidate lacks entries that were acknowledged");
+    LogEntryId last = RatisTransport.idOf(request.getCandidateLastEntry());
+    if (!epoch.admits(last) || !floorCheck.mayVoteFor(last)) {
+      throw new IOException("the candidate may lack entries that were acknowledged");
     }
     boolean free = rejoinGuard.votesFreely(RatisTransport.electionTerm(request));
-    byte[] reply = server.requestVote(request).toByteArray();
+    var reply = server.requestVote(request);
     machine.syncLogFolder();
-    return new Vote(reply, free);
+    return new Vote(
+        reply.toByteArray(), epoch.memoryOf(free, RatisTransport.idOf(reply.getLastEntry())));
   }
 
   /** Confirms that this member knows no later term than the leader's. It does not block. */
   RpcRequest.Done confirm(long leaderTerm) throws IOException {
     requireInEpoch(leaderTerm);
-    if (!rejoinGuard.mayFollow(leaderTerm) || term() > leaderTerm) {
+    if (!mayFollow(leaderTerm) || term() > leaderTerm) {
       throw new IOException("there may be a later leader");
     }
     return RpcRequest.Done.DONE;
@@ -176,7 +180,7 @@ final class RaftRpcHandler {
 
   private void requireMayFollow(RaftRpcRequestProto header, long leaderTerm) throws IOException {
     requireInEpoch(leaderTerm);
-    if (!rejoinGuard.mayFollow(leaderTerm)) {
+    if (!mayFollow(leaderTerm)) {
       throw new IOException("still rejoining, and not sure that this leader is the newest");
     }
     // Ratis refuses a deposed leader, whose answer about the snapshot could not be trusted.
@@ -192,6 +196,10 @@ final class RaftRpcHandler {
           leaderTerm,
           machine.lastApplied());
     }
+  }
+
+  private boolean mayFollow(long leaderTerm) {
+    return rejoinGuard.mayFollow(leaderTerm) && floorCheck.mayFollow(leaderTerm);
   }
 
   private void requireInEpoch(long term) throws IOException {

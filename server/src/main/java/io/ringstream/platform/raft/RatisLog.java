@@ -61,6 +61,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final List<Integer> hint;
   private final RaftEpoch epoch;
   private final RejoinGuard rejoinGuard;
+  private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
   private final RatisStateMachine<R> machine;
   private final RaftGroupId groupId;
@@ -85,6 +86,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.folder = folder;
     this.hint = hint;
     this.epoch = epoch;
+    this.floorCheck = new FloorCheck(epoch);
     this.snapshotCheck = new SnapshotEpochGuard(epoch);
     this.rejoinGuard = new RejoinGuard(endpoint.self(), new SecureRandom().nextLong());
     this.machine = new RatisStateMachine<>(machine, rejoinGuard, snapshotBytes);
@@ -100,7 +102,12 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             .setProperties(RatisSettings.forFolder(folder))
             .setParameters(
                 new RatisTransport(
-                        group, endpoint.peers(), rejoinGuard, this::standing, () -> isSound(false))
+                        group,
+                        endpoint.peers(),
+                        epoch,
+                        rejoinGuard,
+                        this::standing,
+                        () -> isSound(false))
                     .asParameters())
             .setStateMachine(this.machine)
             .build();
@@ -113,6 +120,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             this.machine,
             rejoinGuard,
             epoch,
+            floorCheck,
             snapshotCheck,
             this::division,
             endpoint);
@@ -183,10 +191,16 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       LogEntryId logged = RatisStateMachine.idOf(division().getRaftLog().getLastEntryTermIndex());
       LogEntryId last = logged.equals(LogEntryId.NONE) ? machine.lastOfSnapshot() : logged;
       return Optional.of(
-          new ElectionCandidate(epoch.number(), last, rejoinGuard.votesFreely(term() + 1)));
+          new ElectionCandidate(
+              epoch.number(), last, rejoinGuard.votesFreely(term() + 1), floorCheck.isShort(last)));
     } catch (IllegalStateException | IllegalArgumentException closed) {
       return Optional.empty();
     }
+  }
+
+  @Override
+  public void learnFloor(LogEntryId acknowledged) {
+    floorCheck.learn(acknowledged);
   }
 
   @Override

@@ -47,6 +47,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
 
   private final int group;
   private final Rpc peers;
+  private final RaftEpoch epoch;
   private final RejoinGuard rejoinGuard;
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
@@ -67,12 +68,14 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   RatisTransport(
       int group,
       Rpc peers,
+      RaftEpoch epoch,
       RejoinGuard rejoinGuard,
       Supplier<RejoinGuard.TermAndConfig> standing,
       BooleanSupplier snapshotIsSound) {
 
     this.group = group;
     this.peers = peers;
+    this.epoch = epoch;
     this.rejoinGuard = rejoinGuard;
     this.standing = standing;
     this.snapshotIsSound = snapshotIsSound;
@@ -84,6 +87,10 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
 
   static int node(RaftPeerId id) {
     return Integer.parseInt(id.toString());
+  }
+
+  static LogEntryId idOf(TermIndexProto entry) {
+    return new LogEntryId(entry.getTerm(), entry.getTerm() == 0 ? -1 : entry.getIndex());
   }
 
   /** A pre-vote names the candidate's present term, though the election would be in the next. */
@@ -110,7 +117,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       return reply;
     }
     boolean free = rejoinGuard.votesFreely(electionTerm(request));
-    if (!free || !vote.free()) {
+    if (!free || vote.memory() != VoteCounter.Memory.SOUND) {
       List<Set<Integer>> electorates = standing.get().electorates();
       await(
           MemberPoller.until(
@@ -118,16 +125,16 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
               other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
               Map.of(
                   peers.self(),
-                  memory(free, request.getCandidateLastEntry()),
+                  epoch.memoryOf(free, idOf(request.getCandidateLastEntry())),
                   voter,
                   memoryIfGranted(vote)),
               votes ->
                   electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
     }
-    // Ratis does not count a voter with an empty log, so two wiped replicas would stop a shard for
-    // good. The controller knows where a shard must end; nothing could vouch for the controller in
-    // the same way.
-    return group < 0 ? reply : reply.toBuilder().clearLastEntry().build();
+    // Ratis has a rule of its own for voters with empty logs, which VoteCounter replaces. It
+// ignores them even when that is needless, and counts them if the candidate has restarted
+// without a snapshot.
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   @Override
@@ -167,18 +174,10 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   }
 
   private static VoteCounter.Memory memoryIfGranted(Vote vote) {
-    RequestVoteReplyProto reply = replyIn(vote);
-    if (!reply.getServerReply().getSuccess()) {
+    if (!replyIn(vote).getServerReply().getSuccess()) {
       throw RpcException.declined("the member votes against");
     }
-    return memory(vote.free(), reply.getLastEntry());
-  }
-
-  private static VoteCounter.Memory memory(boolean free, TermIndexProto lastEntry) {
-    if (free) {
-      return VoteCounter.Memory.SOUND;
-    }
-    return lastEntry.getTerm() > 0 ? VoteCounter.Memory.UNPROVEN : VoteCounter.Memory.EMPTY;
+    return vote.memory();
   }
 
   private static RequestVoteReplyProto replyIn(Vote vote) {

@@ -35,6 +35,11 @@ public interface ReplicatedLog<R> {
    */
   Optional<ElectionCandidate> candidacy();
 
+  /**
+   * A member of a witnessed group neither votes nor follows before this. See {@link FloorCheck}.
+   */
+  default void learnFloor(LogEntryId acknowledged) {}
+
   /** Whether all that the state machine holds is known to belong to the log of that epoch. */
   boolean isReadableIn(int epoch);
 

@@ -69,6 +69,18 @@ class ShardRecoveryTest {
     assertThat(epochAfter(ACKNOWLEDGED, ACKNOWLEDGED).floor()).isEqualTo(ACKNOWLEDGED);
   }
 
+  @Test
+  void aShardWhoseDisksAllLackTheFloorIsNotedAsShort() {
+    report(ACKNOWLEDGED, 100);
+    for (int node = 0; node < 3; node++) {
+      assertThat(liveness.hasShortShard()).isFalse();
+      beat(node, new LogEntryId(2, 90));
+      new ShardRecovery(liveness).reconcile(pendingState);
+    }
+
+    assertThat(liveness.hasShortShard()).isTrue();
+  }
+
   private static PendingState pendingState(ControllerState.Ledger ledger) {
     return new PendingState(
         new ControllerState(1, TestMetadata.founding(NODES), ledger, List.of(), WatchState.EMPTY));
@@ -91,7 +103,11 @@ class ShardRecoveryTest {
   private void beat(int node, LogEntryId last) {
     var copy =
         new NodeReport.ReplicaStatus(
-            0, false, false, Set.of(0, 1, 2), new ElectionCandidate(0, last, false));
+            0,
+            false,
+            false,
+            Set.of(0, 1, 2),
+            new ElectionCandidate(0, last, false, !last.isAtLeast(ACKNOWLEDGED)));
     liveness.heard(
         node,
         new NodeReport(

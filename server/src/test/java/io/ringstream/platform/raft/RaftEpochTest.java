@@ -83,13 +83,14 @@ class RaftEpochTest {
 
   @Test
   void theSurvivorsGoOnAndTheAbsentMemberGivesUpWhatTheyLack() throws Exception {
-    survivors.forEach(node -> open(node, new RaftEpoch(1, onAllThree, true)));
+    survivors.forEach(
+        node -> open(node, new RaftEpoch(1, onAllThree, true, RaftEpoch.Kind.WITNESSED)));
     append("third");
     cutOff.clear();
     assertThatThrownBy(logs.get(absent).confirmLeadership()::join)
         .hasCauseInstanceOf(RpcException.class);
 
-    var epoch = new RaftEpoch(1, onAllThree, false);
+    var epoch = new RaftEpoch(1, onAllThree, false, RaftEpoch.Kind.WITNESSED);
     cutOff.add(absent);
     logs.get(absent).close();
     open(absent, epoch);
@@ -105,13 +106,14 @@ class RaftEpochTest {
 
   @Test
   void noSurvivorIsElectedWithoutTheFloorButTheAbsentMemberIs() throws Exception {
-    survivors.forEach(node -> open(node, new RaftEpoch(1, onTheAbsentAlone, true)));
+    survivors.forEach(
+        node -> open(node, new RaftEpoch(1, onTheAbsentAlone, true, RaftEpoch.Kind.WITNESSED)));
     votesAsked.set(0);
     await(() -> votesAsked.get() >= 8 || isLed(survivors));
     assertThat(isLed(survivors)).isFalse();
 
     logs.get(absent).close();
-    open(absent, new RaftEpoch(1, onTheAbsentAlone, false));
+    open(absent, new RaftEpoch(1, onTheAbsentAlone, false, RaftEpoch.Kind.WITNESSED));
     cutOff.clear();
     append("third");
     awaitText(MEMBERS, "first second third");
@@ -123,7 +125,7 @@ class RaftEpochTest {
   @Test
   void aNewMemberThatWasStillCatchingUpDoesNotWaitForItsLeaderForEver() throws Exception {
     int joiner = 3;
-    var epoch = new RaftEpoch(1, onAllThree, true);
+    var epoch = new RaftEpoch(1, onAllThree, true, RaftEpoch.Kind.WITNESSED);
     survivors.forEach(node -> open(node, epoch));
     append("third");
     unheard.add(joiner);
@@ -148,6 +150,8 @@ class RaftEpochTest {
         node,
         new RatisLogFactory(endpoint, false)
             .open(0, logOf(node), MEMBERS, epoch, Long.MAX_VALUE, machines.get(node)));
+    // The floor of the epoch must be enough by itself.
+    logs.get(node).learnFloor(LogEntryId.NONE);
   }
 
   private Path logOf(int node) {

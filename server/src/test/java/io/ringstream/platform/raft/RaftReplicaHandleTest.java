@@ -21,9 +21,9 @@ class RaftReplicaHandleTest implements ReplicatedLog.Factory, EventLoop {
 
   @Test
   void aLogIsVouchedForOnlyTheFirstTimeThatItIsOpenedInAnEpoch() {
-    replicaHandle.take(MEMBERS, new RaftEpoch(1, LogEntryId.NONE, true));
-    replicaHandle.take(MEMBERS, new RaftEpoch(1, LogEntryId.NONE, true));
-    replicaHandle.take(MEMBERS, new RaftEpoch(2, LogEntryId.NONE, true));
+    replicaHandle.take(MEMBERS, new RaftEpoch(1, LogEntryId.NONE, true, RaftEpoch.Kind.WITNESSED));
+    replicaHandle.take(MEMBERS, new RaftEpoch(1, LogEntryId.NONE, true, RaftEpoch.Kind.WITNESSED));
+    replicaHandle.take(MEMBERS, new RaftEpoch(2, LogEntryId.NONE, true, RaftEpoch.Kind.WITNESSED));
 
     assertThat(opened).extracting(RaftEpoch::vouched).containsExactly(true, false, true);
   }

@@ -63,6 +63,17 @@ class VoteCounterTest {
     assertThat(VoteCounter.elects(first(size), votes)).isTrue();
   }
 
+  @ParameterizedTest(name = "{1} of {0}")
+  @CsvSource({"2,2", "3,2", "4,3", "5,3"})
+  void evenAUnanimousVoteFailsIfAMajorityIsEmpty(int size, int majority) {
+    Map<Integer, Memory> votes = votes(first(size), Memory.UNPROVEN);
+    votes.putAll(votes(first(majority - 1), Memory.EMPTY));
+    assertThat(VoteCounter.elects(first(size), votes)).isTrue();
+
+    votes.put(majority - 1, Memory.EMPTY);
+    assertThat(VoteCounter.elects(first(size), votes)).isFalse();
+  }
+
   private static Set<Integer> first(int members) {
     return IntStream.range(0, members).boxed().collect(Collectors.toSet());
   }

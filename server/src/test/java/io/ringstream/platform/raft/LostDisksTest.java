@@ -1,0 +1,250 @@
+package io.ringstream.platform.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ThreadEventLoop;
+import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Real members in one process, of which most have lost entries that they had committed. */
+@Timeout(120)
+class LostDisksTest {
+  private static final RaftEpoch WITNESSED =
+      new RaftEpoch(0, LogEntryId.NONE, false, RaftEpoch.Kind.WITNESSED);
+
+  /** Several rounds of elections, of which the first would do to elect a leader. */
+  private static final int VOTES_IN_VAIN = 24;
+
+  private final Map<List<?>, Function<Object, CompletableFuture<?>>> handlers =
+      new ConcurrentHashMap<>();
+  private final Map<Integer, Text> machines = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicatedLog<String>> logs = new ConcurrentHashMap<>();
+  private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger votesAsked = new AtomicInteger();
+  private List<Integer> members = List.of(0, 1, 2);
+  private Path folder;
+
+  enum Disk {
+    EMPTY,
+    OLDER
+  }
+
+  @BeforeEach
+  void chooseFolder(@TempDir Path parent) {
+    folder = parent;
+  }
+
+  @AfterEach
+  void stop() {
+    logs.values().forEach(ReplicatedLog::close);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeposedLeaderDoesNotReplaceAcknowledgedEntriesWithItsOwn(Disk disk) throws Exception {
+    found();
+    int deposed = leader();
+    List<Integer> others = members.stream().filter(node -> node != deposed).toList();
+    for (int node : others) {
+      copy(logOf(node), folder.resolve("older-" + node));
+    }
+    cutOff.add(deposed);
+    logs.get(deposed).append("uncommitted".getBytes(UTF_8));
+    LogEntryId floor = append("acknowledged");
+    stop();
+
+    copy(logOf(others.getFirst()), folder.resolve("latest"));
+    swapDisk(others.getFirst(), folder.resolve("older-" + others.getFirst()));
+    swapDisk(
+        others.getLast(), disk == Disk.OLDER ? folder.resolve("older-" + others.getLast()) : null);
+    cutOff.clear();
+    members.forEach(node -> open(node, WITNESSED));
+    assertNoLeader();
+    members.forEach(node -> logs.get(node).learnFloor(floor));
+    assertNoLeader();
+
+    logs.get(others.getFirst()).close();
+    swapDisk(others.getFirst(), folder.resolve("latest"));
+    open(others.getFirst(), WITNESSED).learnFloor(floor);
+    awaitText("first acknowledged");
+  }
+
+  @Test
+  void aWitnessedGroupComesBackFromOneDiskThatReachesTheFloor() throws Exception {
+    LogEntryId floor = found();
+    stop();
+    swapDisk(0, null);
+    swapDisk(1, null);
+
+    members.forEach(node -> open(node, WITNESSED).learnFloor(floor));
+
+    awaitText("first ");
+  }
+
+  @Test
+  void withoutAWitnessAMajorityOfEmptyDisksElectsNobody() throws Exception {
+    found();
+    int leader = leader();
+    int laggard = (leader + 1) % 3;
+    cutOff.add(laggard);
+    append("acknowledged");
+    stop();
+    swapDisk(leader, null);
+    swapDisk((leader + 2) % 3, null);
+    cutOff.clear();
+
+    members.forEach(node -> open(node, RaftEpoch.ONLY));
+
+    assertNoLeader();
+  }
+
+  /** Both members of two have every committed entry. */
+  @Test
+  void withoutAWitnessOneEmptyDiskOfTwoIsFilledAgain() throws Exception {
+    members = List.of(0, 1);
+    found();
+    logs.get(leader()).erase().join();
+    stop();
+    swapDisk(0, null);
+
+    members.forEach(node -> open(node, RaftEpoch.ONLY));
+
+    awaitText("first ");
+  }
+
+  private LogEntryId found() throws InterruptedException {
+    members.forEach(node -> open(node, RaftEpoch.FIRST));
+    await(() -> logs.values().stream().allMatch(ReplicatedLog::isCaughtUp));
+    LogEntryId first = append("first ");
+    awaitText("first ");
+    return first;
+  }
+
+  private ReplicatedLog<String> open(int node, RaftEpoch epoch) {
+    machines.put(node, new Text());
+    var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
+    logs.put(
+        node,
+        new RatisLogFactory(endpoint, false)
+            .open(-1, logOf(node), members, epoch, Long.MAX_VALUE, machines.get(node)));
+    return logs.get(node);
+  }
+
+  /** The disk is left empty if there is no replacement. */
+  private void swapDisk(int node, Path replacement) throws IOException {
+    DurableFiles.deleteTree(logOf(node));
+    if (replacement != null) {
+      copy(replacement, logOf(node));
+    }
+  }
+
+  private Path logOf(int node) {
+    return folder.resolve(node + "/log");
+  }
+
+  private void assertNoLeader() throws InterruptedException {
+    BooleanSupplier isLed = () -> logs.values().stream().anyMatch(ReplicatedLog::isLeader);
+    votesAsked.set(0);
+    await(() -> votesAsked.get() >= VOTES_IN_VAIN || isLed.getAsBoolean());
+    assertThat(isLed.getAsBoolean()).as("a member leads").isFalse();
+  }
+
+  private int leader() throws InterruptedException {
+    while (true) {
+      for (int node : members) {
+        if (!cutOff.contains(node) && logs.get(node).isLeader()) {
+          return node;
+        }
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private LogEntryId append(String word) throws InterruptedException {
+    ReplicatedLog<String> log = logs.get(leader());
+    log.append(word.getBytes(UTF_8)).join();
+    return log.lastCommitted().orElseThrow();
+  }
+
+  private void awaitText(String text) throws InterruptedException {
+    await(
+        () ->
+            members.stream()
+                .allMatch(
+                    node -> logs.get(node).isCaughtUp() && machines.get(node).text().equals(text)));
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+
+  private final class Wires implements Rpc {
+    private final int self;
+
+    Wires(int self) {
+      this.self = self;
+    }
+
+    @Override
+    public int self() {
+      return self;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+    public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
+      var handler = handlers.get(List.of(node, request.getClass()));
+      if (handler == null || cutOff.contains(self) || cutOff.contains(node)) {
+        return failedFuture(RpcException.declined("out of reach"));
+      }
+      votesAsked.addAndGet(request instanceof AskVote ? 1 : 0);
+      return (CompletableFuture<R>) handler.apply(request);
+    }
+
+    @Override
+    public <R, Q extends RpcRequest<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(List.of(self, type), request -> handler.apply(type.cast(request)));
+    }
+
+    @Override
+    public void meet(Collection<NodeAddress> members) {}
+  }
+}
