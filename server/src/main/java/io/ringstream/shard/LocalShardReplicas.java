@@ -220,7 +220,7 @@ public final class LocalShardReplicas {
     if (replica.replicaHandle.taken().orElse(null) == taken) {
       main.loop()
           .when(
-              control.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
+              controller.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
               taken.log()::learnFloor,
               _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(shard, replica, taken)));
     }

@@ -80,7 +80,7 @@ public final class GenerationSwitchBarrier {
       }
     } else if (checked.revision() >= wait.revision() && checked.watermark() >= scope) {
       holdBeforeSwitch(scope, watermark, false);
-    } else if (now >= wait.untilMillis()) {
+    } else if (now >= wait.untilMillis() || evaluator.stalledMillis() >= MAX_WAIT_MILLIS) {
       return switching(state, watermark);
     }
     return false;

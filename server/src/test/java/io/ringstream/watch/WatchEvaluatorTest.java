@@ -151,6 +151,19 @@ class WatchEvaluatorTest {
         .isEqualTo(GenerationSwitchBarrier.MAX_WAIT_MILLIS);
   }
 
+  @Test
+  void theTimeThatAForestHasBeenSilentCountsTowardsTheWait() {
+    control.silent = true;
+    control.put("w", List.of("a"), null);
+    control.loop.runFor(GenerationSwitchBarrier.MAX_WAIT_MILLIS - 1);
+    assertThat(barrier.maySwitch(control.state, 0, 0)).isFalse();
+    assertThat(barrier.maySwitch(control.state, 0, 0)).isFalse();
+
+    control.loop.runFor(1);
+
+    assertThat(barrier.maySwitch(control.state, 0, 0)).isTrue();
+  }
+
   private static List<String> names(int count) {
     return IntStream.range(0, count).mapToObj(i -> "name-" + i).toList();
   }
