@@ -131,5 +131,6 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - Control elects unanimously when a majority of its disks has gone back, unless all of those are empty. It can then lose entries, and the floors with them.
 - Reading the floor fences nobody. If two disks of a shard go back, and a report of its dead leader reaches control only after both members have restarted and read the floor, that floor is too low.
 - A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
+  A second replacement therefore waits until the first is complete or its node is down.
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed its log, though it may have been sound.

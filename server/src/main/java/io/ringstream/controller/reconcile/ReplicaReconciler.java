@@ -75,6 +75,13 @@ public final class ReplicaReconciler {
         || (!metadata.workers().contains(node) && (placement.isAtRest() || liveness.isDown(node)));
   }
 
+  /** {@link ShardRecovery} cannot help a shard that is moving to two new nodes at once. */
+  private boolean isFillingAReplica(ReplicaPlacement placement, int shard) {
+    return !placement.isAtRest()
+        && placement.target().stream()
+            .anyMatch(node -> liveness.isUp(node) && !liveness.hasCompleteCopy(node, shard));
+  }
+
   /** A better target, if a member must go or there are too few. It differs by one node. */
   private Optional<List<Integer>> repaired(ClusterMetadata metadata, int group) {
     ReplicaPlacement placement = metadata.placement(group);
@@ -86,6 +93,9 @@ public final class ReplicaReconciler {
             .findFirst()
             .orElse(-1);
     if (leaver < 0 && (target.size() >= wanted || !placement.isAtRest())) {
+      return Optional.empty();
+    }
+    if (group != ClusterMetadata.CONTROL_GROUP && isFillingAReplica(placement, group)) {
       return Optional.empty();
     }
     return metadata.workers().stream()

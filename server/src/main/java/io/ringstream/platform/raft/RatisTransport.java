@@ -132,8 +132,8 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
                   electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
     }
     // Ratis has a rule of its own for voters with empty logs, which VoteCounter replaces. It
-// ignores them even when that is needless, and counts them if the candidate has restarted
-// without a snapshot.
+    // ignores them even when that is needless, and counts them if the candidate has restarted
+    // without a snapshot.
     return reply.toBuilder().clearLastEntry().build();
   }
 

@@ -13,6 +13,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.raft.ElectionCandidate;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.watch.WatchState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -81,6 +82,24 @@ class ShardRecoveryTest {
     assertThat(liveness.hasShortShard()).isTrue();
   }
 
+  /** Node 3 is replacing node 0 when node 2 goes down too. */
+  @Test
+  void aSecondReplicaIsReplacedOnlyOnceTheFirstReplacementIsComplete() {
+    var moving = pendingState.metadata().placement(0).towards(List.of(3, 1, 2));
+    pendingState.revise(pendingState.metadata().withPlacement(0, moving));
+    var reconciler = new ReplicaReconciler(liveness, Duration.ofSeconds(3));
+    nowMillis += 3_000;
+    beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(), null));
+    beat(3, new NodeReport.ReplicaStatus(0, false, false, Set.of(), null));
+    beat(4, NodeReport.ReplicaStatus.closed(1));
+    reconciler.reconcile(pendingState);
+    assertThat(pendingState.metadata().placement(0)).isEqualTo(moving);
+
+    beat(3, new NodeReport.ReplicaStatus(0, true, false, Set.of(1, 2, 3), null));
+    reconciler.reconcile(pendingState);
+    assertThat(pendingState.metadata().placement(0).target()).containsExactly(3, 1, 4);
+  }
+
   private static PendingState pendingState(ControllerState.Ledger ledger) {
     return new PendingState(
         new ControllerState(1, TestMetadata.founding(NODES), ledger, List.of(), WatchState.EMPTY));
@@ -108,6 +127,10 @@ class ShardRecoveryTest {
             false,
             Set.of(0, 1, 2),
             new ElectionCandidate(0, last, false, !last.isAtLeast(ACKNOWLEDGED)));
+    beat(node, copy);
+  }
+
+  private void beat(int node, NodeReport.ReplicaStatus copy) {
     liveness.heard(
         node,
         new NodeReport(
