@@ -79,7 +79,7 @@ public final class ReplicaReconciler {
   private boolean isFillingAReplica(ReplicaPlacement placement, int shard) {
     return !placement.isAtRest()
         && placement.target().stream()
-            .anyMatch(node -> liveness.isUp(node) && !liveness.hasCompleteCopy(node, shard));
+            .anyMatch(node -> liveness.isUp(node) && !liveness.hasCompleteReplica(node, shard));
   }
 
   /** A better target, if a member must go or there are too few. It differs by one node. */
@@ -95,7 +95,7 @@ public final class ReplicaReconciler {
     if (leaver < 0 && (target.size() >= wanted || !placement.isAtRest())) {
       return Optional.empty();
     }
-    if (group != ClusterMetadata.CONTROL_GROUP && isFillingAReplica(placement, group)) {
+    if (group != ClusterMetadata.CONTROLLER_GROUP && isFillingAReplica(placement, group)) {
       return Optional.empty();
     }
     return metadata.workers().stream()

@@ -60,7 +60,7 @@ public final class ShardRecovery {
         .allMatch(
             node ->
                 liveness
-                    .copy(node, shard)
+                    .replica(node, shard)
                     .map(NodeReport.ReplicaStatus::candidacy)
                     .filter(ElectionCandidate::isShort)
                     .isPresent());
