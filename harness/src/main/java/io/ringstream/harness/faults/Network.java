@@ -155,17 +155,16 @@ public final class Network implements AutoCloseable {
   }
 
   private static void collect(Socket source, BlockingQueue<Packet> packets)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     byte[] buffer = new byte[PACKET_BYTES];
     try {
       for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
         packets.put(new Packet(Arrays.copyOf(buffer, length), System.nanoTime()));
       }
-    } finally {
-      if (!Thread.currentThread().isInterrupted()) {
-        packets.put(new Packet(new byte[0], System.nanoTime()));
-      }
+    } catch (IOException _) {
+      // A broken connection ends the stream, as a closed one does.
     }
+    packets.put(new Packet(new byte[0], System.nanoTime()));
   }
 
   /** False if it breaks the connection. */
