@@ -35,6 +35,7 @@ public final class WatchEvaluator {
   private long nextPassMillis = Long.MIN_VALUE;
   private long hurryThrough = -1;
   private boolean running;
+  private boolean idle;
   private boolean timerIsSet;
 
   /**
@@ -64,7 +65,7 @@ public final class WatchEvaluator {
 
   /** How long there has been something to check without any pass being completed. */
   public long stalledMillis() {
-    return isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
+    return idle || isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
   }
 
   /** Runs passes without a pause until one has all its answers at that watermark or beyond. */
@@ -79,8 +80,11 @@ public final class WatchEvaluator {
       return;
     }
     WatchLog.View view = log.view();
-    if (isCurrent(view)) {
+    if (idle) {
       currentAtMillis = loop.nowMillis();
+    }
+    idle = isCurrent(view);
+    if (idle) {
       matchers = view.state().watches().isEmpty() ? Map.of() : matchers;
     } else if (loop.nowMillis() >= nextPassMillis || checked.watermark() < hurryThrough) {
       start(view);

@@ -164,6 +164,21 @@ class WatchEvaluatorTest {
     assertThat(barrier.maySwitch(control.state, 0, 0)).isTrue();
   }
 
+  @Test
+  void anIdleTimeDoesNotCountTowardsTheWait() {
+    control.put("w", List.of("a"), null);
+    control.loop.runFor(10 * GenerationSwitchBarrier.MAX_WAIT_MILLIS);
+    control.silent = true;
+    control.join("a");
+    control.loop.runFor(GenerationSwitchBarrier.MAX_WAIT_MILLIS - 1);
+    assertThat(barrier.maySwitch(control.state, control.watermark, control.watermark)).isFalse();
+    assertThat(barrier.maySwitch(control.state, control.watermark, control.watermark)).isFalse();
+
+    control.loop.runFor(1);
+
+    assertThat(barrier.maySwitch(control.state, control.watermark, control.watermark)).isTrue();
+  }
+
   private static List<String> names(int count) {
     return IntStream.range(0, count).mapToObj(i -> "name-" + i).toList();
   }
