@@ -78,6 +78,17 @@ either remembers the entry or has read the floor. After a power cut, the shards'
 Control has no witness, so `VoteCounter` refuses even a unanimous vote if a majority of the logs is empty. Founders are exempt while no node knows of a cluster.
 `LostDisksTest` plays these cases with real members, and four of its five fail under the earlier rules. The simulation loses only one disk at a time, so it checks only that the rules stop nothing.
 
+## A replica that was discarded for no reason
+
+Seed 595 left a shard without some of its links. A new replica had received a snapshot, but not yet the links, and won the next epoch.
+The two complete replicas had snapshots from an older epoch than the floor's. The leader's trimmed log could not confirm them, so both set
+themselves aside, and nobody was left to fill the leader's gap. `ae0dc20` has the failure.
+
+A replica now consults its own log first. An entry from the leader that committed the floor proves that the snapshot before it is part of the history.
+That removes the common case, in which two epochs follow each other between two snapshots. **A narrower case remains,** by reasoning:
+a snapshot that lies just beyond the floor, and a leader that has both trimmed that entry and not yet fetched its links. The full remedy is to keep a
+discarded replica's links up to the acknowledged position. It needs that position in the epoch, and is not built.
+
 ## Would a mistake be noticed?
 
 The simulation's logs now have their own entries on each disk, and elect by the product's `VoteCounter` and `RaftEpoch`. A new fault lets a leader commit

@@ -1,7 +1,7 @@
 # A node that is slow but alive
 
 - **Decision:** every node probes its own CPU, disk and network. The controller marks a node that lags far behind its peers, and work moves off it.
-- **Still stands:** yes.
+- **Stands:** yes.
 - **Evidence:** before and after, on separate machines. Two rules of comparison were replayed on recorded delays. The other rivals were only reasoned about.
 - **Repeat it:** run `SlowNodeTest` (simulated) or `SlowNodeIT`. On eight machines, run `bin/bench --urls OTHER_SEVEN --token TOKEN --insist --rate 50k --warm-up 50 --duration 190 --timeline FILE`, and slow the eighth after 77 s.
 

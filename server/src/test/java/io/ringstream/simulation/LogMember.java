@@ -84,7 +84,10 @@ final class LogMember<R> implements ReplicatedLog<R> {
     machine.open(disk.snapshot);
     applied = disk.snapshotAt;
     lastData = applied;
-    snapshotCheck.opened(disk.idOf(disk.snapshotAt));
+    int nearestFloor = (int) Math.min(epoch.floor().index(), disk.held());
+    snapshotCheck.opened(
+        disk.idOf(disk.snapshotAt),
+        nearestFloor > disk.trimmed ? disk.idOf(nearestFloor) : LogEntryId.NONE);
     if (disk.epoch < epoch.number()) {
       disk.epoch = epoch.number();
       disk.knownCommitted = 0;

@@ -140,8 +140,14 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     } else if (epoch.vouched()) {
       rejoinGuard.vouch();
     }
-    snapshotCheck.opened(machine.lastOfSnapshot());
+    snapshotCheck.opened(machine.lastOfSnapshot(), entryNearestFloor());
     endpoint.loop().execute(this::completeRejoin);
+  }
+
+  private LogEntryId entryNearestFloor() {
+    var log = division().getRaftLog();
+    long index = Math.min(epoch.floor().index(), log.getNextIndex() - 1);
+    return index < 0 ? LogEntryId.NONE : RatisStateMachine.idOf(log.getTermIndex(index));
   }
 
   @Override

@@ -22,9 +22,24 @@ public final class SnapshotEpochGuard {
     this.epoch = epoch;
   }
 
-  public void opened(LogEntryId lastOfSnapshot) {
+  /**
+   * @param nearestFloor this member's entry at the floor's index, or its last entry if its log ends
+   *     before that; {@link LogEntryId#NONE} if the entry has been trimmed
+   */
+  public void opened(LogEntryId lastOfSnapshot, LogEntryId nearestFloor) {
     snapshot = lastOfSnapshot;
-    settled = epoch.isSureToKeep(lastOfSnapshot);
+    settled = epoch.isSureToKeep(lastOfSnapshot) || precedesFloor(lastOfSnapshot, nearestFloor);
+  }
+
+  /**
+   * By log matching, an entry from the leader that committed the floor proves that everything
+   * before that entry is in that leader's log too. This holds even for a snapshot from a much older
+   * epoch, which a new leader may have trimmed and so could not confirm.
+   */
+  private boolean precedesFloor(LogEntryId lastOfSnapshot, LogEntryId nearestFloor) {
+    return !nearestFloor.equals(LogEntryId.NONE)
+        && nearestFloor.term() == epoch.floor().term()
+        && lastOfSnapshot.index() <= nearestFloor.index();
   }
 
   /** An entry that is committed in this epoch commits all before it, the snapshot included. */
