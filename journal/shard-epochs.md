@@ -3,7 +3,7 @@
 - **Decision:** control has five members, of which any four can start again. It records the log entry that each shard has acknowledged, and on that evidence lets two members of a shard go on in a new epoch.
 - **Stands:** yes.
 - **Evidence:** reasoned, checked by planted bugs in the simulation, and run on eight separate machines.
-- **Repeat it:** `bin/simulate 1 3000`, the unit tests `RaftEpochTest` and `LostDisksTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
+- **Repeat it:** `bin/simulate 1 3000`, the unit tests `RecoveryEpochTest` and `LostDisksTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
 
 ## The problem
 
@@ -40,7 +40,7 @@ shrinks, because three of four can start again. A cluster of four nodes keeps th
 A link is acknowledged only after control has committed the shard's position. Each report now names a committed entry
 of the leader's own term that covers the position, and control stores both in one round. That entry is the *floor*.
 
-When one member is down and the others cannot elect, `controller.reconcile.ShardRecovery` begins a new *epoch*. Epoch n owns the Raft
+When one member is down and the others cannot elect, `controller.reconcile.ShardQuorumRecovery` begins a new *epoch*. Epoch n owns the Raft
 terms from n × 10⁹ on. Each copy closes its log, and opens it again in the new epoch once its node has the plan.
 
 1. **Nothing is acknowledged beyond the floor.** The round that begins the epoch also fixes the floor. From then on control
@@ -91,7 +91,7 @@ discarded replica's links up to the acknowledged position. It needs that positio
 
 ## Would a mistake be noticed?
 
-The simulation's logs now have their own entries on each disk, and elect by the product's `VoteCounter` and `RaftEpoch`. A new fault lets a leader commit
+The simulation's logs now have their own entries on each disk, and elect by the product's `VoteCounter` and `RecoveryEpoch`. A new fault lets a leader commit
 with one follower, rolls that follower back, and keeps the leader away. Each of these bugs was planted by itself.
 
 | Bug | Seeds that failed |
@@ -105,7 +105,7 @@ with one follower, rolls that follower back, and keeps the leader away. Each of 
 
 **The fence and the snapshot went unnoticed in the first 400 seeds.** The fence matters only between the start of an epoch and its first report, so
 the fault now often reconnects the old leader at that moment. A wrong snapshot was seldom read afterwards, so the logs now check it when a member follows.
-The simulation stands in for Ratis; `RaftEpochTest` plays the same story with three real members.
+The simulation stands in for Ratis; `RecoveryEpochTest` plays the same story with three real members.
 
 ## On separate machines
 
@@ -131,7 +131,7 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - That a voter with an empty log could be the one that has forgotten. A lost machine that came back with a new disk then
   completed a quorum which its absence would have denied, and one old disk beside it lost an entry of control. A review found this.
 - That a member without a leader says so. Ratis never times out a new member that is still catching up, so a restart during
-  the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `RaftEpochTest` has the case.
+  the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `RecoveryEpochTest` has the case.
 - That Ratis refuses the votes of empty logs. It does so only if the candidate knows of a commit, which after a restart takes a snapshot. So a young control
   elected with two empty disks of three, while an older one of two members never recovered from one empty disk.
 

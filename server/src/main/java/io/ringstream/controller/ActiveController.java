@@ -38,14 +38,14 @@ import io.ringstream.controller.reconcile.ForestRebuilder;
 import io.ringstream.controller.reconcile.MembershipReconciler;
 import io.ringstream.controller.reconcile.ReplicaReconciler;
 import io.ringstream.controller.reconcile.RingReconciler;
-import io.ringstream.controller.reconcile.ShardRecovery;
+import io.ringstream.controller.reconcile.ShardQuorumRecovery;
 import io.ringstream.controller.reconcile.SlowNodeDetector;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.controller.state.ShardProgress;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClusterMetadata;
@@ -91,7 +91,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final CommitBatcher rounds;
   private final NodeLiveness liveness;
   private final FailureDetector detector;
-  private final RingProgressTracker ringProgress;
+  private final HeadReportTracker ringProgress;
   private final IngestCredits throttle;
   private final RingReconciler ring;
   private final ForestRebuilder rebuilder;
@@ -102,7 +102,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final ArchiveRetention retention;
   private final WatchCoordinator watches;
   private final SlowNodeDetector slowNodes;
-  private final ShardRecovery recovery;
+  private final ShardQuorumRecovery recovery;
   private final List<ShardProgress> reported;
   private final Set<Held<?>> held = new LinkedHashSet<>();
   private Set<Integer> ready = Set.of();
@@ -133,7 +133,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.loop = endpoint.loop();
     this.throttle = new IngestCredits(shards);
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
-    this.ringProgress = new RingProgressTracker(loop::nowMillis);
+    this.ringProgress = new HeadReportTracker(loop::nowMillis);
     var directory = new DirectoryReconciler(liveness, config.replaceAfter());
     this.ring = new RingReconciler(liveness, ringProgress, directory);
     this.rebuilder =
@@ -145,10 +145,10 @@ final class ActiveController implements CommitBatcher.Listener {
     this.retention = new ArchiveRetention(liveness::isUp);
     this.members = new MembershipReconciler(liveness);
     this.slowNodes = new SlowNodeDetector(liveness, loop::nowMillis);
-    this.recovery = new ShardRecovery(liveness);
+    this.recovery = new ShardQuorumRecovery(liveness);
     this.reported = new ArrayList<>(Collections.nCopies(shards, ShardProgress.NONE));
     this.rounds =
-        new CommitBatcher(log, machine, loop, CommitInterval.controllerMillis(shards), this);
+        new CommitBatcher(log, machine, loop, MinAppendInterval.controllerMillis(shards), this);
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
     this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
@@ -274,24 +274,24 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.read(state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
-  CompletableFuture<Policies> policies(String author, Consumer<PendingState> change) {
+  CompletableFuture<Policies> policies(String author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new Policies(state.metadata().policies()));
   }
 
-  CompletableFuture<HoldList> holds(String author, Consumer<PendingState> change) {
+  CompletableFuture<HoldList> holds(String author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new HoldList(state.metadata().holds()));
   }
 
   CompletableFuture<Roll> changeMembers(
-      String author, BiConsumer<MembershipReconciler, PendingState> change) {
+      String author, BiConsumer<MembershipReconciler, NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, pendingState -> change.accept(members, pendingState)),
         state -> members.roll(state.metadata()));
   }
 
-  CompletableFuture<AccessTokens> tokens(String author, Consumer<PendingState> change) {
+  CompletableFuture<AccessTokens> tokens(String author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(by(author, change), state -> state.metadata().accessTokens());
   }
 
@@ -333,7 +333,7 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   @Override
-  public void beforePendingRequests(PendingState pendingState) {
+  public void beforePendingRequests(NextControllerState pendingState) {
     pendingState.audit().date(calendar.instant());
     if (pendingState.metadata().upgradedMillis() == 0) {
       pendingState.revise(
@@ -345,7 +345,7 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   @Override
-  public void afterPendingRequests(PendingState pendingState) {
+  public void afterPendingRequests(NextControllerState pendingState) {
     if (loop.nowMillis() >= nextReconcileMillis) {
       nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
       jobs.reconcile(pendingState, scope -> watches.maySwitch(pendingState, scope));
@@ -380,7 +380,8 @@ final class ActiveController implements CommitBatcher.Listener {
     due.forEach(this::release);
   }
 
-  private static Consumer<PendingState> by(String author, Consumer<PendingState> decision) {
+  private static Consumer<NextControllerState> by(
+      String author, Consumer<NextControllerState> decision) {
     return pendingState ->
         pendingState.audit().attribute(author, () -> decision.accept(pendingState));
   }

@@ -5,7 +5,7 @@ import io.ringstream.controller.job.JobSizeCache;
 import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
 import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.state.ControllerState;
-import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -62,7 +62,7 @@ final class ArchiveRetention {
   }
 
   /** {@code purgedThrough} is how many of the first jobs every member has purged. */
-  void reconcile(PendingState pendingState, int purgedThrough) {
+  void reconcile(NextControllerState pendingState, int purgedThrough) {
     retireJobs(pendingState, purgedThrough);
     ClusterMetadata metadata = pendingState.metadata();
     List<Integer> up = metadata.memberIds().stream().filter(isUp::test).toList();
@@ -75,7 +75,7 @@ final class ArchiveRetention {
     }
   }
 
-  private void retireJobs(PendingState pendingState, int purgedThrough) {
+  private void retireJobs(NextControllerState pendingState, int purgedThrough) {
     ClusterMetadata metadata = pendingState.metadata();
     long everywhere =
         metadata.memberIds().stream().mapToLong(node -> savedBy(node).jobs()).min().orElse(0);

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
-import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -52,25 +52,25 @@ final class CommitBatcher {
 
   /** The callbacks by which the active controller takes part in each round. */
   interface Listener {
-    void beforePendingRequests(PendingState pendingState);
+    void beforePendingRequests(NextControllerState pendingState);
 
-    void afterPendingRequests(PendingState pendingState);
+    void afterPendingRequests(NextControllerState pendingState);
 
     void committed(ControllerState state);
   }
 
   private static final class PendingRequest<R> {
     final CompletableFuture<R> reply = new CompletableFuture<>();
-    final Consumer<PendingState> decision;
+    final Consumer<NextControllerState> decision;
     final Function<ControllerState, R> answer;
     @Nullable Refusal refusal;
 
-    PendingRequest(Consumer<PendingState> decision, Function<ControllerState, R> answer) {
+    PendingRequest(Consumer<NextControllerState> decision, Function<ControllerState, R> answer) {
       this.decision = decision;
       this.answer = answer;
     }
 
-    void decide(PendingState pendingState) {
+    void decide(NextControllerState pendingState) {
       try {
         decision.accept(pendingState);
       } catch (Refusal refused) {
@@ -113,7 +113,7 @@ final class CommitBatcher {
    * {@code answer} sees the committed state.
    */
   <R> CompletableFuture<R> pendingRequest(
-      Consumer<PendingState> decision, Function<ControllerState, R> answer) {
+      Consumer<NextControllerState> decision, Function<ControllerState, R> answer) {
     var pendingRequest = new PendingRequest<>(decision, answer);
     pendingRequests.add(pendingRequest);
     schedule();
@@ -170,7 +170,7 @@ final class CommitBatcher {
     round = Phase.IN_PROGRESS;
     List<PendingRequest<?>> batch = pendingRequests;
     pendingRequests = new ArrayList<>();
-    var pendingState = new PendingState(state());
+    var pendingState = new NextControllerState(state());
     listener.beforePendingRequests(pendingState);
     batch.forEach(pendingRequest -> pendingRequest.decide(pendingState));
     listener.afterPendingRequests(pendingState);

@@ -3,7 +3,7 @@ package io.ringstream.controller;
 import io.ringstream.controller.FailureDetector.AskIncarnation;
 import io.ringstream.controller.FailureDetector.Incarnation;
 import io.ringstream.controller.client.ControllerClient;
-import io.ringstream.controller.job.HoldChanges;
+import io.ringstream.controller.job.HoldUpdater;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
@@ -51,8 +51,8 @@ import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
-import io.ringstream.platform.raft.RaftEpoch;
 import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
@@ -150,12 +150,12 @@ public final class ControllerReplica {
     endpoint.serve(
         SetHold.class,
         set ->
-            activeController().holds(set.by(), pendingState -> HoldChanges.set(pendingState, set)));
+            activeController().holds(set.by(), pendingState -> HoldUpdater.set(pendingState, set)));
     endpoint.serve(
         LiftHold.class,
         lift ->
             activeController()
-                .holds(lift.by(), pendingState -> HoldChanges.lift(pendingState, lift.id())));
+                .holds(lift.by(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
     endpoint.serve(
         ListHolds.class, _ -> activeController().holds(AuditEntryBuilder.CLUSTER, _ -> {}));
     endpoint.serve(ListPolicies.class, _ -> activeController().policies("", _ -> {}));
@@ -186,24 +186,25 @@ public final class ControllerReplica {
             activeController()
                 .tokens(
                     set.token().createdBy(),
-                    pendingState -> TokenChanges.set(pendingState, set.token())));
+                    pendingState -> AccessTokenUpdater.set(pendingState, set.token())));
     endpoint.serve(
         LimitToken.class,
         limit ->
             activeController()
-                .tokens(limit.by(), pendingState -> TokenChanges.limit(pendingState, limit)));
+                .tokens(limit.by(), pendingState -> AccessTokenUpdater.limit(pendingState, limit)));
     endpoint.serve(
         OfferToken.class,
         offer ->
             activeController()
                 .tokens(
                     offer.token().createdBy(),
-                    pendingState -> TokenChanges.offer(pendingState, offer.token())));
+                    pendingState -> AccessTokenUpdater.offer(pendingState, offer.token())));
     endpoint.serve(
         RevokeToken.class,
         revoke ->
             activeController()
-                .tokens(revoke.by(), pendingState -> TokenChanges.revoke(pendingState, revoke)));
+                .tokens(
+                    revoke.by(), pendingState -> AccessTokenUpdater.revoke(pendingState, revoke)));
     endpoint.serve(
         ListTokens.class, _ -> activeController().tokens(AuditEntryBuilder.CLUSTER, _ -> {}));
     WatchCoordinator.serve(endpoint, () -> activeController().watches());
@@ -245,7 +246,7 @@ public final class ControllerReplica {
     if (metadata == null) {
       lookForCluster();
     } else if (metadata.control().holders().contains(config.id())) {
-      replicaHandle.take(metadata.control().members(), RaftEpoch.ONLY);
+      replicaHandle.take(metadata.control().members(), RecoveryEpoch.ONLY);
       replicaHandle
           .taken()
           .ifPresent(taken -> taken.log().reconfigure(metadata.control().target(), false));
@@ -295,7 +296,7 @@ public final class ControllerReplica {
   private void lookForCluster() {
     ReplicaPlacement founders = ClusterMetadata.foundingPlacement(config.members(), 0);
     if (mayFound && founders.members().contains(config.id())) {
-      replicaHandle.take(founders.members(), RaftEpoch.FIRST);
+      replicaHandle.take(founders.members(), RecoveryEpoch.FIRST);
     }
     if (asking || !founders.members().contains(config.id())) {
       return;

@@ -3,11 +3,11 @@ package io.ringstream.controller;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
-import io.ringstream.controller.reconcile.ShardRecovery;
+import io.ringstream.controller.reconcile.ShardQuorumRecovery;
 import io.ringstream.controller.reconcile.SlowNodeDetector;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 record StatusBuilder(
     ControllerState state,
     NodeLiveness liveness,
-    RingProgressTracker ringProgress,
+    HeadReportTracker ringProgress,
     IngestCredits throttle,
     SecurityConfig security) {
   private static final double WARN_AT_DISK_FILL = 0.8;
@@ -270,7 +270,7 @@ record StatusBuilder(
                         + shard
                         + " has lost acknowledged links on all its replicas, and takes no more: bring back one of its disks, or restore a backup."));
     for (Status.Shard shard : shards) {
-      if (ShardRecovery.lacksAcknowledged(liveness, state, shard.id())) {
+      if (ShardQuorumRecovery.lacksAcknowledged(liveness, state, shard.id())) {
         warnings.add(
             "Shard "
                 + shard.id()

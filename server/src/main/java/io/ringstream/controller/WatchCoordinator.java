@@ -18,7 +18,7 @@ import io.ringstream.controller.protocol.WatchMessages.ReadAlerts;
 import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.controller.state.ControllerState;
-import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -26,11 +26,11 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.AlertLog;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.StoredWatch;
-import io.ringstream.watch.WatchChange;
 import io.ringstream.watch.WatchEnvironment;
 import io.ringstream.watch.WatchEvaluator;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.WatchLog;
+import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import io.ringstream.watch.Webhook;
 import io.ringstream.watch.WebhookDispatcher;
@@ -109,7 +109,7 @@ final class WatchCoordinator implements WatchLog {
   }
 
   @Override
-  public CompletableFuture<?> commit(List<WatchChange> changes) {
+  public CompletableFuture<?> commit(List<WatchLogRecord> changes) {
     return decide(pendingState -> changes.forEach(pendingState::change), _ -> true);
   }
 
@@ -132,7 +132,7 @@ final class WatchCoordinator implements WatchLog {
   }
 
   /** See {@link GenerationSwitchBarrier#maySwitch}. */
-  boolean maySwitch(PendingState pendingState, long scope) {
+  boolean maySwitch(NextControllerState pendingState, long scope) {
     return barrier.maySwitch(pendingState.watches(), scope, pendingState.watermark());
   }
 
@@ -173,7 +173,7 @@ final class WatchCoordinator implements WatchLog {
    * Returns no changes if the watch is already set like that, and otherwise an upload followed by
    * the watch.
    */
-  private List<WatchChange> changesFor(PutWatch request, WatchState state) {
+  private List<WatchLogRecord> changesFor(PutWatch request, WatchState state) {
     StoredWatch old = state.watches().get(request.id());
     Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
     if (old != null
@@ -188,19 +188,19 @@ final class WatchCoordinator implements WatchLog {
           Map.of("field", "webhook"));
     }
     requireCapacity(request, state);
-    var changes = new ArrayList<WatchChange>();
+    var changes = new ArrayList<WatchLogRecord>();
     byte[] lists = CborCodec.encode(request.lists());
     for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {
       int to = Math.min(lists.length, from + UPLOAD_PART_BYTES);
-      changes.add(new WatchChange.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
+      changes.add(new WatchLogRecord.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
     }
-    changes.add(new WatchChange.Put(request.id(), webhook, request.by(), calendar.millis()));
+    changes.add(new WatchLogRecord.Put(request.id(), webhook, request.by(), calendar.millis()));
     return changes;
   }
 
-  private CompletableFuture<?> commitInOrder(PutWatch request, List<WatchChange> changes) {
+  private CompletableFuture<?> commitInOrder(PutWatch request, List<WatchLogRecord> changes) {
     CompletableFuture<?> done = completedFuture(true);
-    for (WatchChange change : changes) {
+    for (WatchLogRecord change : changes) {
       done =
           done.thenCompose(
               _ ->
@@ -208,7 +208,7 @@ final class WatchCoordinator implements WatchLog {
                       pendingState -> {
                         requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
                         pendingState.change(change);
-                        if (change instanceof WatchChange.Put) {
+                        if (change instanceof WatchLogRecord.Put) {
                           pendingState
                               .audit()
                               .record(request.by(), "watch.set", request.id(), detail(request));
@@ -223,11 +223,12 @@ final class WatchCoordinator implements WatchLog {
    * A node can lose and regain leadership without noticing, and another leader may have uploaded
    * meanwhile.
    */
-  private static void requireOwnUpload(PendingState pendingState, List<WatchChange> earlier) {
+  private static void requireOwnUpload(
+      NextControllerState pendingState, List<WatchLogRecord> earlier) {
     List<byte[]> parts = pendingState.watches().upload();
     for (int i = 0; i < earlier.size(); i++) {
       if (i >= parts.size()
-          || !Arrays.equals(parts.get(i), ((WatchChange.Upload) earlier.get(i)).bytes())) {
+          || !Arrays.equals(parts.get(i), ((WatchLogRecord.Upload) earlier.get(i)).bytes())) {
         throw Refusal.unavailable("The active controller changed. Send it again.");
       }
     }
@@ -277,10 +278,10 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private CompletableFuture<Watches> delete(DeleteWatch request) {
-    Consumer<PendingState> deletion =
+    Consumer<NextControllerState> deletion =
         pendingState -> {
           if (pendingState.watches().watches().containsKey(request.id())) {
-            pendingState.change(new WatchChange.Delete(request.id()));
+            pendingState.change(new WatchLogRecord.Delete(request.id()));
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
           }
         };
@@ -288,12 +289,12 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {
-    Consumer<PendingState> change =
+    Consumer<NextControllerState> change =
         pendingState -> {
           if (!pendingState.watches().prefixes().equals(request.prefixes())) {
             String origins =
                 request.prefixes().stream().map(Webhook::originOf).collect(Collectors.joining(" "));
-            pendingState.change(new WatchChange.SetPrefixes(request.prefixes()));
+            pendingState.change(new WatchLogRecord.SetPrefixes(request.prefixes()));
             pendingState.audit().record(request.by(), "webhook-prefixes.set", "", origins);
           }
         };
@@ -354,7 +355,7 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private <R> CompletableFuture<R> decide(
-      Consumer<PendingState> decision, Function<WatchState, R> answer) {
+      Consumer<NextControllerState> decision, Function<WatchState, R> answer) {
     return hasEnded()
         ? ended()
         : rounds.pendingRequest(decision, state -> answer.apply(state.watches()));

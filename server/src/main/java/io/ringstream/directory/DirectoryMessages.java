@@ -1,6 +1,6 @@
 package io.ringstream.directory;
 
-import io.ringstream.forest.StageRange;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -19,7 +19,7 @@ public final class DirectoryMessages {
    * @param labels 16 bytes each
    * @param live answers wait for it; otherwise it belongs to a rebuild, and gives way
    */
-  public record LookUp(long generation, StageRange range, byte[] labels, boolean live)
+  public record LookUp(long generation, StageLookupRange range, byte[] labels, boolean live)
       implements RpcRequest<LookedUp> {
     @Override
     public boolean bulk() {
@@ -27,7 +27,7 @@ public final class DirectoryMessages {
     }
   }
 
-  /** The encoded {@link io.ringstream.forest.DirectoryEntries}. */
+  /** The encoded {@link io.ringstream.forest.LabelLookupResults}. */
   public record LookedUp(byte[] entries) {}
 
   /**

@@ -9,7 +9,7 @@ import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.forest.ForestMemoryLimits;
-import io.ringstream.forest.StageFile;
+import io.ringstream.forest.RetiredStageFile;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
@@ -98,7 +98,7 @@ public final class DirectoryServer {
   }
 
   /** Opens a retired stage for one request. Any thread may call. */
-  public <T> T readStage(long generation, int stage, Function<StageFile, T> request) {
+  public <T> T readStage(long generation, int stage, Function<RetiredStageFile, T> request) {
     LocalPartitions store = store(generation);
     int partition = store.partitioning().ofStage(stage);
     var id = ForestFileId.ofStage(generation, partition, ForestFileId.Kind.STAGE, stage);
@@ -106,7 +106,7 @@ public final class DirectoryServer {
         store
             .get(partition, files -> files.containing(id).map(files::path))
             .orElseThrow(() -> RpcException.declined("this replica lacks stage " + stage));
-    try (var file = new StageFile(path, id)) {
+    try (var file = new RetiredStageFile(path, id)) {
       return request.apply(file);
     } catch (CorruptPageException damage) {
       throw store.discard(damage);
@@ -233,7 +233,7 @@ public final class DirectoryServer {
                     folders.generation(id),
                     filterBytes));
     return new PartitionReplica(
-        new DirectoryClient(endpoint, metadataCache, true),
+        new LabelLookupClient(endpoint, metadataCache, true),
         store,
         generation,
         partition,

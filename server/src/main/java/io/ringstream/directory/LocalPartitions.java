@@ -3,9 +3,9 @@ package io.ringstream.directory;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.BloomFilterCache;
-import io.ringstream.forest.DirectoryEntries;
 import io.ringstream.forest.DirectoryPartitioner;
-import io.ringstream.forest.StageRange;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.platform.rpc.RpcException;
@@ -118,14 +118,14 @@ final class LocalPartitions {
     return RpcException.declined(String.valueOf(damage.getMessage()));
   }
 
-  DirectoryEntries lookUp(long[] labels, StageRange range) {
+  LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
     var byPartition = new IntStream.@Nullable Builder[partitioning.partitions()];
     for (int place = 0; place < labels.length / 2; place++) {
       int partition = partitioning.ofLabel(labels[2 * place + 1]);
       IntStream.Builder group = byPartition[partition];
       byPartition[partition] = (group == null ? IntStream.builder() : group).add(place);
     }
-    var found = new DirectoryEntries(labels.length / 2);
+    var found = new LabelLookupResults(labels.length / 2);
     for (int partition = 0; partition < byPartition.length; partition++) {
       IntStream.Builder group = byPartition[partition];
       if (group != null) {

@@ -45,7 +45,7 @@ final class PartitionReplica {
   private static final int SCRUB_PAGES = 512;
 
   private final LoopRpc endpoint;
-  private final DirectoryClient directory;
+  private final LabelLookupClient directory;
   private final LocalPartitions store;
   private final int partition;
   private final long scrubEveryMillis;
@@ -63,7 +63,7 @@ final class PartitionReplica {
   private record Source(int node, @Nullable RingEpochId export) {}
 
   PartitionReplica(
-      DirectoryClient directory,
+      LabelLookupClient directory,
       LocalPartitions store,
       ForestGeneration generation,
       int partition,

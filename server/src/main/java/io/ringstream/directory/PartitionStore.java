@@ -3,9 +3,9 @@ package io.ringstream.directory;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.BloomFilterCache;
-import io.ringstream.forest.DirectoryEntries;
 import io.ringstream.forest.DirectoryRun;
-import io.ringstream.forest.StageRange;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.platform.disk.DurableFiles;
@@ -153,7 +153,7 @@ final class PartitionStore {
         .map(merged -> new Merge(merged, runsIn(merged)));
   }
 
-  void lookUp(long[] labels, int[] places, StageRange range, DirectoryEntries found) {
+  void lookUp(long[] labels, int[] places, StageLookupRange range, LabelLookupResults found) {
     if (firstMissingRun() < range.to()) {
       throw RpcException.declined("this replica of partition " + partition + " is behind");
     }

@@ -14,7 +14,7 @@ public record DirectoryPartitioner(int partitions) {
     return (int) ((key(low) * partitions) >>> KEY_BITS);
   }
 
-  /** The partition whose replicas store the {@link StageFile} of that stage. */
+  /** The partition whose replicas store the {@link RetiredStageFile} of that stage. */
   public int ofStage(int stage) {
     return stage % partitions;
   }

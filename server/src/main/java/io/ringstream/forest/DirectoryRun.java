@@ -25,7 +25,7 @@ import java.util.Arrays;
  * through. They are read on demand into a {@link BloomFilterCache}.
  */
 public final class DirectoryRun implements AutoCloseable {
-  static final int RECORD_BYTES = 16 + DirectoryEntries.ENTRY_BYTES;
+  static final int RECORD_BYTES = 16 + LabelLookupResults.ENTRY_BYTES;
   static final int RECORDS_PER_BUCKET = 32;
   static final int LINE_BYTES = 64;
   static final int FILTER_WORDS = 7;
@@ -69,7 +69,8 @@ public final class DirectoryRun implements AutoCloseable {
    *
    * @param labels two longs each
    */
-  public void lookUp(long[] labels, int[] places, StageRange range, DirectoryEntries found) {
+  public void lookUp(
+      long[] labels, int[] places, StageLookupRange range, LabelLookupResults found) {
     long[] wanted = passFilter(labels, places, found);
     long[] spans = new long[wanted.length];
     for (int i = 0; i < wanted.length; i++) {
@@ -101,7 +102,7 @@ public final class DirectoryRun implements AutoCloseable {
   }
 
   /** Returns the bucket and the place of each label that may be here, in the order of the file. */
-  private long[] passFilter(long[] labels, int[] places, DirectoryEntries found) {
+  private long[] passFilter(long[] labels, int[] places, LabelLookupResults found) {
     long[] wanted = new long[places.length];
     int count = 0;
     for (int place : places) {
@@ -154,7 +155,7 @@ public final class DirectoryRun implements AutoCloseable {
   }
 
   private void search(
-      long span, long high, long low, int place, StageRange range, DirectoryEntries found) {
+      long span, long high, long low, int place, StageLookupRange range, LabelLookupResults found) {
     long end = endOf(span);
     for (long next = firstOf(span); next < end; next += RECORDS_PER_READ) {
       int bytes = (int) Math.min(RECORDS_PER_READ, end - next) * RECORD_BYTES;

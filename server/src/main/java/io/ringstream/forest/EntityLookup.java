@@ -20,7 +20,7 @@ public record EntityLookup(Label label, long size, int stage, int block, int fir
   }
 
   /** Creates the lookup of a label whose newest entry in the directory is that of a root. */
-  public static EntityLookup ofRoot(Label root, DirectoryEntries entries, int entry) {
+  public static EntityLookup ofRoot(Label root, LabelLookupResults entries, int entry) {
     return new EntityLookup(
         root, entries.size(entry), entries.stage(entry), NONE, entries.first(entry));
   }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 public record GroupSizeHistogram(long[] groups, int builder, SnapshotPoint moment) {
   static final int BUCKETS = UnionFind.SIZE_BITS;
 
-  /** A point in a stage's life, to which {@link SetScanner} can look back. */
+  /** A point in a stage's life, to which {@link StageSetScanner} can look back. */
   public record SnapshotPoint(int blocks, long changes) {}
 
   /** {@code totals} must cover all stages, the builder included. */

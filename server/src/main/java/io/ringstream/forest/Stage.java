@@ -130,22 +130,22 @@ public final class Stage implements AutoCloseable {
     return new GroupSizeHistogram.SnapshotPoint(blocks.count(), changes.written());
   }
 
-  /** Returns the encoded {@link DirectoryEntries} that this stage has for those labels. */
+  /** Returns the encoded {@link LabelLookupResults} that this stage has for those labels. */
   public byte[] lookUp(long[] labels) {
     int[] found = blocks.findAll(labels, labels.length / 2);
-    var out = ByteBuffer.allocate(found.length * (Integer.BYTES + DirectoryEntries.ENTRY_BYTES));
+    var out = ByteBuffer.allocate(found.length * (Integer.BYTES + LabelLookupResults.ENTRY_BYTES));
     for (int label = 0; label < found.length; label++) {
       if (found[label] != UnionFind.NONE) {
-        DirectoryEntries.write(out.putInt(label), index, blocks, found[label]);
+        LabelLookupResults.write(out.putInt(label), index, blocks, found[label]);
       }
     }
     return Arrays.copyOf(out.array(), out.position());
   }
 
   /** The stage must be sealed, and must stay open while the export is used. */
-  public StageExport export(long generation, DirectoryPartitioner partitioning, Path folder) {
+  public SealedStageWriter export(long generation, DirectoryPartitioner partitioning, Path folder) {
     journalContents.closeFrame();
-    return new StageExport(
+    return new SealedStageWriter(
         generation, index, blocks, journal, journalContents, partitioning, folder);
   }
 
@@ -161,14 +161,14 @@ public final class Stage implements AutoCloseable {
         journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest, buckets);
   }
 
-  public StageReader reader() {
+  public MemberAndPathReader reader() {
     journalContents.closeFrame();
-    return new StageReader(index, blocks, journalContents);
+    return new MemberAndPathReader(index, blocks, journalContents);
   }
 
   /** The snapshot point must come from {@link #mark} on this same object. */
-  public SetScanner setsAt(GroupSizeHistogram.SnapshotPoint moment) {
-    return new SetScanner(blocks, changes, moment);
+  public StageSetScanner setsAt(GroupSizeHistogram.SnapshotPoint moment) {
+    return new StageSetScanner(blocks, changes, moment);
   }
 
   @Override

@@ -26,7 +26,7 @@ import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
@@ -357,7 +357,7 @@ public final class JobService implements ClusterApi.Jobs {
         };
     JobRecord.Done done = job.state() instanceof JobRecord.Done it ? it : null;
     JobRecord.Done cut = spec.kind() == Job.Kind.CUT ? done : null;
-    JobCounts counts = done == null ? null : done.counts();
+    JobMatchCounts counts = done == null ? null : done.counts();
     boolean selects = spec.kind() == Job.Kind.TAGGING || spec.kind() == Job.Kind.MUTE;
     boolean runs = state == Job.State.RUNNING;
     return new Job(
@@ -372,7 +372,7 @@ public final class JobService implements ClusterApi.Jobs {
         job.scope(),
         done == null ? null : done.watermark(),
         cut == null ? null : cut.dropped(),
-        cut == null ? null : Objects.requireNonNullElse(counts, JobCounts.NONE).held(),
+        cut == null ? null : Objects.requireNonNullElse(counts, JobMatchCounts.NONE).held(),
         selects && counts != null ? counts.matched() : null,
         cut == null ? null : cut.kept(),
         cut != null && cut.purged(),

@@ -24,7 +24,7 @@ public record JobRecord(
 
   /** {@code counts} is null for a job that version 0.1 carried out. */
   public record Done(
-      long watermark, long dropped, long kept, boolean purged, @Nullable JobCounts counts)
+      long watermark, long dropped, long kept, boolean purged, @Nullable JobMatchCounts counts)
       implements State {
     public Done(long watermark, long dropped, long kept, boolean purged) {
       this(watermark, dropped, kept, purged, null);

@@ -25,7 +25,7 @@ public record RingCheckpoint(
     long watermark,
     long[] positions,
     long links,
-    @JsonAlias("dropped") JobCounts counts,
+    @JsonAlias("dropped") JobMatchCounts counts,
     ForestTotals retired,
     List<StageStats> stages) {
   public static final long BETWEEN_WATERMARKS = -1;
@@ -36,7 +36,12 @@ public record RingCheckpoint(
 
   public static RingCheckpoint empty(int shards) {
     return new RingCheckpoint(
-        BETWEEN_WATERMARKS, new long[shards], 0, JobCounts.NONE, ForestTotals.EMPTY, List.of());
+        BETWEEN_WATERMARKS,
+        new long[shards],
+        0,
+        JobMatchCounts.NONE,
+        ForestTotals.EMPTY,
+        List.of());
   }
 
   public int firstStage() {

@@ -3,7 +3,7 @@ package io.ringstream.node;
 import io.ringstream.admin.AuditService;
 import io.ringstream.admin.MembershipService;
 import io.ringstream.admin.TokenService;
-import io.ringstream.admin.backup.BackupService;
+import io.ringstream.admin.backup.BackupRestoreService;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
@@ -12,6 +12,7 @@ import io.ringstream.controller.client.ArchiveFollower;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.client.WatchService;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
+import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.directory.DirectoryServer;
@@ -87,7 +88,7 @@ public final class Node implements ClusterApi {
             world.calendar(),
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(
-                new RingGroupLookup(main, metadataCache), world.webhooks(), random));
+                new WatchedNameLookup(main, metadataCache), world.webhooks(), random));
     this.shards =
         new LocalShardReplicas(
             config,
@@ -187,7 +188,7 @@ public final class Node implements ClusterApi {
   @Override
   public Backups backups() {
     return asMember(
-        new BackupService(
+        new BackupRestoreService(
             new LoopRpc(world.peers(), world.loops().scan()),
             metadataCache,
             controller,

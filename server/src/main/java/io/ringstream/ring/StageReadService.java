@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.SetPage;
+import io.ringstream.forest.MemberAndPathReader;
+import io.ringstream.forest.RetiredStageFile;
 import io.ringstream.forest.Stage;
-import io.ringstream.forest.StageFile;
-import io.ringstream.forest.StageReader;
+import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.journal.CorruptJournalException;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.rpc.Rpc;
@@ -71,21 +71,21 @@ final class StageReadService {
                 .submitReadOnly(() -> completedFuture(handler.apply(request))));
   }
 
-  static ListedMembers listMembers(StageReader reader, ListMembers ask) {
+  static ListedMembers listMembers(MemberAndPathReader reader, ListMembers ask) {
     return new ListedMembers(
         ask.runs().stream()
             .map(part -> reader.listMembers(part.run(), part.limit(), ask.withTreeLinks()))
             .toList());
   }
 
-  private <T> T withReader(StageRef ref, Function<StageReader, T> read) {
+  private <T> T withReader(StageRef ref, Function<MemberAndPathReader, T> read) {
     return ref.retired()
         ? onDisk(ref, file -> read.apply(file.reader()))
         : inMemory(ref, stage -> read.apply(stage.reader()));
   }
 
   /** Only a stage in memory can be read as of a point before it was sealed. */
-  private @Nullable SetPage findSets(FindSets ask) {
+  private @Nullable StageSetPage findSets(FindSets ask) {
     GroupSizeHistogram.SnapshotPoint moment = ask.moment();
     if (ask.stage().retired()) {
       return moment == null ? onDisk(ask.stage(), file -> file.find(ask.search())) : null;
@@ -96,7 +96,7 @@ final class StageReadService {
         .orElse(null);
   }
 
-  private <T> T onDisk(StageRef ref, Function<StageFile, T> read) {
+  private <T> T onDisk(StageRef ref, Function<RetiredStageFile, T> read) {
     return directory.readStage(ref.ringEpoch().generation(), ref.index(), read);
   }
 

@@ -1,6 +1,6 @@
 package io.ringstream.shard;
 
-import io.ringstream.controller.CommitInterval;
+import io.ringstream.controller.MinAppendInterval;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.NodeReport;
@@ -22,7 +22,7 @@ import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.SaveAll;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
 import io.ringstream.shard.read.ShardReadService;
-import io.ringstream.shard.read.SnapshotReader;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ProducerDedupTable;
@@ -203,7 +203,7 @@ public final class LocalShardReplicas {
                     taken.machine().store(),
                     taken.machine().index(),
                     Indexer.Settings.of(
-                        SnapshotReader.seedOf(metadataCache.metadata()),
+                        WatermarkLinkReader.seedOf(metadataCache.metadata()),
                         config.budget().indexBytes()));
               }
             });
@@ -254,7 +254,7 @@ public final class LocalShardReplicas {
               main,
               leading.get(),
               controller,
-              new ShardLeader.Limits(CommitInterval.SHARD_MILLIS, maxProducers, memoryPool));
+              new ShardLeader.Limits(MinAppendInterval.SHARD_MILLIS, maxProducers, memoryPool));
     }
     return Optional.ofNullable(replica.shardLeader);
   }
@@ -278,9 +278,9 @@ public final class LocalShardReplicas {
     return leader.save(save);
   }
 
-  private SnapshotReader reader(int shard, long watermark, long metadataVersion) {
+  private WatermarkLinkReader reader(int shard, long watermark, long metadataVersion) {
     ClusterMetadata metadata = metadataCache.atLeast(metadataVersion);
-    return new SnapshotReader(metadataCache, metadata, shard, machine(shard), watermark);
+    return new WatermarkLinkReader(metadataCache, metadata, shard, machine(shard), watermark);
   }
 
   /**

@@ -134,12 +134,13 @@ public final class WatchEvaluator {
           requireNonNull(matchers.get(watch.id())).read(pass, watch.alertedNames());
       for (int from = 0; from < found.ended().length; from += NAMES_PER_ENTRY) {
         int[] ended = slice(found.ended(), from);
-        entries.add(new WatchChange.Unmatched(watch.id(), watch.revision(), ended), ended.length);
+        entries.add(
+            new WatchLogRecord.Unmatched(watch.id(), watch.revision(), ended), ended.length);
       }
       for (int from = 0; from < found.matched().length; from += NAMES_PER_ENTRY) {
         int[] matched = slice(found.matched(), from);
         entries.add(
-            new WatchChange.Matched(
+            new WatchLogRecord.Matched(
                 watch.id(),
                 watch.revision(),
                 matched,
@@ -150,7 +151,7 @@ public final class WatchEvaluator {
       }
     }
     CompletableFuture<?> committed = completedFuture(true);
-    for (List<WatchChange> entry : entries.all) {
+    for (List<WatchLogRecord> entry : entries.all) {
       committed = committed.thenCompose(_ -> log.commit(entry));
     }
     return committed;
@@ -181,10 +182,10 @@ public final class WatchEvaluator {
     /** What a change costs to apply, apart from its names. */
     private static final int OVERHEAD_NAMES = 50;
 
-    final List<List<WatchChange>> all = new ArrayList<>();
+    final List<List<WatchLogRecord>> all = new ArrayList<>();
     private int room;
 
-    void add(WatchChange change, int names) {
+    void add(WatchLogRecord change, int names) {
       if (names > room) {
         all.add(new ArrayList<>());
         room = NAMES_PER_ENTRY;

@@ -17,7 +17,7 @@ public interface WatchLog {
   View view();
 
   /** Commits the changes in one entry. It fails only if the term has ended. */
-  CompletableFuture<?> commit(List<WatchChange> changes);
+  CompletableFuture<?> commit(List<WatchLogRecord> changes);
 
   boolean hasEnded();
 }

@@ -27,16 +27,16 @@ public record WatchState(
   public static final WatchState EMPTY =
       new WatchState(0, Map.of(), List.of(), AlertLog.EMPTY, List.of());
 
-  public WatchState apply(WatchChange change) {
+  public WatchState apply(WatchLogRecord change) {
     return switch (change) {
-      case WatchChange.Upload part -> upload(part);
-      case WatchChange.Put put -> put(put);
-      case WatchChange.Delete delete -> delete(delete.id());
-      case WatchChange.SetPrefixes set ->
+      case WatchLogRecord.Upload part -> upload(part);
+      case WatchLogRecord.Put put -> put(put);
+      case WatchLogRecord.Delete delete -> delete(delete.id());
+      case WatchLogRecord.SetPrefixes set ->
           new WatchState(revision, watches, set.prefixes(), alerts, upload);
-      case WatchChange.Matched matched -> raise(matched);
-      case WatchChange.Unmatched unmatched -> clear(unmatched);
-      case WatchChange.Delivered delivered -> deliver(delivered.through());
+      case WatchLogRecord.Matched matched -> raise(matched);
+      case WatchLogRecord.Unmatched unmatched -> clear(unmatched);
+      case WatchLogRecord.Delivered delivered -> deliver(delivered.through());
     };
   }
 
@@ -44,14 +44,14 @@ public record WatchState(
     return watches.values().stream().anyMatch(watch -> watch.alerted().length > 0);
   }
 
-  private WatchState upload(WatchChange.Upload part) {
+  private WatchState upload(WatchLogRecord.Upload part) {
     var parts = new ArrayList<>(upload.subList(0, part.part()));
     parts.add(part.bytes());
     return new WatchState(revision, watches, prefixes, alerts, parts);
   }
 
   /** A name that stays in the list keeps its bit, so a daily feed alerts only about what is new. */
-  private WatchState put(WatchChange.Put put) {
+  private WatchState put(WatchLogRecord.Put put) {
     var bytes = new ByteArrayOutputStream(upload.stream().mapToInt(part -> part.length).sum());
     upload.forEach(bytes::writeBytes);
     WatchLists lists = CborCodec.decodeStored(bytes.toByteArray(), WatchLists.class);
@@ -78,7 +78,7 @@ public record WatchState(
     return new WatchState(revision + 1, all, prefixes, alerts, upload);
   }
 
-  private WatchState raise(WatchChange.Matched matched) {
+  private WatchState raise(WatchLogRecord.Matched matched) {
     StoredWatch watch = watches.get(matched.id());
     if (watch == null || watch.revision() != matched.revision()) {
       return this;
@@ -108,7 +108,7 @@ public record WatchState(
         alerts.plus(raised));
   }
 
-  private WatchState clear(WatchChange.Unmatched unmatched) {
+  private WatchState clear(WatchLogRecord.Unmatched unmatched) {
     StoredWatch watch = watches.get(unmatched.id());
     if (watch == null || watch.revision() != unmatched.revision()) {
       return this;

@@ -59,7 +59,7 @@ public final class WebhookDispatcher {
   private void commitOffsets() {
     if (!committing && !uncommitted.isEmpty()) {
       committing = true;
-      var change = new WatchChange.Delivered(new TreeMap<>(uncommitted));
+      var change = new WatchLogRecord.Delivered(new TreeMap<>(uncommitted));
       uncommitted.clear();
       loop.when(
           log.commit(List.of(change)),

@@ -87,6 +87,6 @@ class ActiveControllerTest {
   }
 
   private void runRound() {
-    loop.runFor(CommitInterval.controllerMillis(SHARDS));
+    loop.runFor(MinAppendInterval.controllerMillis(SHARDS));
   }
 }

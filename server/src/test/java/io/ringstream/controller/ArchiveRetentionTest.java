@@ -12,9 +12,9 @@ import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
@@ -39,7 +39,7 @@ class ArchiveRetentionTest {
   private final ControllerStateMachine machine = new ControllerStateMachine();
   private final ArchiveRetention retention = new ArchiveRetention(_ -> true);
   private final JobScheduler reconciler =
-      new JobScheduler(new NodeLiveness(() -> 0), new RingProgressTracker(() -> 0), () -> 0);
+      new JobScheduler(new NodeLiveness(() -> 0), new HeadReportTracker(() -> 0), () -> 0);
   private final List<JobAndAuditArchive> histories = new ArrayList<>();
 
   @BeforeEach
@@ -146,8 +146,8 @@ class ArchiveRetentionTest {
     commit(pendingState -> retention.reconcile(pendingState, pendingState.metadata().endedJobs()));
   }
 
-  private void commit(Consumer<PendingState> decision) {
-    var pendingState = new PendingState(machine.state());
+  private void commit(Consumer<NextControllerState> decision) {
+    var pendingState = new NextControllerState(machine.state());
     decision.accept(pendingState);
     machine.apply(CborCodec.encode(pendingState.toRound()));
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
-import io.ringstream.controller.state.PendingState;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
@@ -29,10 +29,10 @@ class CommitBatcherTest {
 
   private static final class IdleListener implements CommitBatcher.Listener {
     @Override
-    public void beforePendingRequests(PendingState pendingState) {}
+    public void beforePendingRequests(NextControllerState pendingState) {}
 
     @Override
-    public void afterPendingRequests(PendingState pendingState) {}
+    public void afterPendingRequests(NextControllerState pendingState) {}
 
     @Override
     public void committed(ControllerState state) {}
@@ -154,7 +154,7 @@ class CommitBatcherTest {
   @Test
   void aRoundThatAnotherLeaderHasOvertakenEndsTheLeadership() {
     var write = write();
-    machine.apply(CborCodec.encode(new PendingState(batcher.state()).toRound()));
+    machine.apply(CborCodec.encode(new NextControllerState(batcher.state()).toRound()));
 
     run(log::commit);
 
@@ -163,10 +163,10 @@ class CommitBatcherTest {
   }
 
   private CompletableFuture<Long> write() {
-    return request(PendingState::nextWatermark);
+    return request(NextControllerState::nextWatermark);
   }
 
-  private CompletableFuture<Long> request(Consumer<PendingState> decision) {
+  private CompletableFuture<Long> request(Consumer<NextControllerState> decision) {
     var reply = batcher.pendingRequest(decision, state -> state.ledger().watermark());
     loop.runFor(PACE_MILLIS);
     return reply;

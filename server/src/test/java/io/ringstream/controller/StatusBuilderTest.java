@@ -7,15 +7,15 @@ import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
@@ -35,7 +35,7 @@ class StatusBuilderTest {
 
   private long nowMillis;
   private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
-  private final RingProgressTracker watch = new RingProgressTracker(() -> nowMillis);
+  private final HeadReportTracker watch = new HeadReportTracker(() -> nowMillis);
 
   @Test
   void oneLateReportFromADeposedLeaderIsNotCalledALossOfLinks() {
@@ -201,7 +201,7 @@ class StatusBuilderTest {
             .serving()
             .restartedFrom(
                 new RingCheckpoint(
-                    5, new long[] {9}, 9, JobCounts.NONE, ForestTotals.EMPTY, List.of(stage)))
+                    5, new long[] {9}, 9, JobMatchCounts.NONE, ForestTotals.EMPTY, List.of(stage)))
             .with(new RingAssignment(assignment, 0, List.of(assignment))));
   }
 

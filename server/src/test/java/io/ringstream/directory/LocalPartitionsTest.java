@@ -7,7 +7,7 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.Forest;
-import io.ringstream.forest.StageExport;
+import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
@@ -50,7 +50,7 @@ class LocalPartitionsTest {
       Lists.partition(Forest.randomLinks(new SplittableRandom(1), 9_000, 400), 30)
           .forEach(forest::add);
       for (int stage = 0; stage < STAGES; stage++) {
-        try (StageExport export = forest.stage(stage).export(1, TWO_PARTITIONS, exports)) {
+        try (SealedStageWriter export = forest.stage(stage).export(1, TWO_PARTITIONS, exports)) {
           while (!export.step()) {}
         }
       }

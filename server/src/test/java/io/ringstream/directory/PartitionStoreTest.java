@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.collect.Lists;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.forest.BloomFilterCache;
-import io.ringstream.forest.DirectoryEntries;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.Forest;
-import io.ringstream.forest.StageExport;
-import io.ringstream.forest.StageRange;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.SealedStageWriter;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
@@ -51,7 +51,8 @@ class PartitionStoreTest {
     Lists.partition(Forest.randomLinks(new SplittableRandom(1), 900, 900), 30).forEach(forest::add);
     DurableFiles.createDirectories(exports);
     for (int stage = 0; stage < 20; stage++) {
-      try (StageExport export = forest.stage(stage).export(GENERATION, ONE_PARTITION, exports)) {
+      try (SealedStageWriter export =
+          forest.stage(stage).export(GENERATION, ONE_PARTITION, exports)) {
         while (!export.step()) {}
       }
     }
@@ -79,7 +80,8 @@ class PartitionStoreTest {
     fetchThrough(3);
 
     assertThat(store.completeStages()).isEqualTo(3);
-    assertThatThrownBy(() -> lookUp(StageRange.newestBefore(4))).isInstanceOf(RpcException.class);
+    assertThatThrownBy(() -> lookUp(StageLookupRange.newestBefore(4)))
+        .isInstanceOf(RpcException.class);
   }
 
   @Test
@@ -92,7 +94,8 @@ class PartitionStoreTest {
     Files.write(run, bytes);
 
     store.discard(
-        catchThrowableOfType(CorruptPageException.class, () -> lookUp(StageRange.newestBefore(1))));
+        catchThrowableOfType(
+            CorruptPageException.class, () -> lookUp(StageLookupRange.newestBefore(1))));
 
     assertThat(store.completeStages()).isZero();
     assertThat(store.firstMissing().name()).isEqualTo("0-1.run");
@@ -105,7 +108,8 @@ class PartitionStoreTest {
     PartitionStore.Merge planned = store.nextMerge().orElseThrow();
     Files.write(folder.resolve("2-3.run"), new byte[0]);
     store.discard(
-        catchThrowableOfType(CorruptPageException.class, () -> lookUp(StageRange.newestBefore(4))));
+        catchThrowableOfType(
+            CorruptPageException.class, () -> lookUp(StageLookupRange.newestBefore(4))));
 
     assertThatThrownBy(() -> merge(planned)).isInstanceOf(CorruptPageException.class);
     assertThat(store.firstMissing().name()).isEqualTo("2-3.run");
@@ -179,16 +183,16 @@ class PartitionStoreTest {
         IntStream.range(0, 1_000).mapToObj(Forest::name).map(fingerprints::of).toList());
   }
 
-  private static Stream<StageRange> ranges() {
+  private static Stream<StageLookupRange> ranges() {
     return Stream.of(
-        StageRange.newestBefore(20),
-        StageRange.newestBefore(7),
-        StageRange.newestIn(5, 18),
-        StageRange.oldestBefore(20));
+        StageLookupRange.newestBefore(20),
+        StageLookupRange.newestBefore(7),
+        StageLookupRange.newestIn(5, 18),
+        StageLookupRange.oldestBefore(20));
   }
 
-  private DirectoryEntries lookUp(StageRange range) {
-    var found = new DirectoryEntries(1_000);
+  private LabelLookupResults lookUp(StageLookupRange range) {
+    var found = new LabelLookupResults(1_000);
     store.lookUp(labels(), IntStream.range(0, 1_000).toArray(), range, found);
     return found;
   }
@@ -201,7 +205,7 @@ class PartitionStoreTest {
     return ranges()
         .map(
             range -> {
-              var found = new DirectoryEntries(1_000);
+              var found = new LabelLookupResults(1_000);
               for (int stage = 0; stage < 20; stage++) {
                 byte[] entries = forest.stage(stage).lookUp(labels());
                 found.merge(entries, IntStream.range(0, 1_000).toArray(), range);

@@ -130,14 +130,15 @@ public final class Forest implements AutoCloseable {
 
   /** The members as they were when the entity was sighted, worked out a page at a time. */
   public List<String> members(EntityLookup seen, int page) {
-    List<MemberRange> rest = List.of(new MemberRange.Run(seen.stage(), seen.first(), seen.size()));
+    List<GroupMemberRange> rest =
+        List.of(new GroupMemberRange.Run(seen.stage(), seen.first(), seen.size()));
     var names = new ArrayList<String>();
     while (!rest.isEmpty()) {
       rest = expand(rest, page);
-      int listed = (int) rest.stream().takeWhile(MemberRange.Entity.class::isInstance).count();
+      int listed = (int) rest.stream().takeWhile(GroupMemberRange.Entity.class::isInstance).count();
       assertThat(listed).isEqualTo(Math.min(page, seen.size() - names.size()));
-      for (MemberRange memberRange : rest.subList(0, listed)) {
-        long address = ((MemberRange.Entity) memberRange).address();
+      for (GroupMemberRange memberRange : rest.subList(0, listed)) {
+        long address = ((GroupMemberRange.Entity) memberRange).address();
         names.add(LinkAddress.isDst(address) ? linkAt(address).dst() : linkAt(address).src());
       }
       rest = rest.subList(listed, rest.size());
@@ -149,8 +150,8 @@ public final class Forest implements AutoCloseable {
   public List<String> way(String from, String to) {
     var way = new ArrayList<String>();
     String at = from;
-    for (StageReader.Hop hop :
-        from.equals(to) ? List.<StageReader.Hop>of() : hops(from, to, Integer.MAX_VALUE)) {
+    for (MemberAndPathReader.Hop hop :
+        from.equals(to) ? List.<MemberAndPathReader.Hop>of() : hops(from, to, Integer.MAX_VALUE)) {
       Link link = linkAt(hop.address());
       way.addAll(way(at, hop.forward() ? link.src() : link.dst()));
       at = hop.forward() ? link.dst() : link.src();
@@ -163,7 +164,7 @@ public final class Forest implements AutoCloseable {
   }
 
   /** The tree links between two entities in the stage that joined them. */
-  List<StageReader.Hop> hops(String from, String to, int limit) {
+  List<MemberAndPathReader.Hop> hops(String from, String to, int limit) {
     EntityLookup one = EntityLookup.of(new NameHasher(KEY).of(from));
     EntityLookup other = EntityLookup.of(new NameHasher(KEY).of(to));
     for (Stage stage : stages) {
@@ -176,23 +177,24 @@ public final class Forest implements AutoCloseable {
     throw new AssertionError(from + " and " + to + " are not connected");
   }
 
-  private List<MemberRange> expand(List<MemberRange> memberRanges, long limit) {
-    var expanded = new ArrayList<MemberRange>();
+  private List<GroupMemberRange> expand(List<GroupMemberRange> memberRanges, long limit) {
+    var expanded = new ArrayList<GroupMemberRange>();
     long members = 0;
-    for (MemberRange memberRange : memberRanges) {
+    for (GroupMemberRange memberRange : memberRanges) {
       long left = limit - members;
       members += memberRange.size();
       switch (memberRange) {
-        case MemberRange.Run run when left > 0 ->
+        case GroupMemberRange.Run run when left > 0 ->
             expanded.addAll(
                 expand(stage(run.stage()).reader().listMembers(run, left, false), left));
-        case MemberRange.Inherited set when left > 0 -> {
+        case GroupMemberRange.Inherited set when left > 0 -> {
           EntityLookup made = EntityLookup.of(set.label());
           for (Stage stage : stages.subList(0, set.before())) {
             made = stage.pass(made);
           }
           expanded.addAll(
-              expand(List.of(new MemberRange.Run(made.stage(), made.first(), set.size())), left));
+              expand(
+                  List.of(new GroupMemberRange.Run(made.stage(), made.first(), set.size())), left));
         }
         default -> expanded.add(memberRange);
       }

@@ -68,7 +68,7 @@ class RetiredStagesTest {
       Lists.partition(Forest.randomLinks(new SplittableRandom(1), entities, 220_000), 4_000)
           .forEach(forest::add);
       Stage stage = forest.stage(0);
-      try (StageExport export = stage.export(1, partitioning, folder)) {
+      try (SealedStageWriter export = stage.export(1, partitioning, folder)) {
         while (!export.step()) {}
       }
 
@@ -76,7 +76,7 @@ class RetiredStagesTest {
       long[] labels =
           Label.flatten(
               IntStream.range(0, entities).mapToObj(Forest::name).map(fingerprints::of).toList());
-      var found = new DirectoryEntries(entities);
+      var found = new LabelLookupResults(entities);
       for (int partition = 0; partition < partitioning.partitions(); partition++) {
         var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, 0);
         int[] places =
@@ -84,14 +84,14 @@ class RetiredStagesTest {
                 .filter(i -> partitioning.ofLabel(labels[2 * i + 1]) == id.partition())
                 .toArray();
         try (var run = new DirectoryRun(folder.resolve(id.exportName()), id, filters)) {
-          run.lookUp(labels, places, StageRange.newestBefore(1), found);
+          run.lookUp(labels, places, StageLookupRange.newestBefore(1), found);
         }
       }
       assertThat(found.encode()).isEqualTo(stage.lookUp(labels));
 
       var id = ForestFileId.ofStage(1, 0, ForestFileId.Kind.STAGE, 0);
-      try (var file = new StageFile(folder.resolve(id.exportName()), id)) {
-        SetScanner sets = stage.setsAt(stage.mark());
+      try (var file = new RetiredStageFile(folder.resolve(id.exportName()), id)) {
+        StageSetScanner sets = stage.setsAt(stage.mark());
         for (long minSize : new long[] {1, 20, 500}) {
           assertThat(allRoots(minSize, file::find))
               .isNotEmpty()
@@ -102,33 +102,36 @@ class RetiredStagesTest {
                 .mapToObj(entity -> forest.sight(Forest.name(entity)))
                 .max(Comparator.comparingLong(EntityLookup::size))
                 .orElseThrow();
-        var members = new MemberRange.Run(0, largest.first(), largest.size());
+        var members = new GroupMemberRange.Run(0, largest.first(), largest.size());
         assertThat(file.reader().listMembers(members, 5_000, true))
             .isEqualTo(stage.reader().listMembers(members, 5_000, true));
-        assertThat(file.reader().path(largest.block(), StageReader.ROOT, 1_000))
+        assertThat(file.reader().path(largest.block(), MemberAndPathReader.ROOT, 1_000))
             .isNotEmpty()
-            .isEqualTo(stage.reader().path(largest.block(), StageReader.ROOT, 1_000));
+            .isEqualTo(stage.reader().path(largest.block(), MemberAndPathReader.ROOT, 1_000));
       }
     }
   }
 
   private static void resolve(Forest forest, Bundle bundle, LabelCache cache, int retired) {
-    var resolver = new BundleResolver(List.of(bundle), cache, retired);
+    var resolver = new BundleLabelResolver(List.of(bundle), cache, retired);
     for (long[] labels = resolver.nextLookup(); labels.length > 0; labels = resolver.nextLookup()) {
-      var found = new DirectoryEntries(labels.length / 2);
+      var found = new LabelLookupResults(labels.length / 2);
       int[] places = IntStream.range(0, labels.length / 2).toArray();
       for (int stage = 0; stage < retired; stage++) {
-        found.merge(forest.stage(stage).lookUp(labels), places, StageRange.newestBefore(retired));
+        found.merge(
+            forest.stage(stage).lookUp(labels), places, StageLookupRange.newestBefore(retired));
       }
       resolver.accept(found);
     }
     resolver.finish();
   }
 
-  private static List<Integer> allRoots(long minSize, Function<SetScanner.Search, SetPage> find) {
+  private static List<Integer> allRoots(
+      long minSize, Function<StageSetScanner.Search, StageSetPage> find) {
     var roots = new ArrayList<Integer>();
-    for (int block = 0; block != SetPage.END; ) {
-      SetPage page = find.apply(new SetScanner.Search(block, minSize, Long.MAX_VALUE, 1_000));
+    for (int block = 0; block != StageSetPage.END; ) {
+      StageSetPage page =
+          find.apply(new StageSetScanner.Search(block, minSize, Long.MAX_VALUE, 1_000));
       IntStream.of(page.roots()).forEach(roots::add);
       block = page.reached();
     }

@@ -18,7 +18,12 @@ class ForestGenerationTest {
   private final ForestGeneration repaired =
       before.restartedFrom(
           new RingCheckpoint(
-              5, new long[] {9}, 9, JobCounts.NONE, ForestTotals.EMPTY, List.of(STAGE, STAGE)));
+              5,
+              new long[] {9},
+              9,
+              JobMatchCounts.NONE,
+              ForestTotals.EMPTY,
+              List.of(STAGE, STAGE)));
 
   @Test
   void onlyTheCheckpointsBuilderMayBeAheadOfIt() {

@@ -16,7 +16,7 @@ import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
-import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -69,7 +69,7 @@ class LocalShardReplicasTest {
       int group,
       Path folder,
       List<Integer> members,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
     throw new AssertionError("the plan gives this node no replica");

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Job;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
@@ -14,10 +14,10 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
-import io.ringstream.platform.raft.ElectionCandidate;
 import io.ringstream.platform.raft.LogEntryId;
-import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -57,7 +57,7 @@ class ReplicaMaintenanceTest {
     replicaHandle =
         new RaftReplicaHandle<>(
             0, folder, Long.MAX_VALUE, ReplicaMaintenanceTest::open, loop, () -> machine);
-    replicaHandle.take(List.of(0), RaftEpoch.FIRST);
+    replicaHandle.take(List.of(0), RecoveryEpoch.FIRST);
     loop.runFor(0);
   }
 
@@ -119,7 +119,12 @@ class ReplicaMaintenanceTest {
     ClusterMetadata founding = TestMetadata.founding(1);
     var fed =
         new RingCheckpoint(
-            2, new long[] {FED_LINKS}, FED_LINKS, JobCounts.NONE, ForestTotals.EMPTY, List.of());
+            2,
+            new long[] {FED_LINKS},
+            FED_LINKS,
+            JobMatchCounts.NONE,
+            ForestTotals.EMPTY,
+            List.of());
     ClusterMetadata metadata =
         founding
             .with(founding.serving().restartedFrom(fed))
@@ -142,7 +147,7 @@ class ReplicaMaintenanceTest {
       int group,
       Path folder,
       List<Integer> members,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
     machine.open(null);
@@ -178,7 +183,7 @@ class ReplicaMaintenanceTest {
     }
 
     @Override
-    public Optional<ElectionCandidate> candidacy() {
+    public Optional<MemberElectionState> candidacy() {
       return Optional.empty();
     }
 

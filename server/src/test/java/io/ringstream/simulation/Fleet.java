@@ -6,7 +6,7 @@ import static io.ringstream.simulation.World.SECOND;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.platform.config.NodeAddress;
-import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
@@ -68,7 +68,7 @@ final class Fleet {
     return hosts;
   }
 
-  LogGroup group(int id, RaftEpoch epoch, List<Integer> founders) {
+  LogGroup group(int id, RecoveryEpoch epoch, List<Integer> founders) {
     return groups.computeIfAbsent(
         List.of(id, epoch.number()),
         _ -> {

@@ -13,7 +13,7 @@ import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.metrics.Counters;
-import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import java.nio.file.Path;
@@ -199,7 +199,7 @@ final class Host implements ReplicatedLog.Factory {
       int group,
       Path folder,
       List<Integer> members,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
     var log =

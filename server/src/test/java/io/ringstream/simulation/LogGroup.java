@@ -4,7 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.platform.raft.LogEntryId;
-import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.VoteCounter;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * needs no protocol to agree on terms and members; but it gives the members no more than Raft does.
  * They learn things late, a leader may be deposed without knowing it, and nothing commits without a
  * majority. Elections go by the members' own disks and the product's {@link VoteCounter} and {@link
- * RaftEpoch}.
+ * RecoveryEpoch}.
  */
 final class LogGroup {
   private static final long STAGING_MICROS = 5 * SECOND;
@@ -32,7 +32,7 @@ final class LogGroup {
   private final Network network;
   private final int id;
   private final List<Entry> log = new ArrayList<>();
-  private final RaftEpoch epoch;
+  private final RecoveryEpoch epoch;
   private final List<Integer> founders;
   private final Map<Integer, LogMember<?>> open = new TreeMap<>();
 
@@ -52,7 +52,7 @@ final class LogGroup {
    */
   record Entry(long term, byte[] data, boolean erase, List<Integer> members, int membersSince) {}
 
-  LogGroup(World world, Network network, int id, RaftEpoch epoch, List<Integer> founders) {
+  LogGroup(World world, Network network, int id, RecoveryEpoch epoch, List<Integer> founders) {
     this.world = world;
     this.network = network;
     this.id = id;

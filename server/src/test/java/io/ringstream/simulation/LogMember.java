@@ -6,10 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
-import io.ringstream.platform.raft.ElectionCandidate;
 import io.ringstream.platform.raft.FloorCheck;
 import io.ringstream.platform.raft.LogEntryId;
-import io.ringstream.platform.raft.RaftEpoch;
+import io.ringstream.platform.raft.MemberElectionState;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.raft.SnapshotEpochGuard;
@@ -41,7 +41,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
   private final Life life;
   private final Path folder;
   private final LogDisk disk;
-  private final RaftEpoch epoch;
+  private final RecoveryEpoch epoch;
   private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
   private final Set<Integer> heard = new HashSet<>();
@@ -67,7 +67,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
       Host host,
       Path folder,
       LogDisk disk,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       ReplicatedStateMachine<R> machine) {
     this.world = world;
     this.group = group;
@@ -147,11 +147,11 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public Optional<ElectionCandidate> candidacy() {
+  public Optional<MemberElectionState> candidacy() {
     return hasLeader()
         ? Optional.empty()
         : Optional.of(
-            new ElectionCandidate(
+            new MemberElectionState(
                 epoch.number(),
                 disk.last(),
                 memory() == VoteCounter.Memory.SOUND,

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -103,7 +103,7 @@ final class Operators {
 
   private void judgeCounts(Job job) {
     Criterion criterion = criteria.get(job.id());
-    JobCounts truth = oracle.countsOf(job, criterion);
+    JobMatchCounts truth = oracle.countsOf(job, criterion);
     if (job.kind() != Job.Kind.CUT) {
       assertThat(job.matched()).as("matched by %s", job).isEqualTo(truth.matched());
       return;

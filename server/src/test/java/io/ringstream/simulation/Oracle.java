@@ -2,7 +2,7 @@ package io.ringstream.simulation;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -96,11 +96,11 @@ final class Oracle {
   }
 
   /** What a job finds in its scope, among the links that earlier jobs have left. */
-  JobCounts countsOf(Job job, Criterion criterion) {
+  JobMatchCounts countsOf(Job job, Criterion criterion) {
     List<Effect> earlier = List.copyOf(effectsByScope.headMap(job.scope(), false).values());
     List<Link> matched =
         survivors(job.scope(), earlier).stream().filter(criterion.matches()).toList();
-    return new JobCounts(
+    return new JobMatchCounts(
         matched.size(), matched.stream().filter(link -> isHeld(job, link)).count(), 0);
   }
 

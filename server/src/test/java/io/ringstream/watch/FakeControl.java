@@ -32,8 +32,8 @@ final class FakeControl implements WatchLog, GroupLookup {
     var lists = new WatchLists(PackedNameList.of(a), b == null ? null : PackedNameList.of(b));
     commit(
         List.of(
-            new WatchChange.Upload(0, CborCodec.encode(lists)),
-            new WatchChange.Put(id, null, "ann", 0)));
+            new WatchLogRecord.Upload(0, CborCodec.encode(lists)),
+            new WatchLogRecord.Put(id, null, "ann", 0)));
   }
 
   /** Merges the groups of these names, under the label of the first. */
@@ -65,7 +65,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   }
 
   @Override
-  public CompletableFuture<?> commit(List<WatchChange> changes) {
+  public CompletableFuture<?> commit(List<WatchLogRecord> changes) {
     changes.forEach(change -> state = state.apply(change));
     loop.execute(evaluator::wake);
     return completedFuture(true);

@@ -7,13 +7,13 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobRecord.Cancelled;
 import io.ringstream.metadata.JobRecord.Done;
@@ -63,14 +63,14 @@ public final class JobScheduler {
       "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
 
   private final NodeLiveness liveness;
-  private final RingProgressTracker ringProgress;
-  private final JobRateLimiter quotas;
+  private final HeadReportTracker ringProgress;
+  private final JobSubmissionLimiter quotas;
   private final JobSizeCache weights = new JobSizeCache();
   private int purgedEverywhere;
 
   public JobScheduler(
-      NodeLiveness liveness, RingProgressTracker ringProgress, LongSupplier nowMillis) {
-    this.quotas = new JobRateLimiter(nowMillis);
+      NodeLiveness liveness, HeadReportTracker ringProgress, LongSupplier nowMillis) {
+    this.quotas = new JobSubmissionLimiter(nowMillis);
     this.liveness = liveness;
     this.ringProgress = ringProgress;
   }
@@ -115,7 +115,7 @@ public final class JobScheduler {
         Code.NOT_FOUND, "There is no " + kind.name().toLowerCase(Locale.ROOT) + " " + id + ".");
   }
 
-  public void place(PendingState pendingState, ControllerMessages.SubmitJob request) {
+  public void place(NextControllerState pendingState, ControllerMessages.SubmitJob request) {
     JobSpec spec = request.spec();
     JobRecord known =
         find(pendingState.metadata(), spec.kind(), spec.id(), request.earlier()).orElse(null);
@@ -130,7 +130,7 @@ public final class JobScheduler {
     }
   }
 
-  public void withdraw(PendingState pendingState, ControllerMessages.CancelJob request) {
+  public void withdraw(NextControllerState pendingState, ControllerMessages.CancelJob request) {
     JobRecord job =
         find(pendingState.metadata(), request.kind(), request.id(), request.earlier())
             .orElseThrow(() -> unknown(request.kind(), request.id()));
@@ -156,7 +156,8 @@ public final class JobScheduler {
   }
 
   /** A policy that is set again as it stands keeps its time and its count of failures. */
-  public static void setPolicy(PendingState pendingState, ControllerMessages.SetPolicy request) {
+  public static void setPolicy(
+      NextControllerState pendingState, ControllerMessages.SetPolicy request) {
     var policies = new TreeMap<>(pendingState.metadata().policies());
     StoredPolicy known =
         policies.put(
@@ -175,7 +176,7 @@ public final class JobScheduler {
     }
   }
 
-  public static void removePolicy(PendingState pendingState, String id) {
+  public static void removePolicy(NextControllerState pendingState, String id) {
     var policies = new TreeMap<>(pendingState.metadata().policies());
     if (policies.remove(id) != null) {
       pendingState.revise(pendingState.metadata().withPolicies(policies));
@@ -186,7 +187,7 @@ public final class JobScheduler {
    * Starts and finishes jobs. {@code maySwitch} is given the scope of a job that is ready, and can
    * delay its switch.
    */
-  public void reconcile(PendingState pendingState, LongPredicate maySwitch) {
+  public void reconcile(NextControllerState pendingState, LongPredicate maySwitch) {
     markPurged(pendingState);
     ClusterMetadata metadata = pendingState.metadata();
     JobRecord next = metadata.currentJob().orElse(null);
@@ -226,7 +227,7 @@ public final class JobScheduler {
     }
   }
 
-  private void enqueueWithinQuota(PendingState pendingState, JobSpec spec) {
+  private void enqueueWithinQuota(NextControllerState pendingState, JobSpec spec) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata
         .accessTokens()
@@ -254,14 +255,14 @@ public final class JobScheduler {
     }
   }
 
-  private void enqueue(PendingState pendingState, JobSpec spec) {
+  private void enqueue(NextControllerState pendingState, JobSpec spec) {
     ClusterMetadata metadata = pendingState.metadata();
     requireFewerWaiting(metadata, MAX_WAITING);
     requireCapacityInJobList(metadata, spec);
     if (spec.kind() == Job.Kind.TAGGING) {
       requireCapacityForTagging(metadata, spec);
     } else if (spec.kind() == Job.Kind.MUTE) {
-      MuteBudget.requireCapacity(metadata, spec, weights);
+      MuteCostLimit.requireCapacity(metadata, spec, weights);
     }
     // The scope is used up only if the job is accepted.
     pendingState.reviseIfItFits(
@@ -303,16 +304,17 @@ public final class JobScheduler {
   }
 
   /** Even a tagging that changes no group gets a generation, which only counts what it matches. */
-  private static void start(PendingState pendingState, JobRecord job) {
+  private static void start(NextControllerState pendingState, JobRecord job) {
     ClusterMetadata metadata = pendingState.metadata();
     pendingState.revise(metadata.with(job.in(new Running())).building(job.number()));
   }
 
-  private static JobRecord running(PendingState pendingState) {
+  private static JobRecord running(NextControllerState pendingState) {
     return pendingState.metadata().currentJob().orElseThrow();
   }
 
-  private static void takeEffect(PendingState pendingState, JobCounts counts, long kept) {
+  private static void takeEffect(
+      NextControllerState pendingState, JobMatchCounts counts, long kept) {
     JobRecord job = running(pendingState);
     if (exceedsItsLimit(job, counts)) {
       failOverLimit(pendingState, job);
@@ -333,7 +335,7 @@ public final class JobScheduler {
    * added as links are read.
    */
   private static void finishCounting(
-      PendingState pendingState, JobRecord tagging, RingCheckpoint counted) {
+      NextControllerState pendingState, JobRecord tagging, RingCheckpoint counted) {
     if (counted.hasReached(tagging.positions())) {
       end(
           pendingState,
@@ -347,7 +349,7 @@ public final class JobScheduler {
    * back can need far more, and would fill every disk and so stop every node.
    */
   private boolean outgrowsTheDisks(
-      PendingState pendingState, JobRecord job, ForestGeneration building) {
+      NextControllerState pendingState, JobRecord job, ForestGeneration building) {
     return (job.kind() == Job.Kind.UNMUTE || job.kind() == Job.Kind.TAGGING)
         && pendingState.checkpoint(building).totals().blocks()
             > pendingState.checkpoint(pendingState.metadata().serving()).totals().blocks()
@@ -356,12 +358,12 @@ public final class JobScheduler {
             .anyMatch(nodeReport -> nodeReport.disk().hasOnlyItsReserve());
   }
 
-  private static boolean exceedsItsLimit(JobRecord job, JobCounts counts) {
+  private static boolean exceedsItsLimit(JobRecord job, JobMatchCounts counts) {
     Long limit = job.spec().maxDropped();
     return counts.untaggable() > 0 || (limit != null && counts.dropped() > limit);
   }
 
-  private static void failOverLimit(PendingState pendingState, JobRecord job) {
+  private static void failOverLimit(NextControllerState pendingState, JobRecord job) {
     String reason =
         job.kind() == Job.Kind.TAGGING
             ? "It would give a link more than "
@@ -374,7 +376,7 @@ public final class JobScheduler {
     end(pendingState, job, new Failed(reason));
   }
 
-  public static void end(PendingState pendingState, JobRecord job, JobRecord.State outcome) {
+  public static void end(NextControllerState pendingState, JobRecord job, JobRecord.State outcome) {
     ClusterMetadata metadata = pendingState.metadata().with(job.in(outcome));
     pendingState.revise(
         job.state() instanceof Running
@@ -382,7 +384,7 @@ public final class JobScheduler {
             : metadata);
   }
 
-  private void markPurged(PendingState pendingState) {
+  private void markPurged(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
     // A node with an older metadata version may be about to be given a replica that it does not
     // know of yet.

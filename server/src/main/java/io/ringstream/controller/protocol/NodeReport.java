@@ -3,7 +3,7 @@ package io.ringstream.controller.protocol;
 import io.ringstream.api.Status;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.metadata.RingEpochId;
-import io.ringstream.platform.raft.ElectionCandidate;
+import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +59,7 @@ public record NodeReport(
       boolean complete,
       boolean leads,
       Set<Integer> members,
-      @Nullable ElectionCandidate candidacy) {
+      @Nullable MemberElectionState candidacy) {
     public static ReplicaStatus of(int group, ReplicatedLog<?> log, boolean hasNoGap) {
       return new ReplicaStatus(
           group,

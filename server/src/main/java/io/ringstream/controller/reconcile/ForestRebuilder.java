@@ -1,8 +1,8 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class ForestRebuilder {
   private static final long REBUILT_LINKS_PER_MILLI = 1_000;
 
   private final NodeLiveness liveness;
-  private final RingProgressTracker ringProgress;
+  private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
   private final long replaceAfterMillis;
@@ -32,7 +32,7 @@ public final class ForestRebuilder {
 
   public ForestRebuilder(
       NodeLiveness liveness,
-      RingProgressTracker ringProgress,
+      HeadReportTracker ringProgress,
       DirectoryReconciler directory,
       LongSupplier clock,
       Duration replaceAfter) {
@@ -47,7 +47,7 @@ public final class ForestRebuilder {
     return unavailableMillis(generation) >= UNAVAILABLE_MILLIS;
   }
 
-  public void reconcile(PendingState pendingState) {
+  public void reconcile(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
     observe(metadata);
     ForestGeneration serving = metadata.serving();
@@ -101,7 +101,7 @@ public final class ForestRebuilder {
    * A node that is down may have what a build lacks. Waiting for it pays only for about as long as
    * starting again would take, because the job must also end if that node never returns.
    */
-  private boolean mayComeBack(PendingState pendingState, ForestGeneration generation) {
+  private boolean mayComeBack(NextControllerState pendingState, ForestGeneration generation) {
     long restartMillis = pendingState.checkpoint(generation).fed() / REBUILT_LINKS_PER_MILLI;
     long waitMillis = Math.min(replaceAfterMillis, Math.max(MIN_WAIT_MILLIS, restartMillis));
     return pendingState.metadata().memberIds().stream().anyMatch(liveness::isDown)

@@ -3,8 +3,8 @@ package io.ringstream.controller.reconcile;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.StageAssignment;
@@ -31,7 +31,7 @@ public final class MembershipReconciler {
   /**
    * Makes the node a worker, at the address in its heartbeats, so that no address is typed twice.
    */
-  public void admit(PendingState pendingState, int id) {
+  public void admit(NextControllerState pendingState, int id) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata.removed().contains(id)) {
       throw conflict(
@@ -58,7 +58,7 @@ public final class MembershipReconciler {
     pendingState.revise(metadata.withMembers(members, drainingWithout(metadata, id)));
   }
 
-  public void drain(PendingState pendingState, int id) {
+  public void drain(NextControllerState pendingState, int id) {
     ClusterMetadata metadata = pendingState.metadata();
     requireMember(metadata, id);
     if (!metadata.draining().contains(id)) {
@@ -72,7 +72,7 @@ public final class MembershipReconciler {
     }
   }
 
-  public void remove(PendingState pendingState, int id) {
+  public void remove(NextControllerState pendingState, int id) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata.removed().contains(id)) {
       return;

@@ -1,7 +1,7 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ReplicaPlacement;
 import java.time.Duration;
@@ -31,7 +31,7 @@ public final class ReplicaReconciler {
     this.replaceAfterMillis = replaceAfter.toMillis();
   }
 
-  public void reconcile(PendingState pendingState) {
+  public void reconcile(NextControllerState pendingState) {
     for (int group : pendingState.metadata().groups()) {
       ClusterMetadata metadata = pendingState.metadata();
       ReplicaPlacement placement = metadata.placement(group);
@@ -75,7 +75,7 @@ public final class ReplicaReconciler {
         || (!metadata.workers().contains(node) && (placement.isAtRest() || liveness.isDown(node)));
   }
 
-  /** {@link ShardRecovery} cannot help a shard that is moving to two new nodes at once. */
+  /** {@link ShardQuorumRecovery} cannot help a shard that is moving to two new nodes at once. */
   private boolean isFillingAReplica(ReplicaPlacement placement, int shard) {
     return !placement.isAtRest()
         && placement.target().stream()
@@ -123,7 +123,7 @@ public final class ReplicaReconciler {
    * Moves one replica from the fullest node to the emptiest, preferably one that the fullest also
    * leads.
    */
-  private void balance(PendingState pendingState) {
+  private void balance(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
     int fullest =
         Collections.max(metadata.workers(), Comparator.comparingLong(node -> load(metadata, node)));
@@ -149,7 +149,7 @@ public final class ReplicaReconciler {
                         .toList()));
   }
 
-  private static void move(PendingState pendingState, int group, List<Integer> target) {
+  private static void move(NextControllerState pendingState, int group, List<Integer> target) {
     ReplicaPlacement placement = pendingState.metadata().placement(group);
     LOG.info(
         "{} moves from nodes {} to {}",

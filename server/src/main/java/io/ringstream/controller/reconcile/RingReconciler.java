@@ -1,9 +1,9 @@
 package io.ringstream.controller.reconcile;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
@@ -32,17 +32,17 @@ public final class RingReconciler {
   private static final long FOLLOWER_AWAY_MILLIS = 10_000;
 
   private final NodeLiveness liveness;
-  private final RingProgressTracker ringProgress;
+  private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
 
   public RingReconciler(
-      NodeLiveness liveness, RingProgressTracker ringProgress, DirectoryReconciler directory) {
+      NodeLiveness liveness, HeadReportTracker ringProgress, DirectoryReconciler directory) {
     this.liveness = liveness;
     this.ringProgress = ringProgress;
     this.directory = directory;
   }
 
-  public void reconcile(PendingState pendingState) {
+  public void reconcile(NextControllerState pendingState) {
     for (ForestGeneration generation : pendingState.metadata().generations()) {
       ClusterMetadata metadata = pendingState.metadata();
       if (!generation.isLaidOut()) {
@@ -70,7 +70,7 @@ public final class RingReconciler {
     }
   }
 
-  public void extend(PendingState pendingState, RingEpochId ringEpoch, int stage) {
+  public void extend(NextControllerState pendingState, RingEpochId ringEpoch, int stage) {
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration generation =
         metadata
@@ -86,7 +86,7 @@ public final class RingReconciler {
     }
   }
 
-  public void broken(PendingState pendingState, RingEpochId ringEpoch, int suspect) {
+  public void broken(NextControllerState pendingState, RingEpochId ringEpoch, int suspect) {
     ForestGeneration generation = pendingState.metadata().generation(ringEpoch).orElse(null);
     if (generation != null) {
       liveness.suspect(suspect);
@@ -97,7 +97,7 @@ public final class RingReconciler {
     }
   }
 
-  private void advance(PendingState pendingState, ForestGeneration generation) {
+  private void advance(NextControllerState pendingState, ForestGeneration generation) {
     saveCheckpoint(pendingState, generation);
     int sealed = Math.max(0, pendingState.checkpoint(generation).endStage() - 1);
     ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
@@ -119,7 +119,7 @@ public final class RingReconciler {
 
   /** Assigns the ring to nodes. Returns false, with nothing changed, if too few nodes are up. */
   private boolean layOut(
-      PendingState pendingState,
+      NextControllerState pendingState,
       ForestGeneration old,
       RingCheckpoint checkpoint,
       @Nullable String why) {
@@ -192,7 +192,7 @@ public final class RingReconciler {
   }
 
   /** Saves a checkpoint. It waits for every holder of a journal that is neither down nor slow. */
-  private void saveCheckpoint(PendingState pendingState, ForestGeneration generation) {
+  private void saveCheckpoint(NextControllerState pendingState, ForestGeneration generation) {
     RingCheckpoint candidate = ringProgress.awaitingReplication(generation).orElse(null);
     if (candidate == null) {
       return;

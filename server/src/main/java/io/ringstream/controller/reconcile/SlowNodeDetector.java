@@ -1,8 +1,8 @@
 package io.ringstream.controller.reconcile;
 
 import io.ringstream.api.Status.Delays;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.SlowNode;
 import io.ringstream.metadata.SlowNode.Cause;
@@ -73,7 +73,7 @@ public final class SlowNodeDetector {
     this.clock = clock;
   }
 
-  public void reconcile(PendingState pendingState) {
+  public void reconcile(NextControllerState pendingState) {
     if (clock.getAsLong() >= nextJudgementMillis) {
       nextJudgementMillis = clock.getAsLong() + JUDGE_EVERY_MILLIS;
       List<SlowNode> slow = judge(pendingState.metadata());

@@ -8,7 +8,7 @@ import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
-import io.ringstream.watch.WatchChange;
+import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +31,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
       @Nullable MetadataUpdate revision,
       ControllerState.Ledger ledger,
       List<AuditEntry> recorded,
-      List<WatchChange> watchChanges,
+      List<WatchLogRecord> watchChanges,
       long auditArchived) {
     /** An entry of version 0.1 has no changes to watches. */
     public Round {
@@ -56,7 +56,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
     ClusterMetadata metadata = before == null ? null : before.metadata();
     MetadataUpdate revision = next.revision();
     WatchState watches = before == null ? WatchState.EMPTY : before.watches();
-    for (WatchChange change : next.watchChanges()) {
+    for (WatchLogRecord change : next.watchChanges()) {
       watches = watches.apply(change);
     }
     state =

@@ -21,7 +21,7 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
      * io.ringstream.forest.DirectoryRun}.
      */
     RUN,
-    /** The tree links and sets of one stage; see {@link io.ringstream.forest.StageFile}. */
+    /** The tree links and sets of one stage; see {@link io.ringstream.forest.RetiredStageFile}. */
     STAGE
   }
 

@@ -207,7 +207,7 @@ final class ParsedBodyBuilder {
   private void pack() {
     requireFewEnough(links, "links");
     Chunk chunk = builder.take();
-    TokenLimitCheck.require(reading, chunk, links);
+    AccessTokenLimitCheck.require(reading, chunk, links);
     PackedChunk packed = PackedChunk.of(chunk);
     onPacked.accept(packed.bytes().length);
     chunks.add(packed);

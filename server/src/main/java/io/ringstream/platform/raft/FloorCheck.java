@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class FloorCheck {
   private volatile @Nullable LogEntryId floor;
 
-  public FloorCheck(RaftEpoch epoch) {
-    floor = epoch.kind() == RaftEpoch.Kind.WITNESSED ? null : LogEntryId.NONE;
+  public FloorCheck(RecoveryEpoch epoch) {
+    floor = epoch.kind() == RecoveryEpoch.Kind.WITNESSED ? null : LogEntryId.NONE;
   }
 
   /** The witness must have read the floor after the log was opened. */

@@ -22,8 +22,8 @@ public record LogEntryId(long term, long index) implements Comparable<LogEntryId
     return compareTo(other) >= 0;
   }
 
-  /** The number of the {@link RaftEpoch} in which the entry was written. */
+  /** The number of the {@link RecoveryEpoch} in which the entry was written. */
   public int epoch() {
-    return RaftEpoch.numberOf(term);
+    return RecoveryEpoch.numberOf(term);
   }
 }

@@ -73,11 +73,11 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   }
 
   /** Opens the log, or opens it again if it has stopped or a new epoch has begun. */
-  public void take(List<Integer> members, RaftEpoch epoch) {
+  public void take(List<Integer> members, RecoveryEpoch epoch) {
     Open<R, M> now = taken;
     if (!changing && (now == null || !now.log().isAlive() || epoch.number() != openedEpoch)) {
       // A log that is opened a second time may have been set aside, with its votes.
-      RaftEpoch opening = epoch.number() == openedEpoch ? epoch.unvouched() : epoch;
+      RecoveryEpoch opening = epoch.number() == openedEpoch ? epoch.unvouched() : epoch;
       openedEpoch = epoch.number();
       vacated = false;
       change(

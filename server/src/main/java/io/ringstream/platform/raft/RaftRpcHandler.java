@@ -25,7 +25,7 @@ import org.apache.ratis.util.LifeCycle;
 
 /**
  * Handles Raft requests from a group's candidates and its leader, as far as {@link RejoinGuard} and
- * the {@link RaftEpoch} allow. Each call blocks until what its reply promises is on disk.
+ * the {@link RecoveryEpoch} allow. Each call blocks until what its reply promises is on disk.
  */
 final class RaftRpcHandler {
   private static final long MAX_LAG_MILLIS = 5_000;
@@ -36,7 +36,7 @@ final class RaftRpcHandler {
   private final RaftServer server;
   private final RatisStateMachine<?> machine;
   private final RejoinGuard rejoinGuard;
-  private final RaftEpoch epoch;
+  private final RecoveryEpoch epoch;
   private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
   private final Supplier<RaftServer.Division> division;
@@ -52,7 +52,7 @@ final class RaftRpcHandler {
       RaftServer server,
       RatisStateMachine<?> machine,
       RejoinGuard rejoinGuard,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       FloorCheck floorCheck,
       SnapshotEpochGuard snapshotCheck,
       Supplier<RaftServer.Division> division,

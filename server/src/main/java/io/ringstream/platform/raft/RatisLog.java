@@ -59,7 +59,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final LoopRpc endpoint;
   private final Path folder;
   private final List<Integer> hint;
-  private final RaftEpoch epoch;
+  private final RecoveryEpoch epoch;
   private final RejoinGuard rejoinGuard;
   private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
@@ -75,7 +75,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       int group,
       Path folder,
       List<Integer> hint,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine,
       LoopRpc endpoint,
@@ -169,7 +169,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       return failedFuture(RpcException.notLeader(leader()));
     }
     var ask = new ConfirmTerm(group, standing.term());
-    return MemberPoller.until(
+    return ParallelMemberRpc.until(
             standing.electorates().stream().flatMap(Set::stream).collect(Collectors.toSet()),
             member -> endpoint.peers().call(member, ask, CALL_MILLIS),
             Map.of(endpoint.self(), RpcRequest.Done.DONE),
@@ -186,7 +186,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public Optional<ElectionCandidate> candidacy() {
+  public Optional<MemberElectionState> candidacy() {
     // Ratis runs no election timer for a new member until it has caught up, so that member would
     // name a lost leader for ever.
     if (leader() != RpcException.NOBODY
@@ -197,7 +197,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       LogEntryId logged = RatisStateMachine.idOf(division().getRaftLog().getLastEntryTermIndex());
       LogEntryId last = logged.equals(LogEntryId.NONE) ? machine.lastOfSnapshot() : logged;
       return Optional.of(
-          new ElectionCandidate(
+          new MemberElectionState(
               epoch.number(), last, rejoinGuard.votesFreely(term() + 1), floorCheck.isShort(last)));
     } catch (IllegalStateException | IllegalArgumentException closed) {
       return Optional.empty();

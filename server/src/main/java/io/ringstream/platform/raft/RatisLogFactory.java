@@ -80,7 +80,7 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       int group,
       Path folder,
       List<Integer> members,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
     try {
@@ -108,7 +108,7 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       int group,
       Path folder,
       List<Integer> members,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine)
       throws IOException {

@@ -47,7 +47,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
 
   private final int group;
   private final Rpc peers;
-  private final RaftEpoch epoch;
+  private final RecoveryEpoch epoch;
   private final RejoinGuard rejoinGuard;
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
@@ -68,7 +68,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   RatisTransport(
       int group,
       Rpc peers,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       RejoinGuard rejoinGuard,
       Supplier<RejoinGuard.TermAndConfig> standing,
       BooleanSupplier snapshotIsSound) {
@@ -120,7 +120,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     if (!free || vote.memory() != VoteCounter.Memory.SOUND) {
       List<Set<Integer>> electorates = standing.get().electorates();
       await(
-          MemberPoller.until(
+          ParallelMemberRpc.until(
               electorates.stream().flatMap(Set::stream).collect(Collectors.toSet()),
               other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
               Map.of(

@@ -23,7 +23,7 @@ import java.util.TreeSet;
  * </ol>
  *
  * So after all were down at once, five members start again without one of them. Three need all
- * three, or else a new {@link RaftEpoch}.
+ * three, or else a new {@link RecoveryEpoch}.
  */
 final class RejoinGuard {
   private static final long UNKNOWN = Long.MAX_VALUE;

@@ -33,7 +33,7 @@ public interface ReplicatedLog<R> {
    * Returns this member's state for an election. It is empty while the member knows a leader,
    * unless it is a new member that has yet to catch up.
    */
-  Optional<ElectionCandidate> candidacy();
+  Optional<MemberElectionState> candidacy();
 
   /**
    * A member of a witnessed group neither votes nor follows before this. See {@link FloorCheck}.
@@ -97,7 +97,7 @@ public interface ReplicatedLog<R> {
         int group,
         Path folder,
         List<Integer> members,
-        RaftEpoch epoch,
+        RecoveryEpoch epoch,
         long snapshotBytes,
         ReplicatedStateMachine<R> machine);
   }

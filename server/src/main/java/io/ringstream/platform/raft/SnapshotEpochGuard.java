@@ -3,11 +3,11 @@ package io.ringstream.platform.raft;
 import java.io.IOException;
 
 /**
- * Keeps a snapshot from an older {@link RaftEpoch} out of use until it is known to be part of the
- * present log. Raft can cut entries off a log, but never out of a snapshot.
+ * Keeps a snapshot from an older {@link RecoveryEpoch} out of use until it is known to be part of
+ * the present log. Raft can cut entries off a log, but never out of a snapshot.
  */
 public final class SnapshotEpochGuard {
-  private final RaftEpoch epoch;
+  private final RecoveryEpoch epoch;
   private volatile LogEntryId snapshot = LogEntryId.NONE;
   private volatile boolean settled;
   private volatile boolean diverged;
@@ -18,7 +18,7 @@ public final class SnapshotEpochGuard {
     boolean holds(LogEntryId entry) throws IOException;
   }
 
-  public SnapshotEpochGuard(RaftEpoch epoch) {
+  public SnapshotEpochGuard(RecoveryEpoch epoch) {
     this.epoch = epoch;
   }
 

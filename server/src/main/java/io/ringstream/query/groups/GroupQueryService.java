@@ -168,7 +168,8 @@ public final class GroupQueryService implements ClusterApi.Questions {
             (cursor == null ? ask(List.of(entity), freshness, left) : askForRing(left))
                 .thenCompose(
                     seen -> {
-                      var pages = new MemberLister(queryContext(seen), entity, limit, withLinks);
+                      var pages =
+                          new GroupMemberLister(queryContext(seen), entity, limit, withLinks);
                       return cursor == null
                           ? pages.first(seen.entityLookups().getFirst())
                           : pages.next(cursor, freshness);
@@ -275,9 +276,9 @@ public final class GroupQueryService implements ClusterApi.Questions {
    * The evidence is where the metadata says, so this node must know a version as new as the
    * answer's.
    */
-  private GroupQueryContext queryContext(LookupResponse seen) {
+  private StageAndShardReader queryContext(LookupResponse seen) {
     ReadView at = seen.readView();
-    return new GroupQueryContext(
+    return new StageAndShardReader(
         endpoint,
         metadataCache.atLeast(at.metadataVersion()),
         metadataCache.ready(),

@@ -3,8 +3,8 @@ package io.ringstream.query.groups;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.forest.StageRange;
-import io.ringstream.forest.StageReader;
+import io.ringstream.forest.MemberAndPathReader;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.model.Label;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ final class JoiningStageFinder {
       return completedFuture(this);
     }
     return stages
-        .lookUp(Label.flatten(unknown), StageRange.newestBefore(sealed))
+        .lookUp(Label.flatten(unknown), StageLookupRange.newestBefore(sealed))
         .thenCompose(
             found -> {
               var parents = new ArrayList<Label>();
@@ -74,8 +74,8 @@ final class JoiningStageFinder {
       if (stage == Integer.MAX_VALUE) {
         throw new IllegalStateException("no stage has joined the two ends of a gap");
       }
-      int fromBlock = StageReader.ROOT;
-      int toBlock = StageReader.ROOT;
+      int fromBlock = MemberAndPathReader.ROOT;
+      int toBlock = MemberAndPathReader.ROOT;
       if (fromStep != null && fromStep.stage() == stage) {
         from = fromStep.parent();
         fromBlock = fromStep.block();

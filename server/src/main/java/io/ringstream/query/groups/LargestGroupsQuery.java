@@ -6,11 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.SetPage;
-import io.ringstream.forest.SetScanner;
+import io.ringstream.forest.StageSetPage;
+import io.ringstream.forest.StageSetScanner;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcRequest.Done;
-import io.ringstream.query.groups.GroupScan.Found;
+import io.ringstream.query.groups.GroupListingScan.Found;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class LargestGroupsQuery {
   private static final int STAGES_AT_ONCE = 8;
 
-  private final GroupScan groupScan;
+  private final GroupListingScan groupScan;
   private final long[] counted;
   private final int wanted;
   private final BooleanSupplier hasTime;
@@ -36,12 +36,12 @@ final class LargestGroupsQuery {
   private int stagesLeft;
 
   LargestGroupsQuery(
-      GroupQueryContext queryContext,
+      StageAndShardReader queryContext,
       GroupSizeHistogram histogram,
       int limit,
       BooleanSupplier hasTime) {
     this.groupScan =
-        new GroupScan(
+        new GroupListingScan(
             queryContext,
             histogram.builder(),
             histogram.moment(),
@@ -68,7 +68,7 @@ final class LargestGroupsQuery {
   }
 
   private CompletableFuture<Done> search(int stage, int fromBlock) {
-    if (fromBlock == SetPage.END) {
+    if (fromBlock == StageSetPage.END) {
       stagesLeft--;
       return takeStage();
     }
@@ -77,7 +77,9 @@ final class LargestGroupsQuery {
     }
     return groupScan
         .groups(
-            stage, new SetScanner.Search(fromBlock, minSize(), maxSize(), GroupScan.MAX_CANDIDATES))
+            stage,
+            new StageSetScanner.Search(
+                fromBlock, minSize(), maxSize(), GroupListingScan.MAX_CANDIDATES))
         .thenCompose(
             groups -> {
               keepBest(groups);
@@ -85,7 +87,7 @@ final class LargestGroupsQuery {
             });
   }
 
-  private void keepBest(SetPage groups) {
+  private void keepBest(StageSetPage groups) {
     Stream<Found> more =
         IntStream.range(0, groups.count())
             .mapToObj(i -> new Found(groups.label(i), groups.sizes()[i]));

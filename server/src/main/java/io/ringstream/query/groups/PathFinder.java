@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.forest.EntityLookup;
-import io.ringstream.forest.StageReader;
+import io.ringstream.forest.MemberAndPathReader;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.Futures;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * the next leave from another; each such gap is a smaller question, for an earlier stage.
  */
 final class PathFinder {
-  private final GroupQueryContext queryContext;
+  private final StageAndShardReader queryContext;
   private final int limit;
 
   private sealed interface Leg {}
@@ -34,7 +34,7 @@ final class PathFinder {
 
   private record Found(Link link) implements Leg {}
 
-  PathFinder(GroupQueryContext queryContext, int limit) {
+  PathFinder(StageAndShardReader queryContext, int limit) {
     this.queryContext = queryContext;
     this.limit = limit;
   }
@@ -92,7 +92,7 @@ final class PathFinder {
         .load(ends)
         .thenCompose(
             _ -> {
-              var walks = new ArrayList<CompletableFuture<List<StageReader.Hop>>>();
+              var walks = new ArrayList<CompletableFuture<List<MemberAndPathReader.Hop>>>();
               for (int i = 0; i < Math.min(limit, legs.size()); i++) {
                 if (legs.get(i) instanceof Gap) {
                   int gap = walks.size();
@@ -116,7 +116,8 @@ final class PathFinder {
     return Math.ceilDiv(MAX_CHAIN, gapsBefore + 1);
   }
 
-  private CompletableFuture<List<StageReader.Hop>> walk(JoiningStageFinder.Join join, int maxHops) {
+  private CompletableFuture<List<MemberAndPathReader.Hop>> walk(
+      JoiningStageFinder.Join join, int maxHops) {
     return queryContext
         .stages()
         .read(join.stage(), stage -> new FindPath(stage, join.from(), join.to(), maxHops))
@@ -124,8 +125,9 @@ final class PathFinder {
   }
 
   /** Every leg is at least one link, so whatever lands beyond the limit need not be looked at. */
-  private CompletableFuture<List<Leg>> splice(List<Leg> legs, List<List<StageReader.Hop>> walks) {
-    var kept = new ArrayList<List<StageReader.Hop>>();
+  private CompletableFuture<List<Leg>> splice(
+      List<Leg> legs, List<List<MemberAndPathReader.Hop>> walks) {
+    var kept = new ArrayList<List<MemberAndPathReader.Hop>>();
     int length = 0;
     for (int i = 0; i < legs.size() && length < limit; i++) {
       if (legs.get(i) instanceof Gap) {
@@ -137,12 +139,12 @@ final class PathFinder {
     }
     return queryContext
         .links(
-            kept.stream().flatMap(List::stream).map(StageReader.Hop::address).toList(),
+            kept.stream().flatMap(List::stream).map(MemberAndPathReader.Hop::address).toList(),
             queryContext.readView().watermark())
         .thenApply(
             fetched -> {
               Iterator<Link> links = fetched.iterator();
-              Iterator<List<StageReader.Hop>> hops = kept.iterator();
+              Iterator<List<MemberAndPathReader.Hop>> hops = kept.iterator();
               var longer = new ArrayList<Leg>();
               for (Leg leg : legs) {
                 if (leg instanceof Gap gap && hops.hasNext()) {
@@ -156,9 +158,9 @@ final class PathFinder {
   }
 
   private static void cross(
-      Gap gap, List<StageReader.Hop> hops, Iterator<Link> links, List<Leg> into) {
+      Gap gap, List<MemberAndPathReader.Hop> hops, Iterator<Link> links, List<Leg> into) {
     String at = gap.from();
-    for (StageReader.Hop hop : hops) {
+    for (MemberAndPathReader.Hop hop : hops) {
       Link link = links.next();
       String start = hop.forward() ? link.src() : link.dst();
       if (!start.equals(at)) {

@@ -5,9 +5,9 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.SetPage;
-import io.ringstream.forest.SetScanner;
-import io.ringstream.query.groups.GroupScan.Found;
+import io.ringstream.forest.StageSetPage;
+import io.ringstream.forest.StageSetScanner;
+import io.ringstream.query.groups.GroupListingScan.Found;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /** Fills one page with groups up to some size, going from the last stage back to the head. */
 final class SmallGroupsQuery {
-  private final GroupQueryContext queryContext;
+  private final StageAndShardReader queryContext;
   private final CursorSigner seal;
   private final long maxSize;
   private final int limit;
@@ -45,7 +45,7 @@ final class SmallGroupsQuery {
     }
 
     Place at(int nextBlock, int listed) {
-      return nextBlock == SetPage.END
+      return nextBlock == StageSetPage.END
           ? new Place(listingSnapshot, stage - 1, 0, left - listed, builder, moment)
           : new Place(listingSnapshot, stage, nextBlock, left - listed, builder, moment);
     }
@@ -68,7 +68,7 @@ final class SmallGroupsQuery {
   }
 
   SmallGroupsQuery(
-      GroupQueryContext queryContext, long maxSize, int limit, BooleanSupplier hasTime) {
+      StageAndShardReader queryContext, long maxSize, int limit, BooleanSupplier hasTime) {
     this.queryContext = queryContext;
     this.seal = new CursorSigner(queryContext.metadata().key(), "groups " + maxSize);
     this.maxSize = maxSize;
@@ -101,22 +101,23 @@ final class SmallGroupsQuery {
   /** Where later stages have joined most sets, each round takes twice as many as the last. */
   private CompletableFuture<Answer.Groups> fill(Place place, int candidates) {
     var groupScan =
-        new GroupScan(queryContext, place.builder(), place.moment(), SmallGroupsQuery::forgotten);
+        new GroupListingScan(
+            queryContext, place.builder(), place.moment(), SmallGroupsQuery::forgotten);
     if (place.isEnd()) {
       return answer(groupScan, place);
     }
     return groupScan
-        .groups(place.stage(), new SetScanner.Search(place.block(), 1, maxSize, candidates))
+        .groups(place.stage(), new StageSetScanner.Search(place.block(), 1, maxSize, candidates))
         .thenCompose(
             groups -> {
               Place after = take(groups, place);
               return page.size() < limit && hasTime.getAsBoolean()
-                  ? fill(after, Math.min(2 * candidates, GroupScan.MAX_CANDIDATES))
+                  ? fill(after, Math.min(2 * candidates, GroupListingScan.MAX_CANDIDATES))
                   : answer(groupScan, after);
             });
   }
 
-  private Place take(SetPage groups, Place place) {
+  private Place take(StageSetPage groups, Place place) {
     int taken = Math.min(groups.count(), limit - page.size());
     for (int i = 0; i < taken; i++) {
       page.add(new Found(groups.label(i), groups.sizes()[i]));
@@ -124,7 +125,7 @@ final class SmallGroupsQuery {
     return place.at(taken < groups.count() ? groups.roots()[taken] : groups.reached(), taken);
   }
 
-  private CompletableFuture<Answer.Groups> answer(GroupScan groupScan, Place after) {
+  private CompletableFuture<Answer.Groups> answer(GroupListingScan groupScan, Place after) {
     return groupScan
         .name(page)
         .thenApply(

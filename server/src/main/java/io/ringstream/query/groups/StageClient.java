@@ -1,9 +1,9 @@
 package io.ringstream.query.groups;
 
-import io.ringstream.directory.DirectoryClient;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
-import io.ringstream.forest.DirectoryEntries;
-import io.ringstream.forest.StageRange;
+import io.ringstream.directory.LabelLookupClient;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
@@ -44,7 +44,7 @@ record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpochId ri
    * Looks labels up in a range of stages, on disk and in memory at once. What a builder says of a
    * label's set may be newer than the answer's watermark; the label's block never changes.
    */
-  CompletableFuture<DirectoryEntries> lookUp(long[] labels, StageRange range) {
+  CompletableFuture<LabelLookupResults> lookUp(long[] labels, StageLookupRange range) {
     ForestGeneration generation = generation();
     int retired = generation.directory().retired();
     List<CompletableFuture<LookedUp>> inMemory =
@@ -73,8 +73,8 @@ record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpochId ri
         TIMEOUT_MILLIS);
   }
 
-  private DirectoryClient directory() {
-    return new DirectoryClient(endpoint, metadataCache, true);
+  private LabelLookupClient directory() {
+    return new LabelLookupClient(endpoint, metadataCache, true);
   }
 
   private ForestGeneration generation() {

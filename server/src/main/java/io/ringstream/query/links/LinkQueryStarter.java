@@ -18,7 +18,7 @@ import io.ringstream.query.groups.CursorSigner;
 import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
-import io.ringstream.shard.read.SnapshotReader;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -189,7 +189,7 @@ public final class LinkQueryStarter {
   }
 
   private static QuerySnapshot restore(LinkPageCursor at, ClusterMetadata metadata) {
-    SnapshotReader.requireNoCutAfter(metadata, at.watermark());
+    WatermarkLinkReader.requireNoCutAfter(metadata, at.watermark());
     List<String> mutes =
         metadata.mutes(metadata.jobsInEffectAt(at.watermark())).stream()
             .map(mute -> mute.spec().id())

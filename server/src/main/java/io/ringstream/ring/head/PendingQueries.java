@@ -4,7 +4,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
-import io.ringstream.directory.DirectoryClient;
+import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
@@ -27,7 +27,7 @@ public final class PendingQueries {
   private static final int MAX_ENTITY_LOOKUPS = 50_000;
   private static final int MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE = 10_000;
 
-  private final DirectoryClient directory;
+  private final LabelLookupClient directory;
   private final long generation;
   private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
@@ -71,7 +71,7 @@ public final class PendingQueries {
     }
   }
 
-  PendingQueries(DirectoryClient directory, long generation, Runnable onResolved) {
+  PendingQueries(LabelLookupClient directory, long generation, Runnable onResolved) {
     this.directory = directory;
     this.generation = generation;
     this.onResolved = onResolved;

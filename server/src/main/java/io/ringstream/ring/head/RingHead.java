@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
-import io.ringstream.directory.DirectoryClient;
+import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.metadata.ClusterMetadata;
@@ -90,7 +90,7 @@ public final class RingHead {
     this.fetcher = new ShardFetcher(context, generation, windowBytes, this::proceed);
     this.questions =
         new PendingQueries(
-            new DirectoryClient(context.endpoint(), context.metadataCache(), true),
+            new LabelLookupClient(context.endpoint(), context.metadataCache(), true),
             generation.id(),
             this::proceed);
     this.progress = new CheckpointTracker(generation.base());

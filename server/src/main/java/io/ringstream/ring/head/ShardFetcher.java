@@ -3,7 +3,7 @@ package io.ringstream.ring.head;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.metrics.Metric;
@@ -49,7 +49,7 @@ final class ShardFetcher {
 
   private long watermark;
   private long links;
-  private JobCounts counts;
+  private JobMatchCounts counts;
   private int heldRetired = IDLE;
   private long heldBytes;
   private long expectedBytes;

@@ -5,11 +5,11 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.ringstream.api.Freshness;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.GroupMemberRange;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.MemberRange;
-import io.ringstream.forest.SetPage;
-import io.ringstream.forest.SetScanner;
-import io.ringstream.forest.StageReader;
+import io.ringstream.forest.MemberAndPathReader;
+import io.ringstream.forest.StageSetPage;
+import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.forest.journal.StageJournal;
@@ -131,29 +131,31 @@ public final class RingMessages {
   /** A stage, which is read from a replica's disk if it is retired, and else from its host. */
   public record StageRef(RingEpochId ringEpoch, int index, boolean retired) {}
 
-  /** See {@link StageReader#listMembers}. */
+  /** See {@link MemberAndPathReader#listMembers}. */
   public record ListMembers(
       StageRef stage, List<Part> runs, @JsonProperty("withSeams") boolean withTreeLinks)
       implements RpcRequest<ListedMembers> {
     /** A run, and how many of its members are wanted. */
-    public record Part(MemberRange.Run run, long limit) {}
+    public record Part(GroupMemberRange.Run run, long limit) {}
   }
 
-  public record ListedMembers(List<List<MemberRange>> runs) {}
+  public record ListedMembers(List<List<GroupMemberRange>> runs) {}
 
-  /** See {@link StageReader#path}. */
+  /** See {@link MemberAndPathReader#path}. */
   public record FindPath(StageRef stage, int from, int to, int limit)
       implements RpcRequest<FoundPath> {}
 
-  public record FoundPath(List<StageReader.Hop> hops) {}
+  public record FoundPath(List<MemberAndPathReader.Hop> hops) {}
 
-  /** See {@link SetScanner#find}. Without a snapshot point, it asks about a sealed stage. */
+  /** See {@link StageSetScanner#find}. Without a snapshot point, it asks about a sealed stage. */
   public record FindSets(
-      StageRef stage, GroupSizeHistogram.@Nullable SnapshotPoint moment, SetScanner.Search search)
+      StageRef stage,
+      GroupSizeHistogram.@Nullable SnapshotPoint moment,
+      StageSetScanner.Search search)
       implements RpcRequest<FoundSets> {}
 
   /** There is no page if the stage can no longer be read as of the snapshot point. */
-  public record FoundSets(@Nullable SetPage candidates) {}
+  public record FoundSets(@Nullable StageSetPage candidates) {}
 
   /** Asks a stage in memory what the directory will say once the stage is retired. */
   public record LookUpInStage(StageRef stage, long[] labels) implements RpcRequest<LookedUp> {}

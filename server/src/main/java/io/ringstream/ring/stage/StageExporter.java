@@ -2,8 +2,8 @@ package io.ringstream.ring.stage;
 
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.Stage;
-import io.ringstream.forest.StageExport;
 import io.ringstream.forest.journal.CorruptJournalException;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.loop.EventLoop;
@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link StageExport} of a sealed stage between its ring messages. It starts before the
- * stage is final, so the files are mostly ready when the controller lets the replicas fetch them.
+ * Runs the {@link SealedStageWriter} of a sealed stage between its ring messages. It starts before
+ * the stage is final, so the files are mostly ready when the controller lets the replicas fetch
+ * them.
  */
 final class StageExporter {
   /**
@@ -32,7 +33,7 @@ final class StageExporter {
   private final Path folder;
   private final BooleanSupplier hasRingMessages;
   private final Consumer<String> onDamage;
-  private @Nullable StageExport running;
+  private @Nullable SealedStageWriter running;
 
   StageExporter(
       RingContext context,
@@ -74,7 +75,7 @@ final class StageExporter {
         && ForestFolders.list(folder).size() > partitioning.partitions();
   }
 
-  private void step(StageExport export, int turnsGiven) {
+  private void step(SealedStageWriter export, int turnsGiven) {
     if (running != export) {
       return;
     }

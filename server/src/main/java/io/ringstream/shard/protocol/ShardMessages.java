@@ -1,7 +1,7 @@
 package io.ringstream.shard.protocol;
 
 import io.ringstream.api.Link;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
@@ -98,7 +98,7 @@ public final class ShardMessages {
    * @param bundled those that are in the bundles
    */
   public record FeedResponse(
-      long reached, long links, JobCounts counts, int bundled, List<byte[]> bundles) {}
+      long reached, long links, JobMatchCounts counts, int bundled, List<byte[]> bundles) {}
 
   /**
    * Asks any replica for links, with their tags as they were at that watermark.

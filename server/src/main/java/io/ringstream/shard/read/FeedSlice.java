@@ -1,7 +1,7 @@
 package io.ringstream.shard.read;
 
 import io.ringstream.forest.Bundle;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.shard.protocol.ShardMessages.FeedResponse;
 import java.util.List;
 
@@ -12,7 +12,7 @@ import java.util.List;
  * @param links those that survive; the bundle may have fewer
  * @param counts what the generation's last job found in them
  */
-record FeedSlice(long reached, long links, JobCounts counts, Bundle bundle) {
+record FeedSlice(long reached, long links, JobMatchCounts counts, Bundle bundle) {
   static int labels(List<FeedSlice> feedSlices) {
     return feedSlices.stream().mapToInt(feedSlice -> feedSlice.bundle().labels()).sum();
   }
@@ -22,7 +22,7 @@ record FeedSlice(long reached, long links, JobCounts counts, Bundle bundle) {
     return new FeedResponse(
         feedSlices.getLast().reached(),
         feedSlices.stream().mapToLong(FeedSlice::links).sum(),
-        JobCounts.sum(feedSlices.stream().map(FeedSlice::counts).toList()),
+        JobMatchCounts.sum(feedSlices.stream().map(FeedSlice::counts).toList()),
         feedSlices.stream().mapToInt(feedSlice -> feedSlice.bundle().links()).sum(),
         feedSlices.stream()
             .map(FeedSlice::bundle)

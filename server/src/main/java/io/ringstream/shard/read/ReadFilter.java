@@ -4,7 +4,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.model.Chunk;
@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies cuts, mutes and taggings to a shard's stored links as they are read. Stored bytes change
  * only in a purge, which removes what cuts have dropped and writes in what taggings have added
- * ({@link StoredTags}). Mutes and unpurged jobs are applied here on every read, in the order of
- * their scopes. So a cut always judges by the tags as they stood at its scope, and applying a job
- * is idempotent.
+ * ({@link MaterializedTags}). Mutes and unpurged jobs are applied here on every read, in the order
+ * of their scopes. So a cut always judges by the tags as they stood at its scope, and applying a
+ * job is idempotent.
  */
 public final class ReadFilter {
   private static final long BRIEF_MILLIS = 500;
@@ -76,7 +76,7 @@ public final class ReadFilter {
    * @param rows those that are in the span that was asked for, and survive
    * @param counts what the last job found in the span
    */
-  record Filtered(Chunk chunk, long[] positions, BitSet rows, JobCounts counts) {}
+  record Filtered(Chunk chunk, long[] positions, BitSet rows, JobMatchCounts counts) {}
 
   /**
    * Creates a filter for the first {@code jobsThrough} jobs, for a replica that has purged the
@@ -130,7 +130,7 @@ public final class ReadFilter {
 
   private static boolean applies(JobRecord job) {
     boolean matchedNothing =
-        job.state() instanceof JobRecord.Done done && JobCounts.NONE.equals(done.counts());
+        job.state() instanceof JobRecord.Done done && JobMatchCounts.NONE.equals(done.counts());
     return job.counts()
         && switch (job.kind()) {
           case CUT -> true;
@@ -175,7 +175,7 @@ public final class ReadFilter {
     var added = new ArrayList<Addition>();
     BitSet rows = applyFilter(stored, links, stored.span(), added::add).rows();
     for (Addition addition : added) {
-      links = StoredTags.add(links, addition.rows(), addition.order(), addition.tag());
+      links = MaterializedTags.add(links, addition.rows(), addition.order(), addition.tag());
     }
     if (!added.isEmpty()) {
       return stored.rewrittenAs(links, rows);
@@ -228,12 +228,12 @@ public final class ReadFilter {
       throw RpcException.declined("this replica has yet to purge some old jobs");
     }
     PackedChunk packed = stored.chunk();
-    var storedTags = new StoredTags(links);
+    var storedTags = new MaterializedTags(links);
     Chunk chunk = storedTags.visibleAfter(last).receivedByDefaultAt(upgradedMillis);
     long[] positions = stored.positions();
     var rows = new BitSet();
     rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));
-    JobCounts counts = JobCounts.NONE;
+    JobMatchCounts counts = JobMatchCounts.NONE;
     for (Rule rule : rules) {
       if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
         continue;
@@ -262,7 +262,7 @@ public final class ReadFilter {
         }
       }
       if (rule.number() == last) {
-        counts = new JobCounts(matched, held, untaggable);
+        counts = new JobMatchCounts(matched, held, untaggable);
       }
     }
     return new Filtered(chunk, positions, rows, counts);

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.directory.DirectoryClient;
-import io.ringstream.forest.BundleResolver;
+import io.ringstream.directory.LabelLookupClient;
+import io.ringstream.forest.BundleLabelResolver;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.LabelCache;
-import io.ringstream.forest.StageRange;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.EventLoop;
@@ -32,8 +32,8 @@ final class RingFeedService {
   private static final int MAX_FEED_SLICES = 16;
   private static final long MAX_READ_MILLIS = 300;
 
-  private final DirectoryClient live;
-  private final DirectoryClient rebuild;
+  private final LabelLookupClient live;
+  private final LabelLookupClient rebuild;
   private final MetadataCache metadataCache;
   private final Function<Feed, FeedSlice> reader;
   private final ForestMemoryLimits limits;
@@ -45,8 +45,8 @@ final class RingFeedService {
       MetadataCache metadataCache,
       Function<Feed, FeedSlice> reader,
       ForestMemoryLimits limits) {
-    this.live = new DirectoryClient(feed, metadataCache, true);
-    this.rebuild = new DirectoryClient(scan, metadataCache, false);
+    this.live = new LabelLookupClient(feed, metadataCache, true);
+    this.rebuild = new LabelLookupClient(scan, metadataCache, false);
     this.metadataCache = metadataCache;
     this.reader = reader;
     this.limits = limits;
@@ -55,7 +55,7 @@ final class RingFeedService {
 
   /** Any thread may call. */
   CompletableFuture<FeedResponse> feed(Feed request) {
-    DirectoryClient directory = request.live() ? live : rebuild;
+    LabelLookupClient directory = request.live() ? live : rebuild;
     EventLoop loop = directory.endpoint().loop();
     return read(loop, request, new ArrayList<>(), loop.nowMillis() + MAX_READ_MILLIS)
         .thenCompose(feedSlices -> loop.submit(() -> resolve(directory, request, feedSlices)));
@@ -87,17 +87,17 @@ final class RingFeedService {
   }
 
   private CompletableFuture<FeedResponse> resolve(
-      DirectoryClient directory, Feed request, List<FeedSlice> feedSlices) {
+      LabelLookupClient directory, Feed request, List<FeedSlice> feedSlices) {
     var resolver =
-        new BundleResolver(
+        new BundleLabelResolver(
             feedSlices.stream().map(FeedSlice::bundle).toList(),
             cache(request.ringEpoch().generation()),
             request.retired());
     return lookUp(directory, request, resolver).thenApply(_ -> FeedSlice.fed(feedSlices));
   }
 
-  private static CompletableFuture<BundleResolver> lookUp(
-      DirectoryClient directory, Feed request, BundleResolver resolver) {
+  private static CompletableFuture<BundleLabelResolver> lookUp(
+      LabelLookupClient directory, Feed request, BundleLabelResolver resolver) {
     long[] labels = resolver.nextLookup();
     if (labels.length == 0) {
       resolver.finish();
@@ -105,7 +105,9 @@ final class RingFeedService {
     }
     return directory
         .lookUp(
-            request.ringEpoch().generation(), labels, StageRange.newestBefore(request.retired()))
+            request.ringEpoch().generation(),
+            labels,
+            StageLookupRange.newestBefore(request.retired()))
         .thenCompose(
             found -> {
               resolver.accept(found);

@@ -5,7 +5,7 @@ import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.LinkAddress;
@@ -111,7 +111,7 @@ public final class ShardReadService {
                 LinkAddress.of(request.shard(), span.from()),
                 chunks.stream().mapToInt(StoredChunk::links).sum());
     var links = new LongAdder();
-    var counts = new ArrayList<JobCounts>();
+    var counts = new ArrayList<JobMatchCounts>();
     long reached =
         rules.applyFilterBriefly(
             clock,
@@ -122,7 +122,7 @@ public final class ShardReadService {
               links.add(filtered.rows().cardinality());
               counts.add(filtered.counts());
             });
-    return new FeedSlice(reached, links.sum(), JobCounts.sum(counts), bundler.bundle().copy());
+    return new FeedSlice(reached, links.sum(), JobMatchCounts.sum(counts), bundler.bundle().copy());
   }
 
   private Fetched fetch(Fetch request) {

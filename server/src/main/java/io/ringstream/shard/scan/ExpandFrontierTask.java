@@ -2,7 +2,7 @@ package io.ringstream.shard.scan;
 
 import io.ringstream.model.StringDictionary;
 import io.ringstream.shard.index.NameHashSet;
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.Edge;
 import io.ringstream.shard.scan.ScanMessages.Expand;
 import io.ringstream.shard.scan.ScanMessages.Expanded;
@@ -24,7 +24,7 @@ final class ExpandFrontierTask implements ScanTask<Expanded> {
 
   private record Pair(int name, int neighbor) {}
 
-  ExpandFrontierTask(LinkSource source, Expand request) {
+  ExpandFrontierTask(ScopedLinkSource source, Expand request) {
     this.request = request;
     names = source.table(request.names());
     neighbors = source.table(List.of());

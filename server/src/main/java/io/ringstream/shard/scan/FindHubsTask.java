@@ -4,7 +4,7 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.StringDictionary;
 import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.shard.read.HeavyHitters;
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.FindHubs;
 import io.ringstream.shard.scan.ScanMessages.FoundHubs;
 import java.util.Arrays;
@@ -25,7 +25,7 @@ final class FindHubsTask implements ScanTask<FoundHubs> {
   /** A direct-mapped cache of the hashes of pairs. */
   private final long[] recentPairs = new long[RECENT_PAIRS];
 
-  FindHubsTask(LinkSource source, FindHubs request) {
+  FindHubsTask(ScopedLinkSource source, FindHubs request) {
     this.request = request;
     seed = source.reader().seed();
     sample = new LinkSample(source);

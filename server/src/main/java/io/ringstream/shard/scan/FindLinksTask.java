@@ -5,7 +5,7 @@ import static io.ringstream.shard.index.NameHashSet.ABSENT;
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunk;
 import io.ringstream.shard.index.NameHashSet;
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import io.ringstream.shard.scan.ScanMessages.FoundLinks;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ final class FindLinksTask implements ScanTask<FoundLinks> {
   private final List<Link> links = new ArrayList<>();
   private long bytes;
 
-  FindLinksTask(LinkSource source, FindLinks request) {
+  FindLinksTask(ScopedLinkSource source, FindLinks request) {
     this.request = request;
     names = source.table(request.names());
     others = source.table(request.others());

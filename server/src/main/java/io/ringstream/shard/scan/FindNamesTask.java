@@ -7,12 +7,12 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.StringDictionary;
 import io.ringstream.model.search.NamePattern;
 import io.ringstream.model.search.SearchKeys;
-import io.ringstream.shard.index.CandidateSpans;
+import io.ringstream.shard.index.CandidatePositionSpans;
 import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.IndexRunCursor;
 import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.index.NameHashSet;
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.FindNames;
 import io.ringstream.shard.scan.ScanMessages.FoundNames;
 import io.ringstream.shard.store.PositionRange;
@@ -39,7 +39,7 @@ final class FindNamesTask implements ScanTask<FoundNames> {
   /** A muted hub would take all the time, so only this many spans are read for a name in a run. */
   private static final int MAX_SPANS = 4;
 
-  private final LinkSource source;
+  private final ScopedLinkSource source;
   private final LinkIndex index;
   private final FindNames request;
   private final NamePattern pattern;
@@ -60,7 +60,7 @@ final class FindNamesTask implements ScanTask<FoundNames> {
   /** The lowest key of that run that is still to be looked at, or null if none is. */
   private byte @Nullable [] nextKey;
 
-  FindNamesTask(LinkSource source, FindNames request) {
+  FindNamesTask(ScopedLinkSource source, FindNames request) {
     this.source = source;
     this.index = source.reader().index();
     this.request = request;
@@ -150,7 +150,8 @@ final class FindNamesTask implements ScanTask<FoundNames> {
             spans.add(
                 repeated
                     ? List.of()
-                    : CandidateSpans.firstSpans(current, cursor, names.get(i), MAX_SPANS + 1));
+                    : CandidatePositionSpans.firstSpans(
+                        current, cursor, names.get(i), MAX_SPANS + 1));
           }
         };
     if (!names.isEmpty() && !index.read(current, lookUp)) {

@@ -1,6 +1,6 @@
 package io.ringstream.shard.scan;
 
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -14,13 +14,13 @@ final class LinkSample {
   /** A prime larger than any number of slices, so that its multiples visit each slice once. */
   private static final long STRIDE = 2_654_435_761L;
 
-  private final LinkSource source;
+  private final ScopedLinkSource source;
   private final long end;
   private final long slices;
   private long slicesDone;
   private long positionsDone;
 
-  LinkSample(LinkSource source) {
+  LinkSample(ScopedLinkSource source) {
     this.source = source;
     end = source.scope().end();
     slices = Math.ceilDiv(end, SLICE_POSITIONS);

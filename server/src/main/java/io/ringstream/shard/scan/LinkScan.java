@@ -1,9 +1,9 @@
 package io.ringstream.shard.scan;
 
 import io.ringstream.model.Chunk;
-import io.ringstream.shard.index.CandidateSpans;
+import io.ringstream.shard.index.CandidatePositionSpans;
 import io.ringstream.shard.index.NameHashSet;
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.BitSet;
@@ -16,8 +16,8 @@ final class LinkScan {
   /** What one call to the index or the store counts as, in links, however little it yields. */
   private static final int CALL_LINKS = 1024;
 
-  private final LinkSource source;
-  private final CandidateSpans candidates;
+  private final ScopedLinkSource source;
+  private final CandidatePositionSpans candidates;
   private final long end;
   private long position;
 
@@ -41,12 +41,12 @@ final class LinkScan {
   }
 
   /** Only chunks that may name a member of each of the {@code sets} are visited. */
-  LinkScan(LinkSource source, long from, long end, List<NameHashSet> sets) {
+  LinkScan(ScopedLinkSource source, long from, long end, List<NameHashSet> sets) {
     this.source = source;
     this.position = from;
     this.end = end;
     candidates =
-        new CandidateSpans(
+        new CandidatePositionSpans(
             source.reader().index(),
             sets,
             run -> source.mayMatch(run.earliestMillis(), run.latestMillis()));

@@ -2,7 +2,7 @@ package io.ringstream.shard.scan;
 
 import io.ringstream.model.StringDictionary;
 import io.ringstream.shard.index.NameHashSet;
-import io.ringstream.shard.read.SnapshotReader.Rows;
+import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.MeasureHubs;
 import io.ringstream.shard.scan.ScanMessages.MeasuredHubs;
 import java.util.Arrays;
@@ -17,7 +17,7 @@ final class MeasureHubsTask implements ScanTask<MeasuredHubs> {
   private final List<DistinctSketch> sketches;
   private long sampledLinks;
 
-  MeasureHubsTask(LinkSource source, MeasureHubs request) {
+  MeasureHubsTask(ScopedLinkSource source, MeasureHubs request) {
     seed = source.reader().seed();
     names = source.table(request.names());
     sample = new LinkSample(source);

@@ -5,7 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.shard.read.SnapshotReader;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
 import io.ringstream.shard.scan.ScanMessages.Expand;
 import io.ringstream.shard.scan.ScanMessages.FindHubs;
@@ -28,7 +28,7 @@ public final class ScanService {
 
   private final LoopRpc endpoint;
   private final EventLoop loop;
-  private final SnapshotReader.Factory readers;
+  private final WatermarkLinkReader.Factory readers;
 
   /**
    * In bytes. It is taken on the network's thread, so that requests cannot pile up in the loop's
@@ -37,21 +37,21 @@ public final class ScanService {
   private final Semaphore memory;
 
   /** The service uses a quarter of {@code bytes} to cache the neighbour counts of busy entities. */
-  public ScanService(LoopRpc endpoint, SnapshotReader.Factory readers, long bytes) {
+  public ScanService(LoopRpc endpoint, WatermarkLinkReader.Factory readers, long bytes) {
     memory = new Semaphore(Math.toIntExact(bytes - bytes / 4));
     this.endpoint = endpoint;
     this.loop = endpoint.loop();
     this.readers = readers;
     serve(FindLinks.class, FindLinksTask::new);
     serve(Expand.class, ExpandFrontierTask::new);
-    serve(CountNeighbors.class, new NeighborCountService(bytes / 4)::task);
+    serve(CountNeighbors.class, new LinksPerNeighborService(bytes / 4)::task);
     serve(FindNames.class, FindNamesTask::new);
     serve(FindHubs.class, FindHubsTask::new);
     serve(MeasureHubs.class, MeasureHubsTask::new);
   }
 
   private <R, Q extends Scan<R>> void serve(
-      Class<Q> type, BiFunction<LinkSource, Q, ScanTask<R>> newTask) {
+      Class<Q> type, BiFunction<ScopedLinkSource, Q, ScanTask<R>> newTask) {
     endpoint
         .peers()
         .serve(
@@ -67,7 +67,7 @@ public final class ScanService {
               long untilMillis = loop.nowMillis() + request.budget().millis();
               return loop.submitReadOnly(
                       () -> {
-                        LinkSource source = LinkSource.open(readers, request.scope());
+                        ScopedLinkSource source = ScopedLinkSource.open(readers, request.scope());
                         refuseIfOptionalAndBehind(source, request);
                         var reply = new CompletableFuture<R>();
                         run(source, newTask.apply(source, request), untilMillis, reply);
@@ -78,7 +78,7 @@ public final class ScanService {
   }
 
   /** An index is behind because its node is busy, which is the worst time to scan for nothing. */
-  private static void refuseIfOptionalAndBehind(LinkSource source, Scan<?> request) {
+  private static void refuseIfOptionalAndBehind(ScopedLinkSource source, Scan<?> request) {
     if (request.budget().optional()
         && source.reader().index().unindexed(request.scope().end()) > FAR_BEHIND_LINKS) {
       throw new Refusal(Code.BACKPRESSURE, "The index is behind.");
@@ -87,7 +87,7 @@ public final class ScanService {
 
   /** Runs a task for at least one step, so that a caller who asks again always makes progress. */
   private <R> void run(
-      LinkSource source, ScanTask<R> task, long untilMillis, CompletableFuture<R> reply) {
+      ScopedLinkSource source, ScanTask<R> task, long untilMillis, CompletableFuture<R> reply) {
     try {
       if (!task.isDone()) {
         task.step();

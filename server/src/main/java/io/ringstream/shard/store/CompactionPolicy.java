@@ -30,7 +30,7 @@ final class CompactionPolicy {
   private static boolean isFragmented(SegmentSummary contents) {
     return !contents.repacked()
         && contents.chunks() >= MANY_CHUNKS
-        && contents.links() / contents.chunks() < ChunkRepacker.SMALL_CHUNK_LINKS;
+        && contents.links() / contents.chunks() < SmallChunkMerger.SMALL_CHUNK_LINKS;
   }
 
   /**

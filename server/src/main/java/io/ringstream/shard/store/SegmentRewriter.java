@@ -122,11 +122,11 @@ final class SegmentRewriter {
   /** A repacked segment under way. Unless it is published, closing it leaves no trace. */
   private final class Replacement implements AutoCloseable {
     private final SegmentWriter writer;
-    private final ChunkRepacker repacker;
+    private final SmallChunkMerger repacker;
 
     Replacement(long from) {
       writer = directory.startTemporaryFile(SegmentSummary.startingAt(from, true));
-      repacker = new ChunkRepacker(from, writer::append);
+      repacker = new SmallChunkMerger(from, writer::append);
     }
 
     void add(StoredChunk chunk) {

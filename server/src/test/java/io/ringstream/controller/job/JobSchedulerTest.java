@@ -11,9 +11,9 @@ import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
-import io.ringstream.controller.state.RingProgressTracker;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -34,9 +34,9 @@ import org.junit.jupiter.api.Test;
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
   private final JobScheduler reconciler =
-      new JobScheduler(liveness, new RingProgressTracker(() -> 0), () -> 0);
-  private final PendingState pendingState =
-      new PendingState(
+      new JobScheduler(liveness, new HeadReportTracker(() -> 0), () -> 0);
+  private final NextControllerState pendingState =
+      new NextControllerState(
           new ControllerState(
               1,
               TestMetadata.founding(1),

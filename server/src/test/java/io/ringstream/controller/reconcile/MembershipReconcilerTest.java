@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PendingState;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.watch.WatchState;
 import java.util.List;
@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class MembershipReconcilerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
   private final MembershipReconciler reconciler = new MembershipReconciler(liveness);
-  private final PendingState pendingState =
-      new PendingState(
+  private final NextControllerState pendingState =
+      new NextControllerState(
           new ControllerState(
               1,
               TestMetadata.laidOut(4, 0),

@@ -8,10 +8,10 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
-import io.ringstream.controller.TokenChanges;
-import io.ringstream.controller.job.HoldChanges;
-import io.ringstream.controller.job.JobRateLimiter;
+import io.ringstream.controller.AccessTokenUpdater;
+import io.ringstream.controller.job.HoldUpdater;
 import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.job.JobSubmissionLimiter;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -32,10 +32,9 @@ import org.junit.jupiter.api.Test;
 class JobLimitsTest {
   private long nowMillis;
   private final JobScheduler reconciler =
-      new JobScheduler(
-          new NodeLiveness(() -> 0), new RingProgressTracker(() -> 0), () -> nowMillis);
-  private final PendingState pendingState =
-      new PendingState(
+      new JobScheduler(new NodeLiveness(() -> 0), new HeadReportTracker(() -> 0), () -> nowMillis);
+  private final NextControllerState pendingState =
+      new NextControllerState(
           new ControllerState(
               1,
               TestMetadata.founding(1),
@@ -48,28 +47,28 @@ class JobLimitsTest {
     Map.of("ann", Token.Role.ANALYST, "bob", Token.Role.ANALYST, "root", Token.Role.ADMIN)
         .forEach(
             (name, role) ->
-                TokenChanges.set(
+                AccessTokenUpdater.set(
                     pendingState,
                     new Token(name, role, Secrets.sha256(name), null, "root", Instant.EPOCH)));
   }
 
   @Test
   void anAnalystsTokenIsHeldToItsRateButMayRepeatAJob() {
-    cuts("ann", JobRateLimiter.BURST);
+    cuts("ann", JobSubmissionLimiter.BURST);
 
     assertRefused(Code.BACKPRESSURE, () -> cut("ann", "more"));
     cut("ann", "ann-0");
     cut("bob", "other");
-    nowMillis += JobRateLimiter.REFILL_MILLIS;
+    nowMillis += JobSubmissionLimiter.REFILL_MILLIS;
     cut("ann", "more");
     assertRefused(Code.BACKPRESSURE, () -> cut("ann", "still-more"));
   }
 
   @Test
   void analystsCannotFillTheQueueThatAdminsNeed() {
-    cuts("ann", JobRateLimiter.BURST);
+    cuts("ann", JobSubmissionLimiter.BURST);
 
-    assertRefused(Code.BACKPRESSURE, () -> cuts("bob", JobRateLimiter.BURST));
+    assertRefused(Code.BACKPRESSURE, () -> cuts("bob", JobSubmissionLimiter.BURST));
     cuts("root", 16);
   }
 
@@ -127,7 +126,7 @@ class JobLimitsTest {
   }
 
   private void hold(String keep) {
-    HoldChanges.set(pendingState, new SetHold("case", keep, keep.length(), "root", 0));
+    HoldUpdater.set(pendingState, new SetHold("case", keep, keep.length(), "root", 0));
   }
 
   private void cuts(String by, int count) {

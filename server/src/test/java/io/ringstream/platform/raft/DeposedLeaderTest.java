@@ -138,7 +138,8 @@ class DeposedLeaderTest {
     logs.put(
         node,
         new RatisLogFactory(endpoint, false)
-            .open(0, logOf(node), MEMBERS, RaftEpoch.FIRST, Long.MAX_VALUE, machines.get(node)));
+            .open(
+                0, logOf(node), MEMBERS, RecoveryEpoch.FIRST, Long.MAX_VALUE, machines.get(node)));
   }
 
   private Path logOf(int node) {

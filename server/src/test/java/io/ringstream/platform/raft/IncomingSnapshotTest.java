@@ -123,7 +123,8 @@ class IncomingSnapshotTest {
     var logs = new RatisLogFactory(new LoopRpc(peers, loop), false);
     log =
         (RatisLog<String>)
-            logs.open(0, folder.resolve("log"), FOUNDERS, RaftEpoch.FIRST, Long.MAX_VALUE, machine);
+            logs.open(
+                0, folder.resolve("log"), FOUNDERS, RecoveryEpoch.FIRST, Long.MAX_VALUE, machine);
     // It follows nobody until the others have told it the term.
     loop.runFor(0);
     while (!peers.waiting(GetTermAndConfig.class).isEmpty()) {

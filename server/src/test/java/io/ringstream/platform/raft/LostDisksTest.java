@@ -36,8 +36,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Real members in one process, of which most have lost entries that they had committed. */
 @Timeout(120)
 class LostDisksTest {
-  private static final RaftEpoch WITNESSED =
-      new RaftEpoch(0, LogEntryId.NONE, false, RaftEpoch.Kind.WITNESSED);
+  private static final RecoveryEpoch WITNESSED =
+      new RecoveryEpoch(0, LogEntryId.NONE, false, RecoveryEpoch.Kind.WITNESSED);
 
   /** Several rounds of elections, of which the first would do to elect a leader. */
   private static final int VOTES_IN_VAIN = 24;
@@ -120,7 +120,7 @@ class LostDisksTest {
     swapDisk((leader + 2) % 3, null);
     cutOff.clear();
 
-    members.forEach(node -> open(node, RaftEpoch.ONLY));
+    members.forEach(node -> open(node, RecoveryEpoch.ONLY));
 
     assertNoLeader();
   }
@@ -134,20 +134,20 @@ class LostDisksTest {
     stop();
     swapDisk(0, null);
 
-    members.forEach(node -> open(node, RaftEpoch.ONLY));
+    members.forEach(node -> open(node, RecoveryEpoch.ONLY));
 
     awaitText("first ");
   }
 
   private LogEntryId found() throws InterruptedException {
-    members.forEach(node -> open(node, RaftEpoch.FIRST));
+    members.forEach(node -> open(node, RecoveryEpoch.FIRST));
     await(() -> logs.values().stream().allMatch(ReplicatedLog::isCaughtUp));
     LogEntryId first = append("first ");
     awaitText("first ");
     return first;
   }
 
-  private ReplicatedLog<String> open(int node, RaftEpoch epoch) {
+  private ReplicatedLog<String> open(int node, RecoveryEpoch epoch) {
     machines.put(node, new Text());
     var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
     logs.put(

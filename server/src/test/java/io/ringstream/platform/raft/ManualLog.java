@@ -73,7 +73,7 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public Optional<ElectionCandidate> candidacy() {
+  public Optional<MemberElectionState> candidacy() {
     return Optional.empty();
   }
 

@@ -15,22 +15,25 @@ class RaftReplicaHandleTest implements ReplicatedLog.Factory, EventLoop {
 
   private final RaftReplicaHandle<String, Text> replicaHandle =
       new RaftReplicaHandle<>(0, Path.of("unused"), 0, this, this, Text::new);
-  private final List<RaftEpoch> opened = new ArrayList<>();
+  private final List<RecoveryEpoch> opened = new ArrayList<>();
   private boolean goesFirst;
   private boolean openedFirst;
 
   @Test
   void aLogIsVouchedForOnlyTheFirstTimeThatItIsOpenedInAnEpoch() {
-    replicaHandle.take(MEMBERS, new RaftEpoch(1, LogEntryId.NONE, true, RaftEpoch.Kind.WITNESSED));
-    replicaHandle.take(MEMBERS, new RaftEpoch(1, LogEntryId.NONE, true, RaftEpoch.Kind.WITNESSED));
-    replicaHandle.take(MEMBERS, new RaftEpoch(2, LogEntryId.NONE, true, RaftEpoch.Kind.WITNESSED));
+    replicaHandle.take(
+        MEMBERS, new RecoveryEpoch(1, LogEntryId.NONE, true, RecoveryEpoch.Kind.WITNESSED));
+    replicaHandle.take(
+        MEMBERS, new RecoveryEpoch(1, LogEntryId.NONE, true, RecoveryEpoch.Kind.WITNESSED));
+    replicaHandle.take(
+        MEMBERS, new RecoveryEpoch(2, LogEntryId.NONE, true, RecoveryEpoch.Kind.WITNESSED));
 
-    assertThat(opened).extracting(RaftEpoch::vouched).containsExactly(true, false, true);
+    assertThat(opened).extracting(RecoveryEpoch::vouched).containsExactly(true, false, true);
   }
 
   @Test
   void otherThreadsGiveWayOnlyWhileALogIsOpened() {
-    replicaHandle.take(MEMBERS, RaftEpoch.FIRST);
+    replicaHandle.take(MEMBERS, RecoveryEpoch.FIRST);
 
     assertThat(openedFirst).isTrue();
     assertThat(goesFirst).isFalse();
@@ -42,7 +45,7 @@ class RaftReplicaHandleTest implements ReplicatedLog.Factory, EventLoop {
       int group,
       Path folder,
       List<Integer> members,
-      RaftEpoch epoch,
+      RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
     opened.add(epoch);

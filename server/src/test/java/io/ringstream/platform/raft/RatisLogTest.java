@@ -43,7 +43,7 @@ class RatisLogTest {
 
   private void open() throws InterruptedException {
     var logs = new RatisLogFactory(new LoopRpc(peers, new ManualEventLoop()), false);
-    log = logs.open(0, folder, List.of(0), RaftEpoch.FIRST, 4 << 20, new Forgetful());
+    log = logs.open(0, folder, List.of(0), RecoveryEpoch.FIRST, 4 << 20, new Forgetful());
     while (!log.isLeader() || log.members().isEmpty()) {
       Thread.sleep(10);
     }

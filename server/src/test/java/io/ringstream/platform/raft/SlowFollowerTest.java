@@ -63,7 +63,7 @@ class SlowFollowerTest {
                   0,
                   folder.resolve(node + "/log"),
                   MEMBERS,
-                  RaftEpoch.FIRST,
+                  RecoveryEpoch.FIRST,
                   (long) ENTRIES_A_SNAPSHOT * ENTRY_BYTES,
                   machines.getLast()));
     }

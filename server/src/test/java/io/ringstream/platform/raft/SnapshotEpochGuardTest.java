@@ -29,7 +29,8 @@ class SnapshotEpochGuardTest {
   }
 
   private static boolean isSettled(LogEntryId snapshot, LogEntryId nearestFloor) {
-    var guard = new SnapshotEpochGuard(new RaftEpoch(3, FLOOR, false, RaftEpoch.Kind.WITNESSED));
+    var guard =
+        new SnapshotEpochGuard(new RecoveryEpoch(3, FLOOR, false, RecoveryEpoch.Kind.WITNESSED));
     guard.opened(snapshot, nearestFloor);
     return guard.isSettled(snapshot);
   }

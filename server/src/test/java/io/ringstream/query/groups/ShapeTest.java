@@ -139,7 +139,7 @@ class ShapeTest {
     var members = new ArrayList<String>();
     var links = new ArrayList<Link>();
     try (TinyRing ring = story.ring()) {
-      var pages = new MemberLister(ring.queryContext(), entity, limit, true);
+      var pages = new GroupMemberLister(ring.queryContext(), entity, limit, true);
       Answer.Tree page = ring.await(pages.first(ring.sight(entity)));
       for (; page.next() != null; page = ring.await(pages.next(page.next(), Freshness.FRESH))) {
         assertThat(page.members()).hasSize(limit);
@@ -220,9 +220,10 @@ class ShapeTest {
   void laterPagesOfATreeHaveTheTagsOfTheFirstPagesWatermark() throws IOException {
     try (var ring = new TinyRing(9, List.of(link(1, 2), link(2, 3)), List.of())) {
       Answer.Tree first =
-          ring.await(new MemberLister(ring.queryContext(), "e1", 1, true).first(ring.sight("e1")));
+          ring.await(
+              new GroupMemberLister(ring.queryContext(), "e1", 1, true).first(ring.sight("e1")));
       var afterATagging =
-          new MemberLister(ring.queryContextAt(TinyRing.WATERMARK + 1), "e1", 9, true);
+          new GroupMemberLister(ring.queryContextAt(TinyRing.WATERMARK + 1), "e1", 9, true);
       Answer.Tree second = ring.await(afterATagging.next(first.next(), Freshness.FRESH));
 
       assertThat(second.watermark()).isEqualTo(TinyRing.WATERMARK);
@@ -234,11 +235,11 @@ class ShapeTest {
   void aCursorServesOnlyTheListingThatGaveIt() throws IOException {
     List<Link> pairs = IntStream.range(0, 9).mapToObj(i -> link(i, i + 100)).toList();
     try (var ring = new TinyRing(4, pairs, List.of())) {
-      GroupQueryContext at = ring.queryContext();
+      StageAndShardReader at = ring.queryContext();
       String ofGroups =
           ring.await(new SmallGroupsQuery(at, 2, 1, () -> true).first(ring.histogram())).next();
       String ofTree =
-          ring.await(new MemberLister(at, "e1", 1, true).first(ring.sight("e1"))).next();
+          ring.await(new GroupMemberLister(at, "e1", 1, true).first(ring.sight("e1"))).next();
 
       assertThat(ring.stages()).isEqualTo(5);
       assertThatThrownBy(
@@ -246,7 +247,7 @@ class ShapeTest {
                   new SmallGroupsQuery(at, 3, 1, () -> true).next(ofGroups, Freshness.FRESH).join())
           .hasMessageContaining("not a cursor");
       assertThatThrownBy(
-              () -> new MemberLister(at, "e1", 1, false).next(ofTree, Freshness.FRESH).join())
+              () -> new GroupMemberLister(at, "e1", 1, false).next(ofTree, Freshness.FRESH).join())
           .hasMessageContaining("not a cursor");
     }
   }

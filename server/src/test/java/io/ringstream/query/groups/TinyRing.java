@@ -9,18 +9,18 @@ import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.BloomFilterCache;
 import io.ringstream.forest.Bundle;
 import io.ringstream.forest.BundleBuilder;
-import io.ringstream.forest.DirectoryEntries;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.DirectoryRun;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.SetScanner;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.MemberAndPathReader;
+import io.ringstream.forest.RetiredStageFile;
+import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.Stage;
-import io.ringstream.forest.StageExport;
-import io.ringstream.forest.StageFile;
-import io.ringstream.forest.StageRange;
-import io.ringstream.forest.StageReader;
+import io.ringstream.forest.StageLookupRange;
+import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.journal.StageJournal;
@@ -112,16 +112,16 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     return hopsWalked;
   }
 
-  GroupQueryContext queryContext() {
+  StageAndShardReader queryContext() {
     return queryContextAt(WATERMARK);
   }
 
-  GroupQueryContext queryContextAt(long watermark) {
+  StageAndShardReader queryContextAt(long watermark) {
     ClusterMetadata metadata = metadataCache.metadata();
     var endpoint = new LoopRpc(this, this);
     RingEpochId ringEpoch = metadata.serving().ringEpochId();
     var readView = new ReadView(watermark, false, List.of(), ringEpoch, 1, new long[1]);
-    return new GroupQueryContext(
+    return new StageAndShardReader(
         endpoint,
         metadata,
         Set.of(0),
@@ -137,7 +137,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   /** As the head would: through the directory, and then through the stages in memory. */
   EntityLookup sight(String entity) {
     EntityLookup seen = EntityLookup.of(new NameHasher(KEY).of(entity));
-    DirectoryEntries found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
+    LabelLookupResults found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
     for (; found.isFound(0) && !found.isRoot(0); ) {
       seen = EntityLookup.of(found.parent(0));
       found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
@@ -176,7 +176,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
           onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search())));
       case FindSets ask -> {
         Stage stage = stages.get(ask.stage().index());
-        SetScanner sets = stage.setsAt(ask.moment() == null ? stage.mark() : ask.moment());
+        StageSetScanner sets = stage.setsAt(ask.moment() == null ? stage.mark() : ask.moment());
         yield new FoundSets(sets.find(ask.search()).orElse(null));
       }
       case LookUpInStage ask -> new LookedUp(stages.get(ask.stage().index()).lookUp(ask.labels()));
@@ -192,39 +192,39 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     };
   }
 
-  private static ListedMembers listMembers(StageReader reader, ListMembers ask) {
+  private static ListedMembers listMembers(MemberAndPathReader reader, ListMembers ask) {
     return new ListedMembers(
         ask.runs().stream()
             .map(part -> reader.listMembers(part.run(), part.limit(), ask.withTreeLinks()))
             .toList());
   }
 
-  private FoundPath walk(StageReader reader, FindPath ask) {
+  private FoundPath walk(MemberAndPathReader reader, FindPath ask) {
     var walked = new FoundPath(reader.path(ask.from(), ask.to(), ask.limit()));
     hopsWalked += walked.hops().size();
     return walked;
   }
 
-  private <T> T withReader(StageRef stage, Function<StageReader, T> read) {
+  private <T> T withReader(StageRef stage, Function<MemberAndPathReader, T> read) {
     return stage.retired()
         ? onDisk(stage, file -> read.apply(file.reader()))
         : read.apply(stages.get(stage.index()).reader());
   }
 
-  private <T> T onDisk(StageRef stage, Function<StageFile, T> read) {
+  private <T> T onDisk(StageRef stage, Function<RetiredStageFile, T> read) {
     int index = stage.index();
     var id = ForestFileId.ofStage(1, PARTITIONING.ofStage(index), ForestFileId.Kind.STAGE, index);
-    try (var file = new StageFile(disk.getPath(id.exportName()), id)) {
+    try (var file = new RetiredStageFile(disk.getPath(id.exportName()), id)) {
       return read.apply(file);
     }
   }
 
-  private StageRange retiredStages() {
-    return StageRange.newestBefore(runsByStage.size());
+  private StageLookupRange retiredStages() {
+    return StageLookupRange.newestBefore(runsByStage.size());
   }
 
-  private DirectoryEntries lookUp(long[] labels, StageRange range) {
-    var found = new DirectoryEntries(labels.length / 2);
+  private LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
+    var found = new LabelLookupResults(labels.length / 2);
     for (List<DirectoryRun> runs : range.oldest() ? runsByStage : runsByStage.reversed()) {
       for (DirectoryRun run : runs) {
         int[] places =
@@ -239,7 +239,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private void retireUpTo(int end) {
     for (int stage = runsByStage.size(); stage < end; stage++) {
-      try (StageExport export = stages.get(stage).export(1, PARTITIONING, disk.getPath(""))) {
+      try (SealedStageWriter export = stages.get(stage).export(1, PARTITIONING, disk.getPath(""))) {
         while (!export.step()) {}
       }
       var runs = new ArrayList<DirectoryRun>();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.journal.JournalOffset;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingCheckpoint;
 import java.util.Collections;
 import java.util.List;
@@ -44,7 +44,7 @@ class CheckpointTrackerTest {
             RingCheckpoint.BETWEEN_WATERMARKS,
             new long[] {position},
             position,
-            JobCounts.NONE,
+            JobMatchCounts.NONE,
             ForestTotals.EMPTY,
             Collections.nCopies(endStage, stage))
         .startingAt(firstStage);

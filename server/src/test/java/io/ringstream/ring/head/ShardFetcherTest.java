@@ -7,7 +7,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.JobCounts;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
@@ -60,7 +60,7 @@ class ShardFetcherTest {
     timeOut();
     assertThat(pull()).isEqualTo(30_000);
 
-    peers.reply(Feed.class, _ -> true, new FeedResponse(1, 0, JobCounts.NONE, 0, List.of()));
+    peers.reply(Feed.class, _ -> true, new FeedResponse(1, 0, JobMatchCounts.NONE, 0, List.of()));
     loop.runFor(0);
 
     assertThat(pull()).isEqualTo(10_000);
@@ -71,7 +71,7 @@ class ShardFetcherTest {
     fetcher.pull(Long.MAX_VALUE, true, 3);
     assertThat(fetcher.oldestRetired(5)).isEqualTo(3);
 
-    peers.reply(Feed.class, _ -> true, new FeedResponse(100, 0, JobCounts.NONE, 0, List.of()));
+    peers.reply(Feed.class, _ -> true, new FeedResponse(100, 0, JobMatchCounts.NONE, 0, List.of()));
     loop.runFor(0);
     assertThat(fetcher.oldestRetired(5)).isEqualTo(5);
     assertThat(fetcher.heldRetired()).isEqualTo(3);

@@ -158,7 +158,7 @@ class LinkIndexTest {
 
   private List<PositionRange> candidates(String name) {
     var candidates =
-        new CandidateSpans(index, List.of(NameHashSet.of(1, List.of(name))), _ -> true);
+        new CandidatePositionSpans(index, List.of(NameHashSet.of(1, List.of(name))), _ -> true);
     var spans = new ArrayList<PositionRange>();
     for (long at = 0; at < store.end(); ) {
       PositionRange span = candidates.next(at);

@@ -5,13 +5,13 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.index.Indexer;
-import io.ringstream.shard.read.SnapshotReader;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** One indexed replica of each shard, without logs, for tests that read them. */
-public final class LocalShards implements SnapshotReader.Factory, AutoCloseable {
+public final class LocalShards implements WatermarkLinkReader.Factory, AutoCloseable {
   private final MetadataCache metadataCache;
   private final List<ShardStateMachine> replicas;
 
@@ -38,8 +38,8 @@ public final class LocalShards implements SnapshotReader.Factory, AutoCloseable 
   }
 
   @Override
-  public SnapshotReader open(int shard, long watermark, long metadataVersion) {
-    return new SnapshotReader(
+  public WatermarkLinkReader open(int shard, long watermark, long metadataVersion) {
+    return new WatermarkLinkReader(
         metadataCache, metadataCache.metadata(), shard, replicas.get(shard), watermark);
   }
 

@@ -1,0 +1,131 @@
+package io.ringstream.admin.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.job.JobService;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.model.Batch;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.ClusterApi;
+import io.ringstream.shard.protocol.ShardMessages.Export;
+import io.ringstream.shard.protocol.ShardMessages.Exported;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Serves backups and restores. Any thread may call; the work is done on the scan loop. */
+public record BackupRestoreService(
+    LoopRpc scan,
+    MetadataCache metadataCache,
+    ControllerClient controller,
+    ClusterApi.Links links,
+    JobService jobs,
+    InstantSource calendar)
+    implements ClusterApi.Backups {
+  private static final long TIMEOUT_MILLIS = 3_000;
+
+  /** No token has this name. So any admin can resume a restore, and no sensor can disturb one. */
+  private static final String RESTORER = "(restore)";
+
+  @Override
+  public CompletableFuture<Backup> begin(String by) {
+    return controller
+        .call(new ReadWatermark(), TIMEOUT_MILLIS)
+        .thenCompose(
+            present ->
+                controller
+                    .call(
+                        new RecordAudit(by, "backup.begun", Long.toString(present.watermark()), ""),
+                        TIMEOUT_MILLIS)
+                    .thenApply(_ -> backupAt(present)));
+  }
+
+  @Override
+  public CompletableFuture<Backup.Page> page(
+      int shard, long from, long to, long watermark, long metadataVersion) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    if (shard >= metadata.shards().size()) {
+      throw new Refusal(Code.NOT_FOUND, "There is no shard " + shard + ".");
+    }
+    // The leader comes last, as it has the most to do.
+    List<Integer> replicas = metadata.placement(shard).holders().reversed();
+    return ask(replicas, new Export(shard, from, to, watermark, metadataVersion))
+        .thenApply(
+            page ->
+                new Backup.Page(
+                    page.reached(),
+                    page.chunks().stream().mapToInt(PackedChunk::links).sum(),
+                    BackupPageCodec.encode(page.chunks())));
+  }
+
+  @Override
+  public CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by) {
+    return scan.loop()
+        .submitReadOnly(
+            () -> {
+              long hash = Hashing.komihash5_0().hashBytesToLong(page);
+              var origin = Batch.Origin.of(RESTORER, stream, sequence, hash);
+              return completedFuture(
+                  new Batch(
+                      origin,
+                      new ClientKey(by, stream),
+                      BackupPageCodec.decode(page, calendar.millis())));
+            })
+        .thenCompose(
+            batch ->
+                links
+                    .save(batch)
+                    .thenApply(saved -> new Receipt(saved, batch.links(), Map.of(), List.of())));
+  }
+
+  @Override
+  public CompletableFuture<Job> restore(Backup.Mute mute, String by) {
+    return jobs.placeAsOf(mute.nowMillis(), Job.Kind.MUTE, mute.id(), mute.where(), null, by);
+  }
+
+  private Backup backupAt(ReadResponse present) {
+    ClusterMetadata metadata = metadataCache.atLeast(present.metadataVersion());
+    List<Backup.Mute> mutes =
+        metadata.mutes(metadata.jobsInEffectAt(present.watermark())).stream()
+            .map(JobRecord::spec)
+            .map(spec -> new Backup.Mute(spec.id(), spec.predicate(), spec.atMillis()))
+            .toList();
+    return new Backup(
+        present.watermark(),
+        present.metadataVersion(),
+        LongStream.of(present.positions()).boxed().toList(),
+        mutes,
+        StoredHold.predicates(metadata.holds()));
+  }
+
+  /**
+   * A replica's refusal is final: asking another that has not heard of the cut would only delay it.
+   */
+  private CompletableFuture<Exported> ask(List<Integer> replicas, Export request) {
+    return scan.call(replicas.getFirst(), request, TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            failure ->
+                replicas.size() > 1 && RpcException.cause(failure) instanceof RpcException
+                    ? ask(replicas.subList(1, replicas.size()), request)
+                    : failedFuture(failure));
+  }
+}

@@ -1,0 +1,37 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.AccessTokens;
+
+/** Applies requests to create, change and revoke access tokens to the metadata. */
+public final class AccessTokenUpdater {
+  private AccessTokenUpdater() {}
+
+  public static void set(NextControllerState pendingState, Token wanted) {
+    revise(pendingState, pendingState.metadata().accessTokens().with(wanted));
+  }
+
+  static void limit(NextControllerState pendingState, ControllerMessages.LimitToken request) {
+    AccessTokens next =
+        pendingState.metadata().accessTokens().withLimits(request.name(), request.limits());
+    if (!next.equals(pendingState.metadata().accessTokens())) {
+      pendingState.reviseIfItFits(pendingState.metadata().withAccessTokens(next));
+    }
+  }
+
+  static void offer(NextControllerState pendingState, Token first) {
+    revise(pendingState, pendingState.metadata().accessTokens().withConfigured(first));
+  }
+
+  static void revoke(NextControllerState pendingState, ControllerMessages.RevokeToken request) {
+    revise(pendingState, pendingState.metadata().accessTokens().without(request.name()));
+  }
+
+  private static void revise(NextControllerState pendingState, AccessTokens next) {
+    if (!next.equals(pendingState.metadata().accessTokens())) {
+      pendingState.revise(pendingState.metadata().withAccessTokens(next));
+    }
+  }
+}

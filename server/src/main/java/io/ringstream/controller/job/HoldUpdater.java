@@ -1,0 +1,59 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.StoredHold;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Sets and lifts holds. */
+public final class HoldUpdater {
+  // Every cut carries all holds, and must still fit a log entry.
+  static final int MAX_HOLDS = 64;
+  private static final int MAX_TOTAL_BYTES = 256 << 10;
+
+  private HoldUpdater() {}
+
+  /**
+   * A cut that is under way was submitted without this hold, so the same round cancels it. A hold
+   * that is set again as it stands changes nothing.
+   */
+  public static void set(NextControllerState pendingState, SetHold request) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredHold known = metadata.holds().get(request.id());
+    if (known != null && known.keep().equals(request.keep())) {
+      return;
+    }
+    List<JobRecord> cuts =
+        metadata.jobs().stream()
+            .filter(job -> job.kind() == Job.Kind.CUT && !job.hasEnded())
+            .toList();
+    List<String> ids = cuts.stream().map(cut -> cut.spec().id()).toList();
+    var holds = new TreeMap<>(metadata.holds());
+    holds.put(
+        request.id(),
+        new StoredHold(request.keep(), request.bytes(), request.by(), request.atMillis(), ids));
+    if (holds.size() > MAX_HOLDS
+        || holds.values().stream().mapToLong(StoredHold::bytes).sum() > MAX_TOTAL_BYTES) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "With this one, the holds would be too many or too long. Lift one, or tag the links and hold the tag.");
+    }
+    // Holds have space of their own in the metadata, so that queued jobs cannot prevent setting
+    // one.
+    pendingState.reviseUrgently(metadata.withHolds(holds));
+    cuts.forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled()));
+  }
+
+  public static void lift(NextControllerState pendingState, String id) {
+    var holds = new TreeMap<>(pendingState.metadata().holds());
+    if (holds.remove(id) != null) {
+      pendingState.revise(pendingState.metadata().withHolds(holds));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.ShardEpoch;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.MemberElectionState;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Begins a new {@link io.ringstream.platform.raft.RecoveryEpoch} for a shard that has lost one
+ * member and cannot elect a leader because another has restarted.
+ *
+ * <p>Heartbeats only trigger the recovery, and may be out of date. Safety rests on the floor, which
+ * is committed in the same round as the fence, and which the voters enforce.
+ */
+public final class ShardQuorumRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardQuorumRecovery.class);
+
+  /** One replica may be moving. With more, two lists of members might elect a leader each. */
+  private static final int MAX_HOLDERS = ClusterMetadata.REPLICAS + 1;
+
+  private final NodeLiveness liveness;
+
+  public ShardQuorumRecovery(NodeLiveness liveness) {
+    this.liveness = liveness;
+  }
+
+  public void reconcile(NextControllerState pendingState) {
+    for (int shard = 0; shard < pendingState.metadata().shards().size(); shard++) {
+      ReplicaPlacement placement = pendingState.metadata().placement(shard);
+      Optional<LogEntryId> floor = pendingState.acknowledged(shard);
+      List<MemberElectionState> survivors = stuckSurvivors(liveness, placement, shard);
+      if (floor.isPresent() && reach(survivors, floor.get())) {
+        begin(pendingState, shard, floor.get());
+      } else if (areAllShort(placement, shard)) {
+        liveness.noteShort(shard, true);
+      }
+    }
+  }
+
+  /** Whether the shard is stuck, and none of its surviving disks has all that was acknowledged. */
+  public static boolean lacksAcknowledged(NodeLiveness liveness, ControllerState state, int shard) {
+    List<MemberElectionState> survivors =
+        stuckSurvivors(liveness, state.metadata().placement(shard), shard);
+    return !survivors.isEmpty()
+        && state.ledger().acknowledgedOf(shard).filter(it -> !reach(survivors, it)).isPresent();
+  }
+
+  /** Such a shard elects no leader that could report the loss. */
+  private boolean areAllShort(ReplicaPlacement placement, int shard) {
+    return placement.holders().stream()
+        .allMatch(
+            node ->
+                liveness
+                    .replica(node, shard)
+                    .map(NodeReport.ReplicaStatus::candidacy)
+                    .filter(MemberElectionState::isShort)
+                    .isPresent());
+  }
+
+  private static boolean reach(List<MemberElectionState> survivors, LogEntryId floor) {
+    return survivors.stream().anyMatch(survivor -> survivor.lastEntry().isAtLeast(floor));
+  }
+
+  /**
+   * Returns the survivors of a stuck shard. The list is empty unless one holder is down, the others
+   * have no leader, and one is rejoining.
+   */
+  private static List<MemberElectionState> stuckSurvivors(
+      NodeLiveness liveness, ReplicaPlacement placement, int shard) {
+    List<Integer> holders = placement.holders();
+    if (holders.size() < ClusterMetadata.REPLICAS
+        || holders.size() > MAX_HOLDERS
+        || holders.stream().noneMatch(liveness::isDown)) {
+      return List.of();
+    }
+    List<MemberElectionState> survivors =
+        holders.stream()
+            .flatMap(
+                node ->
+                    liveness.replica(node, shard).map(NodeReport.ReplicaStatus::candidacy).stream())
+            .filter(candidacy -> candidacy.epoch() == placement.epoch().number())
+            .toList();
+    return survivors.size() == holders.size() - 1
+            && !survivors.stream().allMatch(MemberElectionState::votesFreely)
+        ? survivors
+        : List.of();
+  }
+
+  private void begin(NextControllerState pendingState, int shard, LogEntryId floor) {
+    ReplicaPlacement placement = pendingState.metadata().placement(shard);
+    List<Integer> survivors = placement.holders().stream().filter(liveness::isUp).toList();
+    var epoch =
+        new ShardEpoch(
+            placement.epoch().number() + 1,
+            floor,
+            survivors.stream()
+                .flatMap(node -> liveness.nodeReport(node).stream())
+                .map(NodeReport::incarnation)
+                .toList());
+    LOG.info(
+        "Shard {} goes on with nodes {} in epoch {}: one of them has all that was acknowledged",
+        shard,
+        survivors,
+        epoch.number());
+    pendingState.revise(pendingState.metadata().withPlacement(shard, placement.in(epoch)));
+  }
+}

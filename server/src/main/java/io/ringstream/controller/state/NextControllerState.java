@@ -1,0 +1,185 @@
+package io.ringstream.controller.state;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.watch.WatchLogRecord;
+import io.ringstream.watch.WatchState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The controller's next state, which one round modifies and then commits. */
+public final class NextControllerState {
+  private final ControllerState before;
+  private final long[] positions;
+  private final List<List<WatermarkRange>> unloggedWatermarks;
+  private final Map<Long, RingCheckpoint> checkpoints;
+  private final List<LogEntryId> acknowledged;
+  private final AuditEntryBuilder audit;
+  private final List<WatchLogRecord> watchChanges = new ArrayList<>();
+  private WatchState watches;
+  private ClusterMetadata metadata;
+  private long watermark;
+  private long auditArchived;
+  private boolean changed;
+
+  public NextControllerState(ControllerState before) {
+    this.before = before;
+    this.metadata = before.metadata();
+    this.auditArchived = before.auditArchived();
+    this.watches = before.watches();
+    this.audit = new AuditEntryBuilder(before.audit());
+    this.watermark = before.ledger().watermark();
+    this.positions = before.ledger().positions().clone();
+    this.unloggedWatermarks = new ArrayList<>(before.ledger().stamps());
+    this.acknowledged = new ArrayList<>(before.ledger().acknowledged());
+    this.checkpoints = new TreeMap<>(before.ledger().checkpoints());
+  }
+
+  public ClusterMetadata metadata() {
+    return metadata;
+  }
+
+  public AuditEntryBuilder audit() {
+    return audit;
+  }
+
+  /** Drops the audit entries up to that one, which the nodes have on disk. */
+  public void forgetAudit(long through) {
+    if (through > auditArchived) {
+      auditArchived = through;
+      changed = true;
+    }
+  }
+
+  public void revise(ClusterMetadata next) {
+    audit.note(metadata, next);
+    metadata = next;
+    changed = true;
+  }
+
+  /**
+   * Changes the metadata, for things that users may add without limit. Every metadata update
+   * repeats the policies and the jobs that are not settled, and must fit a log entry with room to
+   * spare for the cluster's own repairs.
+   */
+  public void reviseIfItFits(ClusterMetadata next) {
+    reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES / 2, next);
+  }
+
+  /** Makes a change that users' jobs must not be able to crowd out. */
+  public void reviseUrgently(ClusterMetadata next) {
+    reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES * 3 / 4, next);
+  }
+
+  private void reviseWithin(int bytes, ClusterMetadata next) {
+    if (CborCodec.encode(revision(next)).length + CborCodec.encode(audit.entries()).length
+        > bytes) {
+      throw new Refusal(
+          Code.BACKPRESSURE,
+          "The policies, and the jobs that have yet to end or be purged, leave no room for this: wait for them, or withdraw some.");
+    }
+    revise(next);
+  }
+
+  public WatchState watches() {
+    return watches;
+  }
+
+  public void change(WatchLogRecord change) {
+    watches = watches.apply(change);
+    watchChanges.add(change);
+    changed = true;
+  }
+
+  public long watermark() {
+    return watermark;
+  }
+
+  public long[] positions() {
+    return positions.clone();
+  }
+
+  /** A watermark that no batch joins, for a job's scope or its taking effect. */
+  public long nextWatermark() {
+    changed = true;
+    return ++watermark;
+  }
+
+  /** Gives one new watermark to all that the shards have saved since the last. */
+  public void advance(List<ShardProgress> reported) {
+    long next = watermark + 1;
+    for (int shard = 0; shard < positions.length; shard++) {
+      ShardProgress progress = reported.get(shard);
+      // The first test fences a leader of an older epoch: the shard may go on without its links.
+      if (progress.entry().epoch() != metadata.placement(shard).epoch().number()
+          || progress.end() < positions[shard]) {
+        continue;
+      }
+      // A shard's first report justifies a round by itself, because the controller cannot be the
+      // shard's witness without one.
+      changed |= acknowledged.get(shard).term() == 0 && progress.entry().term() > 0;
+      if (progress.end() > positions[shard]
+          || progress.entry().isAtLeast(acknowledged.get(shard))) {
+        acknowledged.set(shard, progress.entry());
+      }
+      var unlogged = new ArrayList<>(unloggedWatermarks.get(shard));
+      unlogged.removeIf(range -> range.to() <= progress.stampedThrough());
+      if (progress.end() > positions[shard]) {
+        unlogged.add(new WatermarkRange(positions[shard], progress.end(), next));
+        positions[shard] = progress.end();
+        watermark = next;
+        changed = true;
+      }
+      unloggedWatermarks.set(shard, unlogged);
+    }
+  }
+
+  /** The entry that a new epoch of that shard must keep, if it is known. */
+  public Optional<LogEntryId> acknowledged(int shard) {
+    return ledger().acknowledgedOf(shard);
+  }
+
+  public RingCheckpoint checkpoint(ForestGeneration generation) {
+    return checkpoints.getOrDefault(generation.id(), generation.base());
+  }
+
+  public void save(ForestGeneration generation, RingCheckpoint checkpoint) {
+    checkpoints.put(generation.id(), checkpoint);
+    changed = true;
+  }
+
+  public boolean isChanged() {
+    return changed || !audit.entries().isEmpty();
+  }
+
+  public ControllerStateMachine.Round toRound() {
+    checkpoints.keySet().removeIf(id -> metadata.generation(id).isEmpty());
+    return new ControllerStateMachine.Round(
+        before.round() + 1,
+        metadata == before.metadata() ? null : revision(metadata),
+        ledger(),
+        audit.entries(),
+        watchChanges,
+        auditArchived);
+  }
+
+  private ControllerState.Ledger ledger() {
+    return new ControllerState.Ledger(
+        watermark, positions, unloggedWatermarks, checkpoints, acknowledged);
+  }
+
+  private MetadataUpdate revision(ClusterMetadata next) {
+    return MetadataUpdate.of(next.withVersion(next.version() + 1), before.metadata().settledJobs());
+  }
+}

@@ -1,0 +1,155 @@
+package io.ringstream.directory;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.function.Predicate.not;
+
+import com.google.common.collect.Sets;
+import io.ringstream.directory.DirectoryMessages.LookUp;
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.StageLookupRange;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Label;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks labels up in the directory. It runs on its endpoint's loop. */
+public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, boolean live) {
+  private static final long LIVE_TIMEOUT_MILLIS = 700;
+  private static final long REBUILD_TIMEOUT_MILLIS = 10_000;
+
+  /** A request gets time for every label to need a read from a cold disk. */
+  private static final int LABELS_PER_MILLI = 4;
+
+  /**
+   * Asks one replica of each partition, and the next if that one fails or is late.
+   *
+   * @param labels two longs each
+   * @param range it must not reach beyond the retired stages
+   */
+  public CompletableFuture<LabelLookupResults> lookUp(
+      long generation, long[] labels, StageLookupRange range) {
+    var found = new LabelLookupResults(labels.length / 2);
+    if (range.isEmpty()) {
+      return completedFuture(found);
+    }
+    int[] all = IntStream.range(0, labels.length / 2).toArray();
+    return new Lookup(generation, labels, range, found).ask(all, Set.of()).thenApply(_ -> found);
+  }
+
+  /** Resolves entity lookups through the first {@code retired} stages. */
+  public CompletableFuture<List<EntityLookup>> resolve(
+      long generation, List<EntityLookup> entityLookups, int retired) {
+    int[] all = IntStream.range(0, entityLookups.size()).toArray();
+    return follow(generation, new ArrayList<>(entityLookups), all, retired);
+  }
+
+  /** The replicas of a partition, in the order in which to ask them. */
+  public List<Integer> replicas(ForestGeneration generation, int partition) {
+    Set<Integer> ready = metadataCache.ready();
+    return metadataCache.metadata().slowLast(generation.directory().replicas(partition)).stream()
+        .sorted(Comparator.comparing(node -> !ready.contains(node)))
+        .toList();
+  }
+
+  private CompletableFuture<List<EntityLookup>> follow(
+      long generation, List<EntityLookup> entityLookups, int[] open, int retired) {
+    if (open.length == 0) {
+      return completedFuture(entityLookups);
+    }
+    List<Label> labels = IntStream.of(open).mapToObj(i -> entityLookups.get(i).label()).toList();
+    return lookUp(generation, Label.flatten(labels), StageLookupRange.newestBefore(retired))
+        .thenCompose(
+            found -> {
+              IntStream.Builder joined = IntStream.builder();
+              for (int i = 0; i < open.length; i++) {
+                if (found.isFound(i) && found.isRoot(i)) {
+                  entityLookups.set(open[i], EntityLookup.ofRoot(labels.get(i), found, i));
+                } else if (found.isFound(i)) {
+                  entityLookups.set(open[i], EntityLookup.of(found.parent(i)));
+                  joined.add(open[i]);
+                }
+              }
+              return follow(generation, entityLookups, joined.build().toArray(), retired);
+            });
+  }
+
+  /** One call of {@link #lookUp}. */
+  private final class Lookup {
+    private final long generationId;
+    private final long[] labels;
+    private final StageLookupRange range;
+    private final LabelLookupResults found;
+
+    Lookup(long generationId, long[] labels, StageLookupRange range, LabelLookupResults found) {
+      this.generationId = generationId;
+      this.labels = labels;
+      this.range = range;
+      this.found = found;
+    }
+
+    CompletableFuture<?> ask(int[] places, Set<Integer> failed) {
+      ForestGeneration generation = metadataCache.metadata().generation(generationId).orElse(null);
+      if (generation == null || !generation.isLaidOut()) {
+        return failedFuture(RpcException.declined("this node's metadata has no such generation"));
+      }
+      DirectoryPartitioner partitioning = generation.directory().partitioning();
+      var byNode = new TreeMap<Integer, IntStream.Builder>();
+      var byPartition = new IntStream.@Nullable Builder[partitioning.partitions()];
+      for (int place : places) {
+        int partition = partitioning.ofLabel(labels[2 * place + 1]);
+        IntStream.Builder group = byPartition[partition];
+        if (group == null) {
+          Optional<Integer> node =
+              replicas(generation, partition).stream().filter(not(failed::contains)).findFirst();
+          if (node.isEmpty()) {
+            return failedFuture(
+                RpcException.declined(
+                    "no replica of directory partition " + partition + " answers"));
+          }
+          group = byNode.computeIfAbsent(node.get(), _ -> IntStream.builder());
+          byPartition[partition] = group;
+        }
+        group.add(place);
+      }
+      return CompletableFuture.allOf(
+          byNode.entrySet().stream()
+              .map(group -> askNode(group.getKey(), group.getValue().build().toArray(), failed))
+              .toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<?> askNode(int node, int[] places, Set<Integer> failed) {
+      var packed = ByteBuffer.allocate(places.length * 2 * Long.BYTES);
+      for (int place : places) {
+        packed.putLong(labels[2 * place]).putLong(labels[2 * place + 1]);
+      }
+      long timeoutMillis =
+          (live ? LIVE_TIMEOUT_MILLIS : REBUILD_TIMEOUT_MILLIS) * (1 + failed.size())
+              + places.length / LABELS_PER_MILLI;
+      return endpoint
+          .call(node, new LookUp(generationId, range, packed.array(), live), timeoutMillis)
+          .handle(
+              (reply, failure) -> {
+                if (failure != null) {
+                  return ask(places, Sets.union(failed, Set.of(node)));
+                }
+                found.merge(reply.entries(), places, range);
+                return completedFuture(found);
+              })
+          .thenCompose(rest -> rest.thenApply(_ -> found));
+    }
+  }
+}

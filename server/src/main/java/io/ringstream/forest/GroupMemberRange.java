@@ -1,0 +1,43 @@
+package io.ringstream.forest;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.ringstream.api.Link;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
+
+/**
+ * A part of a group's member list. Ranges are expanded stage by stage, from the newest stage to the
+ * oldest, until they are single entities.
+ */
+public sealed interface GroupMemberRange {
+  long size();
+
+  /** One member, by the end of a link that names it. */
+  record Entity(long address) implements GroupMemberRange {
+    @Override
+    public long size() {
+      return 1;
+    }
+
+    public String nameIn(Link link) {
+      return LinkAddress.isDst(address) ? link.dst() : link.src();
+    }
+  }
+
+  /** Not a member, but the tree link that joined the list before it to the list after it. */
+  @JsonTypeName("Seam")
+  record TreeLink(long address) implements GroupMemberRange {
+    @Override
+    public long size() {
+      return 0;
+    }
+  }
+
+  /** A whole set, made by the newest stage before {@code before} that has its label. */
+  record Inherited(Label label, long size, int before) implements GroupMemberRange {}
+
+  /**
+   * The {@code size} members in a stage's list from {@code block} on. Later joins never split it.
+   */
+  record Run(int stage, int block, long size) implements GroupMemberRange {}
+}

@@ -1,0 +1,104 @@
+package io.ringstream.shard.read;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.NameHasher;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.BitSet;
+import java.util.List;
+
+/** One replica's links as they were at one watermark: with its cuts, tags and mutes applied. */
+public final class WatermarkLinkReader {
+  private final MetadataCache metadataCache;
+  private final long watermark;
+  private final long seed;
+  private final ReadFilter rules;
+  private final LinkStore store;
+  private final LinkIndex index;
+
+  /** Opens readers of this node's replicas. */
+  public interface Factory {
+    /**
+     * Throws {@link RpcException} if this node has no such replica, or only an older metadata
+     * version.
+     */
+    WatermarkLinkReader open(int shard, long watermark, long metadataVersion);
+  }
+
+  /** A chunk, the position of each of its rows, and the rows that count. */
+  public record Rows(Chunk chunk, long[] positions, BitSet rows) {}
+
+  public WatermarkLinkReader(
+      MetadataCache metadataCache,
+      ClusterMetadata metadata,
+      int shard,
+      ShardStateMachine replica,
+      long watermark) {
+    this.metadataCache = metadataCache;
+    this.watermark = watermark;
+    seed = seedOf(metadata);
+    rules =
+        new ReadFilter(
+            metadata, shard, metadata.jobsInEffectAt(watermark), replica.purgedThrough());
+    store = replica.store();
+    index = replica.index();
+  }
+
+  /** A secret that all nodes share, for hashing names. */
+  public static long seedOf(ClusterMetadata metadata) {
+    return new NameHasher(metadata.key()).of("\0index").high();
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public LinkIndex index() {
+    return index;
+  }
+
+  /** As {@link LinkStore#read}, but it throws {@link RpcException} for links that are missing. */
+  public List<StoredChunk> read(PositionRange span, int maxLinks) {
+    try {
+      return store.read(span, maxLinks);
+    } catch (MissingLinksException missing) {
+      throw RpcException.declined(String.valueOf(missing.getMessage()));
+    }
+  }
+
+  /** Whether every link in the index counts, because all cuts are purged and no mute applies. */
+  public boolean keepsAll(boolean withMuted) {
+    return rules.keepAll(withMuted);
+  }
+
+  /** The links in a span of a chunk, which must have some. */
+  public Rows rows(StoredChunk stored, PositionRange span, boolean withMuted) {
+    ReadFilter.Filtered filtered = rules.applyFilter(stored, span);
+    return new Rows(
+        filtered.chunk(),
+        filtered.positions(),
+        withMuted ? filtered.rows() : rules.unmuted(filtered));
+  }
+
+  /** Call this after reading: the purge of a later cut may have removed links that count here. */
+  public void requireNoLaterCut() {
+    requireNoCutAfter(metadataCache.metadata(), watermark);
+  }
+
+  public static void requireNoCutAfter(ClusterMetadata metadata, long watermark) {
+    if (metadata.cutAfter(watermark).isPresent()) {
+      throw new Refusal(
+          Code.CURSOR_EXPIRED,
+          "A cut has taken effect since the first page. Start again from the first page.");
+    }
+  }
+}

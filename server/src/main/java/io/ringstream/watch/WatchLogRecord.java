@@ -1,0 +1,38 @@
+package io.ringstream.watch;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A record in the controller's log that changes the {@link WatchState}. */
+public sealed interface WatchLogRecord {
+  /**
+   * One part of a watch's encoded {@link WatchLists}, which may be larger than a log entry. Part 0
+   * discards the parts of an upload that an earlier leader did not finish.
+   */
+  record Upload(int part, byte[] bytes) implements WatchLogRecord {}
+
+  /** Sets a watch to the lists that have just been uploaded. */
+  record Put(String id, @Nullable Webhook webhook, String by, long atMillis)
+      implements WatchLogRecord {}
+
+  record Delete(String id) implements WatchLogRecord {}
+
+  record SetPrefixes(List<String> prefixes) implements WatchLogRecord {}
+
+  /**
+   * Names that match at a watermark. Each that has not alerted yet gets the next number and its bit
+   * in the same step, which is why no failure can lose an alert or raise it twice.
+   *
+   * @param a indexes into the watch's first list
+   * @param b for each of those, an index into its second list, if it has one
+   */
+  record Matched(String id, long revision, int[] a, int[] b, long watermark, long atMillis)
+      implements WatchLogRecord {}
+
+  /** Names that have alerted and no longer match, so that they may alert again. */
+  record Unmatched(String id, long revision, int[] a) implements WatchLogRecord {}
+
+  /** For each watch, the number up to which its webhook has accepted every alert. */
+  record Delivered(Map<String, Long> through) implements WatchLogRecord {}
+}

@@ -1,0 +1,237 @@
+package io.ringstream.platform.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ThreadEventLoop;
+import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Three real members in one process. The leader has committed an entry, and taken a snapshot of it,
+ * with one follower alone. That follower now has an older disk, and the leader is cut off.
+ */
+@Timeout(120)
+class RecoveryEpochTest {
+  private static final List<Integer> MEMBERS = List.of(0, 1, 2);
+
+  private final Map<List<?>, Function<Object, CompletableFuture<?>>> handlers =
+      new ConcurrentHashMap<>();
+  private final Map<Integer, Text> machines = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicatedLog<String>> logs = new ConcurrentHashMap<>();
+  private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> unheard = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger votesAsked = new AtomicInteger();
+  private Path folder;
+  private int absent;
+  private List<Integer> survivors;
+  private LogEntryId onAllThree;
+  private LogEntryId onTheAbsentAlone;
+
+  @BeforeEach
+  void loseACommittedEntry(@TempDir Path parent) throws Exception {
+    folder = parent;
+    MEMBERS.forEach(node -> open(node, RecoveryEpoch.FIRST));
+    await(() -> logs.values().stream().allMatch(ReplicatedLog::isCaughtUp));
+    absent = leader();
+    survivors = MEMBERS.stream().filter(node -> node != absent).toList();
+    onAllThree = append("first ");
+    awaitText(MEMBERS, "first ");
+    int forgetful = survivors.getFirst();
+    copy(logOf(forgetful), folder.resolve("older"));
+
+    cutOff.add(survivors.getLast());
+    onTheAbsentAlone = append("second ");
+    logs.get(absent).erase().join();
+
+    cutOff.add(absent);
+    survivors.forEach(node -> logs.get(node).close());
+    cutOff.remove(survivors.getLast());
+    DurableFiles.deleteTree(logOf(forgetful));
+    copy(folder.resolve("older"), logOf(forgetful));
+  }
+
+  @AfterEach
+  void stop() {
+    logs.values().forEach(ReplicatedLog::close);
+  }
+
+  @Test
+  void theSurvivorsGoOnAndTheAbsentMemberGivesUpWhatTheyLack() throws Exception {
+    survivors.forEach(
+        node -> open(node, new RecoveryEpoch(1, onAllThree, true, RecoveryEpoch.Kind.WITNESSED)));
+    append("third");
+    cutOff.clear();
+    assertThatThrownBy(logs.get(absent).confirmLeadership()::join)
+        .hasCauseInstanceOf(RpcException.class);
+
+    var epoch = new RecoveryEpoch(1, onAllThree, false, RecoveryEpoch.Kind.WITNESSED);
+    cutOff.add(absent);
+    logs.get(absent).close();
+    open(absent, epoch);
+    assertThat(machines.get(absent).text()).isEqualTo("first second ");
+    assertThat(logs.get(absent).isReadableIn(1)).isFalse();
+
+    cutOff.clear();
+    await(() -> !logs.get(absent).isAlive());
+    logs.get(absent).close();
+    open(absent, epoch);
+    awaitText(MEMBERS, "first third");
+  }
+
+  @Test
+  void noSurvivorIsElectedWithoutTheFloorButTheAbsentMemberIs() throws Exception {
+    survivors.forEach(
+        node ->
+            open(node, new RecoveryEpoch(1, onTheAbsentAlone, true, RecoveryEpoch.Kind.WITNESSED)));
+    votesAsked.set(0);
+    await(() -> votesAsked.get() >= 8 || isLed(survivors));
+    assertThat(isLed(survivors)).isFalse();
+
+    logs.get(absent).close();
+    open(absent, new RecoveryEpoch(1, onTheAbsentAlone, false, RecoveryEpoch.Kind.WITNESSED));
+    cutOff.clear();
+    append("third");
+    awaitText(MEMBERS, "first second third");
+  }
+
+  /**
+   * The controller begins an epoch only when all that hold a replica say that they have no leader.
+   */
+  @Test
+  void aNewMemberThatWasStillCatchingUpDoesNotWaitForItsLeaderForEver() throws Exception {
+    int joiner = 3;
+    var epoch = new RecoveryEpoch(1, onAllThree, true, RecoveryEpoch.Kind.WITNESSED);
+    survivors.forEach(node -> open(node, epoch));
+    append("third");
+    unheard.add(joiner);
+    open(joiner, epoch);
+    ReplicatedLog<String> leader = logs.get(leader());
+    await(
+        () -> {
+          leader.reconfigure(List.of(survivors.getFirst(), survivors.getLast(), joiner), false);
+          return logs.get(joiner).leader() != RpcException.NOBODY;
+        });
+
+    cutOff.addAll(survivors);
+
+    await(() -> survivors.stream().allMatch(node -> logs.get(node).candidacy().isPresent()));
+    assertThat(logs.get(joiner).candidacy()).isPresent();
+  }
+
+  private void open(int node, RecoveryEpoch epoch) {
+    machines.put(node, new Text());
+    var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
+    logs.put(
+        node,
+        new RatisLogFactory(endpoint, false)
+            .open(0, logOf(node), MEMBERS, epoch, Long.MAX_VALUE, machines.get(node)));
+    // The floor of the epoch must be enough by itself.
+    logs.get(node).learnFloor(LogEntryId.NONE);
+  }
+
+  private Path logOf(int node) {
+    return folder.resolve(node + "/log");
+  }
+
+  private boolean isLed(List<Integer> nodes) {
+    return nodes.stream().anyMatch(node -> logs.get(node).isLeader());
+  }
+
+  private int leader() throws InterruptedException {
+    while (true) {
+      for (int node : MEMBERS) {
+        if (!cutOff.contains(node) && logs.get(node).isLeader()) {
+          return node;
+        }
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private LogEntryId append(String word) throws InterruptedException {
+    ReplicatedLog<String> log = logs.get(leader());
+    log.append(word.getBytes(UTF_8)).join();
+    log.confirmLeadership().join();
+    return log.lastCommitted().orElseThrow();
+  }
+
+  private void awaitText(List<Integer> nodes, String text) throws InterruptedException {
+    await(() -> nodes.stream().allMatch(node -> machines.get(node).text().equals(text)));
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+
+  private final class Wires implements Rpc {
+    private final int self;
+
+    Wires(int self) {
+      this.self = self;
+    }
+
+    @Override
+    public int self() {
+      return self;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+    public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
+      var handler = handlers.get(List.of(node, request.getClass()));
+      if (handler == null || cutOff.contains(self) || cutOff.contains(node)) {
+        return failedFuture(RpcException.declined("out of reach"));
+      }
+      votesAsked.addAndGet(request instanceof AskVote ? 1 : 0);
+      var reply = (CompletableFuture<R>) handler.apply(request);
+      return unheard.contains(node)
+          ? reply.thenCompose(_ -> failedFuture(RpcException.unknown("the reply is lost")))
+          : reply;
+    }
+
+    @Override
+    public <R, Q extends RpcRequest<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(List.of(self, type), request -> handler.apply(type.cast(request)));
+    }
+
+    @Override
+    public void meet(Collection<NodeAddress> members) {}
+  }
+}
