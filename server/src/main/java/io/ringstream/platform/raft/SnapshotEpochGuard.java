@@ -23,6 +23,8 @@ public final class SnapshotEpochGuard {
   }
 
   /**
+   * Decides whether the snapshot needs a leader's confirmation.
+   *
    * @param nearestFloor this member's entry at the floor's index, or its last entry if its log ends
    *     before that; {@link LogEntryId#NONE} if the entry has been trimmed
    */
