@@ -77,6 +77,7 @@ class FullDiskIT {
     client = cluster.client();
     var recorder = new Recorder(client, SCAN);
     recorder.hireAnalysts(4);
+    recorder.sendUpTo(0, PACE);
     return recorder;
   }
 
@@ -95,7 +96,7 @@ class FullDiskIT {
     sendUntil(recorder, FullDiskIT::isFull);
     // Retired stages give back their journals, so only a further supply keeps the disks full.
     sent += 5 * STEP;
-    recorder.sendUpTo(sent, PACE);
+    recorder.extendTo(sent);
     await("a refusal", _ -> hasRefusedLinks());
 
     var summary = recorder.ask(Question.summary(Freshness.FRESH)).as(Answer.Summary.class);
@@ -134,7 +135,7 @@ class FullDiskIT {
     while (!wanted.test(status)) {
       sent += STEP;
       assertThat(sent).as("the share of the scan that the disks have taken").isLessThan(0.9);
-      recorder.sendUpTo(sent, PACE);
+      recorder.extendTo(sent);
       long links = (long) (sent * SCAN.batches() - 1) * SCAN.linksPerBatch();
       status =
           await(

@@ -97,6 +97,11 @@ public final class Recorder implements AutoCloseable {
     sensors.sendUpTo(batchesIn(share), pace);
   }
 
+  /** Like {@link #sendUpTo} at the last pace, but does not wait for batches that are refused. */
+  public void extendTo(double share) {
+    sensors.extendTo(batchesIn(share));
+  }
+
   /** Waits until that share of all the workload's batches has been acknowledged. */
   public void awaitSent(double share) {
     sensors.awaitEnded(batchesIn(share));

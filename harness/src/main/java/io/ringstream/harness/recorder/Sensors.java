@@ -70,6 +70,11 @@ final class Sensors implements AutoCloseable {
       connectionPool = new ConnectionPool(wire, newPace.connections());
     }
     pace = newPace;
+    extendTo(end);
+  }
+
+  /** Starts on the further batches up to {@code end}, whether or not earlier ones have ended. */
+  void extendTo(int end) {
     int first = scheduled;
     scheduled = end;
     threads.start(() -> keepSchedule(first, end));
@@ -122,7 +127,7 @@ final class Sensors implements AutoCloseable {
     connectionPool.close();
   }
 
-  private void keepSchedule(int first, int end) {
+  private synchronized void keepSchedule(int first, int end) {
     double batchesPerSecond = (double) pace.linksPerSecond() / workload.linksPerBatch();
     int batchesPerProbe = Math.clamp((long) (batchesPerSecond / PROBES_PER_SECOND), 1, 512);
     long startNanos = System.nanoTime();
