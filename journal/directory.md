@@ -86,6 +86,92 @@ We planted ten bugs, one at a time, and ran sixty seeds on each.
 The third also passes `RetiredStagesTest`, which was written for that case. On reflection it changes no result: the ring message goes on
 through the later stage too, and that stage writes the right size again.
 
+## Measured
+
+**Version 0.2 is slower than 0.1 on eight nodes, and missed its targets for rates and for paths.** In return, memory no longer limits the
+entities, and a node's peak memory in a scan is half of what it was.
+
+Each cluster had eight nodes of 2 GB, each pinned to one core of a 32-core AMD EPYC. Two clusters ran side by side on separate cores and
+**one disk. The page cache was not limited,** so these runs do not show the cost of lookups that reach the disk. `Scan`, `Desk` and `Sprawl` are workloads
+of an outside referee, which replays the links and checks every answer. It found no violation in any run that finished. Waits are from send to answer, and
+leave out the first 45 s. A rate is held if p99 is within 2 s. The gap is the longest time without a fresh answer. It and the refusals
+include the cold start. CPU and disk are summed over all nodes. Version 0.1 is `2b18123`.
+
+### Scan and Desk
+
+Version 0.2 is `b3dcbaf`, and the versions took turns. The target for `Scan` is 170 million links, but 0.1 is full at about 140 million, so five runs were shorter.
+
+| Workload | Version | Links/s | Median, ms | p99, ms | Gap, ms | Refused | CPU, ns a link | Peak MiB | Disk, bytes a link |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `Scan`, 900,000/s, 100 M links | 0.1 | 899,473 | 6,734 | **15,964** | 16,031 | 180 | 6,212 | 1,683 | 121 |
+| | 0.1 | 899,496 | 177 | **9,125** | 3,805 | 28 | 6,141 | 1,673 | 122 |
+| | 0.1 | 899,525 | 154 | **8,484** | 4,710 | 56 | 6,043 | 1,674 | 122 |
+| | 0.2 | **656,497** | 42,465 | **46,580** | 1,777 | 0 | 10,015 | 865 | 283 |
+| | 0.2 | **640,938** | 45,179 | **48,984** | 3,127 | 3 | 10,597 | 824 | 282 |
+| `Desk`, 1,600,000/s, 160 M links | 0.1 | 1,598,967 | 114 | 306 | 9,487 | 101 | 3,629 | 1,208 | 40 |
+| | 0.1 | 1,598,992 | 114 | 221 | 2,553 | 35 | 3,700 | 1,216 | 40 |
+| | 0.1 | 1,598,775 | 116 | 249 | 3,015 | 32 | 3,674 | 1,206 | 40 |
+| | 0.2 | **1,533,121** | 11,198 | **13,929** | 2,090 | 8 | 4,508 | 810 | 57 |
+| | 0.2 | **1,512,324** | 13,197 | **18,687** | 1,501 | 0 | 4,752 | 804 | 57 |
+| | 0.2 | 1,598,556 | 3,024 | **12,639** | 1,455 | 0 | 4,485 | 803 | 57 |
+
+The third `Scan` of 0.2 was given 170 million links. After 240 s it had saved 167 million, about 700,000 a second, with 151 million entities on disk and no warning.
+Our limit of 370 s ended the referee before its verdict, so **that run's answers were not checked.**
+
+The status, read every 20 s, shows where the waits come from. On `Desk`, 0.2 fell behind while it was cold, and then took 1.85 to 2.2 million links a second,
+so a longer run might hold the rate. On `Scan` it took at most 750,000 a second for the first two minutes, and 750,000 to 950,000 after that, which does not drain a backlog.
+Version 0.1 also missed on `Scan`, but it caught up.
+
+The table below has seconds of CPU by thread, summed over the nodes, at the last sample of each version's second run. On `Desk` that sample came at 135 million links for 0.1 and 157 million
+for 0.2. On `Scan` it came at 95 and 91 million.
+
+| Thread | `Scan`, 0.1 | `Scan`, 0.2 | `Desk`, 0.1 | `Desk`, 0.2 |
+|---|--:|--:|--:|--:|
+| `feed`, which now resolves labels | 46 | 174 | 51 | 149 |
+| `peers` | 77 | 152 | 65 | 95 |
+| `directory` | none | 93 | none | 16 |
+| `index`, which is not part of this design | none | 49 | none | 29 |
+| `ring` | 82 | 80 | 23 | 23 |
+| The JIT compiler | 132 | 164 | 128 | 145 |
+
+The `feed` thread grew most, so it should be profiled first. We have not measured a second design for it.
+
+### Sprawl, through its cut
+
+Each version ran **once, for 60 million links where the target is 200 million,** at 300,000 a second, with 10.9 million entities. The two ran at overlapping times, and not in turns.
+
+| Version | Forest memory | Links/s | Median, ms | p99, ms | Gap, ms | Refused | CPU, ns a link | Peak MiB | Disk, bytes a link | Cut, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.1 | All | 299,878 | 94 | 260 | 1,075 | 0 | 13,332 | 1,047 | 78 | 24 |
+| 0.2, `774347b` | 32m | 299,863 | 326 | **8,457** | 3,608 | 69 | 29,606 | 706 | 123 | 104 |
+
+Version 0.2 was still behind after 60 s and had caught up after 90 s. We cannot tell how much of its p99 is that cold start, and how much is the cut.
+The stream ended 40 s into the cut, so most of the rebuild ran without ingest.
+
+### Questions about a group of ten million
+
+`bin/bench investigate --nodes 8 --pin 16 --forest-memory 32m` ran twice at `774347b`. The group and two chains of two million filled 175 stages.
+This benchmark does not check answers. Times are the median and the worst of seven, in ms, and the target for a first page or a path is 2 s. No question was refused.
+Our time limit ended the second run before its last questions.
+
+| Question | First run | Second run |
+|---|--:|--:|
+| First 1,000 members | 672, 959 | 522, 754 |
+| First 10,000 members | 1,683, **2,060** | 1,620, **2,305** |
+| First 1,000 of the tree | 558, 748 | 647, 798 |
+| A whole path in the group | 715, **2,239** | **2,237, 2,291** |
+| First 100 links of a chain that arrived in order | **2,223, 2,227** | **2,213, 2,221** |
+| First 1,000 of those | **2,219, 2,229** | **2,212, 2,234** |
+| First 100 links of a chain that arrived scattered | **2,205, 2,216** | **2,211, 2,249** |
+| First 1,000 of those | **2,217, 2,222** | **2,216, 2,222** |
+| Histogram | 39, 50 | 26, 45 |
+| 100 largest groups | **2,853, 2,885, all truncated** | |
+| 100 small groups | 54, 77 | |
+| Hubs | 1,307, 1,457 | |
+
+A path that has the forest's chain searches the index for a shorter one until 2.2 s after the question arrived (`LinkQueryService.SHORTEN_MILLIS`).
+The slow paths all end at that deadline, so these runs do not show how long the forest itself took.
+
 ## What separate machines showed
 
 On one machine the design worked at once. On sixteen machines with one pinned core each, the first version took only about
