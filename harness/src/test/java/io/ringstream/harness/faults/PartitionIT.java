@@ -10,6 +10,7 @@ import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.http.Reply;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -33,10 +34,11 @@ class PartitionIT {
   @Test
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(7))) {
-      // The cut needs a majority of every shard. Each generation has its ring on other nodes.
-      for (int cuts = 0; shareAShard(drill, ring(drill)); cuts++) {
-        assertThat(cuts).as("cuts to move the ring").isLessThan(5);
-        drill.cut();
+      // The cut needs a majority of every shard, so the head and the builder must not share one.
+      var random = new SplittableRandom(1);
+      for (int moves = 0; shareAShard(drill, ring(drill)); moves++) {
+        assertThat(moves).as("moves of the ring").isLessThan(25);
+        moveRing(drill, random);
       }
       cutWithout(drill, ring(drill));
       drill.finish();
@@ -70,6 +72,18 @@ class PartitionIT {
         drill.awaitDone(cut);
       }
       drill.finish();
+    }
+  }
+
+  /** Cuts alone would only alternate between two placements. */
+  private static void moveRing(Drill drill, SplittableRandom random) {
+    if (random.nextInt(3) == 0) {
+      drill.cut();
+    } else {
+      int node = ring(drill).get(random.nextInt(2));
+      drill.nodes.kill(node);
+      drill.awaitServiceWithout(node);
+      drill.bringBack(node);
     }
   }
 
