@@ -207,7 +207,8 @@ public final class JobScheduler {
       } else if (metadata.leavesGroupsAlone(next)) {
         finishCounting(pendingState, next, pendingState.checkpoint(building));
       } else if (pendingState.checkpoint(building).hasReached(next.positions())
-          && ringProgress.hasCaughtUp(building, pendingState.watermark())
+          && (ringProgress.hasCaughtUp(building, pendingState.watermark())
+              || ringProgress.isLevelWith(building, metadata.serving()))
           && maySwitch.test(next.scope())) {
         RingCheckpoint reached =
             ringProgress.progress(building).orElse(pendingState.checkpoint(building));

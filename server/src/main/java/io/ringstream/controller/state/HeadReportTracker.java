@@ -116,6 +116,17 @@ public final class HeadReportTracker {
   }
 
   /**
+   * Whether a generation is at least as far on as another one that is running. On a slow network
+   * neither may ever count as caught up.
+   */
+  public boolean isLevelWith(ForestGeneration generation, ForestGeneration other) {
+    return progress(generation).isPresent()
+        && progress(other).isPresent()
+        && stoodAt(other) != RingCheckpoint.BETWEEN_WATERMARKS
+        && stoodAt(generation) >= stoodAt(other);
+  }
+
+  /**
    * The point that followers are copying towards. It is held until it is {@link #copied}, since
    * they would never catch up with one that moved on with the ring.
    */
