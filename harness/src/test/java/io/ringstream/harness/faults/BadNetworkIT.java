@@ -1,7 +1,5 @@
 package io.ringstream.harness.faults;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
@@ -46,10 +44,13 @@ class BadNetworkIT {
       // The second time, the link is broken in the layout that got round the first.
       for (int time = 0; time < 2; time++) {
         drill.awaitHealthy();
-        Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
+        Status.Generation ring =
+            Ring.serving(
+                drill.awaitStatus(
+                    "a whole cluster whose builder is not on the head's node",
+                    status -> status.whole() && builder(status) != Ring.serving(status).head()));
         int stage = ring.stages().getLast().host();
         int next = ring.head();
-        assertThat(next).as("the head").isNotEqualTo(stage);
         drill.network.cut(
             (from, to) -> (from == stage && to == next) || (from == next && to == stage));
         drill.nodes.note("the link between nodes " + stage + " and " + next + " is cut");
@@ -112,5 +113,9 @@ class BadNetworkIT {
       drill.network.heal();
       drill.finish();
     }
+  }
+
+  private static int builder(Status status) {
+    return Ring.serving(status).stages().getLast().host();
   }
 }
