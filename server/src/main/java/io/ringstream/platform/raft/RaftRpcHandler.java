@@ -180,22 +180,25 @@ final class RaftRpcHandler {
 
   private void requireMayFollow(RaftRpcRequestProto header, long leaderTerm) throws IOException {
     requireInEpoch(leaderTerm);
+    if (leaderTerm < term()) {
+      // Ratis refuses this leader, and its reply makes the leader step down. If this member began
+      // an
+      // election just before it crashed, that reply is the only news of its term.
+      return;
+    }
     if (!mayFollow(leaderTerm)) {
       throw new IOException("still rejoining, and not sure that this leader is the newest");
     }
-    // Ratis refuses a deposed leader, whose answer about the snapshot could not be trusted.
-    if (leaderTerm >= term()) {
-      int leader = RatisTransport.node(RaftPeerId.valueOf(header.getRequestorId()));
-      snapshotCheck.requireHeldBy(
-          entry ->
-              RatisTransport.await(
-                      endpoint
-                          .peers()
-                          .call(leader, new AskHolds(group, leaderTerm, entry), ASK_MILLIS))
-                  .surely(),
-          leaderTerm,
-          machine.lastApplied());
-    }
+    int leader = RatisTransport.node(RaftPeerId.valueOf(header.getRequestorId()));
+    snapshotCheck.requireHeldBy(
+        entry ->
+            RatisTransport.await(
+                    endpoint
+                        .peers()
+                        .call(leader, new AskHolds(group, leaderTerm, entry), ASK_MILLIS))
+                .surely(),
+        leaderTerm,
+        machine.lastApplied());
   }
 
   private boolean mayFollow(long leaderTerm) {

@@ -139,6 +139,24 @@ class LostDisksTest {
     awaitText("first ");
   }
 
+  @Test
+  void aMemberThatCrashedAsItBeganAnElectionCatchesUp() throws Exception {
+    found();
+    int candidate = (leader() + 1) % 3;
+    logs.remove(candidate).close();
+    LogEntryId floor = append("second");
+    try (Stream<Path> files = Files.walk(logOf(candidate))) {
+      Path vote = files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
+      Files.writeString(vote, "term=" + (floor.term() + 1) + "\nvotedFor=" + candidate + "\n");
+    }
+
+    ReplicatedLog<String> restarted = open(candidate, WITNESSED);
+    restarted.learnFloor(floor);
+
+    await(restarted::isCaughtUp);
+    awaitText("first second");
+  }
+
   private LogEntryId found() throws InterruptedException {
     members.forEach(node -> open(node, RecoveryEpoch.FIRST));
     await(() -> logs.values().stream().allMatch(ReplicatedLog::isCaughtUp));
