@@ -10,7 +10,6 @@ import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.history.Question;
 import io.ringstream.harness.http.Reply;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -35,10 +34,9 @@ class PartitionIT {
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(7))) {
       // The cut needs a majority of every shard, so the head and the builder must not share one.
-      var random = new SplittableRandom(1);
       for (int moves = 0; shareAShard(drill, ring(drill)); moves++) {
-        assertThat(moves).as("moves of the ring").isLessThan(25);
-        moveRing(drill, random);
+        assertThat(moves).as("moves of the ring").isLessThan(10);
+        moveRing(drill);
       }
       cutWithout(drill, ring(drill));
       drill.finish();
@@ -75,16 +73,19 @@ class PartitionIT {
     }
   }
 
-  /** Cuts alone would only alternate between two placements. */
-  private static void moveRing(Drill drill, SplittableRandom random) {
-    if (random.nextInt(3) == 0) {
-      drill.cut();
-    } else {
-      int node = ring(drill).get(random.nextInt(2));
-      drill.nodes.kill(node);
-      drill.awaitServiceWithout(node);
-      drill.bringBack(node);
-    }
+  /**
+   * A lost head moves to a node that is not in the controller. If none of those would do, the
+   * builder moves instead.
+   */
+  private static void moveRing(Drill drill) {
+    int builder = drill.find(Role.BUILDER);
+    boolean headCanMoveAway =
+        drill.awaitStatus("a whole cluster", Status::whole).nodes().stream()
+            .anyMatch(it -> !it.control() && !shareAShard(drill, List.of(it.id(), builder)));
+    int node = headCanMoveAway ? drill.find(Role.HEAD) : builder;
+    drill.nodes.kill(node);
+    drill.awaitServiceWithout(node);
+    drill.bringBack(node);
   }
 
   /** The head, and then the builder. */
