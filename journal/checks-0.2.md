@@ -45,3 +45,19 @@ The two runs that missed alerts failed. The checker was not loosened, so a later
 - The load was light, at some thousands of links a second, and no run had more than 1.5 million links or lasted over seven minutes.
 - Each fault on one machine waited for the last to be repaired, so a fault during a repair was not tried there.
 - The runs on separate machines and on three nodes were not repeated after `6e4811f`.
+
+## What the last runs of the fault suite found
+
+The whole suite ran three times after the features had been merged, mostly spread over twenty machines.
+
+| Test | Failure | Cause and fix |
+|---|---|---|
+| `RetiringIT` | A replica never caught up after a power loss. | **A bug.** The member had raised its term for a handover just before it lost power. On restart it refused the leader before Ratis could reply with that term. `2006079` lets that reply through. |
+| `BadNetworkIT` | A cut stayed at 99% on a network with delay and loss. | **A bug.** A new generation had to come within half a second of the newest watermark, which the serving one did not manage either. It may now switch once it is level with the serving one. A replacement for a lost forest still needs the half second. |
+| Seed 595 | A shard lacked some links. | **A bug,** [described with the epochs](shard-epochs.md#a-replica-that-was-discarded-for-no-reason). |
+| `StormIT`, `BadNetworkIT` | They hung after their verdicts. | The test network could not close while a relay's queue was full. |
+| `FullDiskIT` | Five batches gave up. | The test waited for batches that a full cluster must refuse, before it ordered the cut that makes room. |
+| `PartitionIT`, `BadNetworkIT` | They failed before their faults. | Their set-up assumed where the head and the builder would be placed. |
+| `WrongDiskIT`, `DamageIT` | A node could not listen. | Those machines gave the tests' ports to outgoing connections. Later runs used a network namespace with the usual range. |
+
+Someone who had not written them checked each change to a test.
