@@ -182,8 +182,7 @@ final class RaftRpcHandler {
     requireInEpoch(leaderTerm);
     if (leaderTerm < term()) {
       // Ratis refuses this leader, and its reply makes the leader step down. If this member began
-      // an
-      // election just before it crashed, that reply is the only news of its term.
+      // an election just before it crashed, that reply is the only news of its term.
       return;
     }
     if (!mayFollow(leaderTerm)) {
