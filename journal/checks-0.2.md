@@ -48,7 +48,8 @@ The two runs that missed alerts failed. The checker was not loosened, so a later
 
 ## What the last runs of the fault suite found
 
-The whole suite ran three times after the features had been merged, mostly spread over twenty machines.
+After the features had been merged, the long tests ran in rounds, mostly spread over twenty machines. The round at `2006079` passed, and so did
+the checker there: all 22 promises, over 1,275,378 links and 15 faults. These failures came before it.
 
 | Test | Failure | Cause and fix |
 |---|---|---|

@@ -188,9 +188,34 @@ minute and 7.9 s in the second, while the backlog drained; after that the ring s
 whenever a stage opened on a node that had never hosted one. One run of the second version went 10 s without an answer, and we did not find why.
 The forest took 228 bytes an entity for its three copies.
 
+### Sixty-four machines
+
+We made one run, at `b3dcbaf`. Each node was pinned to one core of a two-core machine, and its 2 GB included the page cache. Four generators with 60 analysts in all warmed the cluster
+for 75 s at 400,000 links a second. They then offered 900,000 for 30 minutes, and 29,000 for 13. The builder changes every 2.4 s, so we stopped a node while the status showed it
+as the builder, and then destroyed its machine. Times are in ms, from the worst generator in each minute.
+
+| Minutes | What happened | Send-to-answer, median | Its p99 | A question's p99 | Longest gap |
+|---|---|--:|--:|--:|--:|
+| Warm-up | A cold start | 410 | 4,406 | 2,588 | 3,008 |
+| 0 to 2 | The scan begins | 332 to 359 | 1,942; **2,429**; 1,525 | 993 to 1,450 | 1,423 |
+| 3 to 14 | | 224 to 313 | 416 to 874 | 315 to 676 | 512 |
+| 15 | The builder's machine is lost | 324 | **6,300** | 1,345 | 6,212 |
+| 16 to 29 | Its replicas are made again | 198 to 282 | 451 to 1,024, but **10,376** at worst in three minutes | 326 to 1,094 | 738 |
+| 30 and 31 | 29,000 a second | 91 to 106 | **10,341** | **115 to 121** | 160 |
+| 32 to 39 | A cut of half | 106 to 142 | **10,507** | 123 to 274 | 323 |
+| 40 to 42 | After the cut | 103 to 107 | 186, and **10,361** twice | **121 to 127** | 205 |
+
+The generators checked 936,227 answers, and none was wrong. Latency did not grow with the forest, which reached about 1.5 billion entities in 710 stages and 219 bytes an entity.
+The cut kept 840 million links and 756 million entities, and took 466 s. That is 1.6 million entities a second, against a target of 2 million. We did not profile it, but every
+tree link still passes one head and one builder. The cut was not `purged`, since we never removed the lost member.
+
+The waits of about 10 s appear only after the loss. Each generator tries a silent node again after 30 s, and we take those waits for its timeout, but did not confirm that. At 29,000 a second, a generator
+times fewer than 100 batches a minute, so one such wait is its p99. The generator should probe a silent node before it trusts it with a timed request.
+
 **Our wrong guesses.**
 
 - We expected lookups on disk to be the limit. In a flood nearly every name is new, and the Bloom filters answer those.
   The limit was the bytes that leave one node when a stage retires.
 - We spread stages over all nodes to share the work. That made every builder a cold one.
+- We trusted the prototype's cost. It had no Raft, parser or index on the same core, and the product is slower than 0.1 on eight nodes.
 - We took loopback for a network. No run on one machine showed either problem.
