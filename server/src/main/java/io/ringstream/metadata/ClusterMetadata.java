@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -324,95 +325,39 @@ public record ClusterMetadata(
   }
 
   public ClusterMetadata withVersion(long next) {
-    return new ClusterMetadata(
-        next,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    return edit(copy -> copy.version = next);
   }
 
   public ClusterMetadata withMembers(List<NodeAddress> all, List<Integer> leaving) {
     Stream<Integer> leftOut =
         memberIds().stream().filter(id -> all.stream().noneMatch(member -> member.id() == id));
     List<Integer> gone = Stream.concat(removed.stream(), leftOut).toList();
-    return new ClusterMetadata(
-        version,
-        key,
-        all,
-        leaving,
-        gone,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    return edit(
+        copy -> {
+          copy.members = all;
+          copy.draining = leaving;
+          copy.removed = gone;
+        });
   }
 
   public ClusterMetadata withPlacement(int group, ReplicaPlacement placement) {
-    var changed = new ArrayList<>(shards);
-    if (group != CONTROLLER_GROUP) {
-      changed.set(group, placement);
+    if (group == CONTROLLER_GROUP) {
+      return edit(copy -> copy.control = placement);
     }
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        group == CONTROLLER_GROUP ? placement : control,
-        List.copyOf(changed),
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    var changed = new ArrayList<>(shards);
+    changed.set(group, placement);
+    return edit(copy -> copy.shards = List.copyOf(changed));
   }
 
   public ClusterMetadata withGenerations(
       ForestGeneration answering, @Nullable ForestGeneration next) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        answering,
-        next,
-        Math.max(lastGenerationId, next == null ? answering.id() : next.id()),
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    long lastId = Math.max(lastGenerationId, next == null ? answering.id() : next.id());
+    return edit(
+        copy -> {
+          copy.serving = answering;
+          copy.building = next;
+          copy.lastGenerationId = lastId;
+        });
   }
 
   /** Replaces the generation that has the same id. */
@@ -427,24 +372,11 @@ public record ClusterMetadata(
   }
 
   private ClusterMetadata withJobs(List<JobRecord> all, int retired) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        List.copyOf(all),
-        retired,
-        holds,
-        policies,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    return edit(
+        copy -> {
+          copy.jobs = List.copyOf(all);
+          copy.retiredJobs = retired;
+        });
   }
 
   /** Replaces the job that has the same number, or adds the next one. */
@@ -465,107 +397,28 @@ public record ClusterMetadata(
   }
 
   public ClusterMetadata withPolicies(Map<String, StoredPolicy> all) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        all,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    return edit(copy -> copy.policies = all);
   }
 
   public ClusterMetadata withUpgradedMillis(long millis) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        accessTokens,
-        slow,
-        millis);
+    return edit(copy -> copy.upgradedMillis = millis);
   }
 
   public ClusterMetadata withAccessTokens(AccessTokens tokens) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        tokens,
-        slow,
-        upgradedMillis);
+    return edit(copy -> copy.accessTokens = tokens);
   }
 
   public ClusterMetadata withHolds(Map<String, StoredHold> all) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        all,
-        policies,
-        accessTokens,
-        slow,
-        upgradedMillis);
+    return edit(copy -> copy.holds = all);
   }
 
   public ClusterMetadata withSlow(List<SlowNode> lagging) {
-    return new ClusterMetadata(
-        version,
-        key,
-        members,
-        draining,
-        removed,
-        control,
-        shards,
-        serving,
-        building,
-        lastGenerationId,
-        jobs,
-        retiredJobs,
-        holds,
-        policies,
-        accessTokens,
-        List.copyOf(lagging),
-        upgradedMillis);
+    return edit(copy -> copy.slow = List.copyOf(lagging));
+  }
+
+  private ClusterMetadata edit(Consumer<MetadataBuilder> change) {
+    var copy = new MetadataBuilder(this);
+    change.accept(copy);
+    return copy.build();
   }
 }

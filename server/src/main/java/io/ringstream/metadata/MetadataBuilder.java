@@ -1,0 +1,69 @@
+package io.ringstream.metadata;
+
+import io.ringstream.model.Label;
+import io.ringstream.platform.config.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable copy of a {@link ClusterMetadata}, so that a change names only the fields it sets. */
+final class MetadataBuilder {
+  long version;
+  private final Label key;
+  List<NodeAddress> members;
+  List<Integer> draining;
+  List<Integer> removed;
+  ReplicaPlacement control;
+  List<ReplicaPlacement> shards;
+  ForestGeneration serving;
+  @Nullable ForestGeneration building;
+  long lastGenerationId;
+  List<JobRecord> jobs;
+  int retiredJobs;
+  Map<String, StoredHold> holds;
+  Map<String, StoredPolicy> policies;
+  AccessTokens accessTokens;
+  List<SlowNode> slow;
+  long upgradedMillis;
+
+  MetadataBuilder(ClusterMetadata from) {
+    version = from.version();
+    key = from.key();
+    members = from.members();
+    draining = from.draining();
+    removed = from.removed();
+    control = from.control();
+    shards = from.shards();
+    serving = from.serving();
+    building = from.building();
+    lastGenerationId = from.lastGenerationId();
+    jobs = from.jobs();
+    retiredJobs = from.retiredJobs();
+    holds = from.holds();
+    policies = from.policies();
+    accessTokens = from.accessTokens();
+    slow = from.slow();
+    upgradedMillis = from.upgradedMillis();
+  }
+
+  ClusterMetadata build() {
+    return new ClusterMetadata(
+        version,
+        key,
+        members,
+        draining,
+        removed,
+        control,
+        shards,
+        serving,
+        building,
+        lastGenerationId,
+        jobs,
+        retiredJobs,
+        holds,
+        policies,
+        accessTokens,
+        slow,
+        upgradedMillis);
+  }
+}
