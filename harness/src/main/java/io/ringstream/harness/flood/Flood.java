@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -50,9 +51,6 @@ public final class Flood implements Callable<Integer> {
 
   private static final int TIMED_ONE_IN = 5;
   private static final Duration RETRY = Duration.ofMillis(200);
-
-  /** A node that was silent is left alone for this long, as the project's own clients do. */
-  private static final Duration AVOID = Duration.ofSeconds(30);
 
   @Option(names = "--urls", split = ",", required = true, description = "The cluster's nodes.")
   List<URI> urls = List.of();
@@ -99,7 +97,7 @@ public final class Flood implements Callable<Integer> {
     private final Sites sites = new Sites(generator);
     private final List<Endpoint> nodes =
         urls.stream().map(url -> new Endpoint(url, token)).toList();
-    private final Map<Endpoint, Long> silentAtNanos = new ConcurrentHashMap<>();
+    private final Set<Endpoint> silent = ConcurrentHashMap.newKeySet();
     private final int burstBatches = (int) ((long) rate * durationSeconds / Sites.BATCH_LINKS);
     private final long[] watermarks =
         new long[burstBatches + (int) ((long) calmRate * calmSeconds / Sites.BATCH_LINKS)];
@@ -217,8 +215,7 @@ public final class Flood implements Callable<Integer> {
     private Reply send(Request request) {
       while (true) {
         Endpoint node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
-        Long silentAt = silentAtNanos.get(node);
-        if (silentAt != null && System.nanoTime() - silentAt < AVOID.toNanos()) {
+        if (silent.contains(node)) {
           Await.sleep(Duration.ofMillis(1));
           continue;
         }
@@ -226,12 +223,20 @@ public final class Flood implements Callable<Integer> {
         if (!reply.invitesRetry()) {
           return reply;
         }
-        if (reply.status() == Reply.SILENCE) {
-          silentAtNanos.put(node, System.nanoTime());
+        if (reply.status() == Reply.SILENCE && silent.add(node)) {
+          Thread.startVirtualThread(() -> probe(node));
         }
         timeline.refused();
         Await.sleep(RETRY);
       }
+    }
+
+    /** A silent node gets no timed request until it has replied to one that is not timed. */
+    private void probe(Endpoint node) {
+      while (node.send(Request.get("/v1/status")).status() == Reply.SILENCE) {
+        Await.sleep(RETRY);
+      }
+      silent.remove(node);
     }
 
     /** In the end every site's size is asked for, so that no acknowledged batch goes unchecked. */
