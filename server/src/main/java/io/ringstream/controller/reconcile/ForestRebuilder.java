@@ -60,8 +60,8 @@ public final class ForestRebuilder {
     } else if (metadata.isReplacingForest() && isAvailable(serving)) {
       LOG.info("Generation {} is available again, and needs no replacement", serving.id());
       pendingState.revise(metadata.withGenerations(serving, null));
-    } else if (metadata.isReplacingForest()
-        && ringProgress.hasCaughtUp(building, pendingState.watermark())) {
+    } else if (metadata.isReplacingForest() && ringProgress.hasNearlyCaughtUp(building)) {
+      // Nothing answers now, and only a serving ring slows ingest down until it has caught up.
       LOG.info("Generation {} replaces generation {}", building.id(), serving.id());
       pendingState.revise(
           metadata.withGenerations(building.withFloor(pendingState.watermark()), null));

@@ -116,6 +116,15 @@ public final class HeadReportTracker {
   }
 
   /**
+   * Whether the generation has reached one of the last few hundred watermarks. That allows a few
+   * seconds of lag on a fast network, and more on a slow one, where rounds take longer.
+   */
+  public boolean hasNearlyCaughtUp(ForestGeneration generation) {
+    return progress(generation).isPresent()
+        && millisByWatermark.floorKey(stoodAt(generation)) != null;
+  }
+
+  /**
    * Whether a generation is at least as far on as another one that is running. On a slow network
    * neither may ever count as caught up.
    */
