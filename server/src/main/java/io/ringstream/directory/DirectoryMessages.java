@@ -18,8 +18,10 @@ public final class DirectoryMessages {
    *
    * @param labels 16 bytes each
    * @param live answers wait for it; otherwise it belongs to a rebuild, and gives way
+   * @param timeoutMillis how long the caller waits before it asks another replica
    */
-  public record LookUp(long generation, StageLookupRange range, byte[] labels, boolean live)
+  public record LookUp(
+      long generation, StageLookupRange range, byte[] labels, boolean live, long timeoutMillis)
       implements RpcRequest<LookedUp> {
     @Override
     public boolean bulk() {

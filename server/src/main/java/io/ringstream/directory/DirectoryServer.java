@@ -18,6 +18,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Rpc;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -73,10 +75,7 @@ public final class DirectoryServer {
     this.disk = disk;
     DurableFiles.createDirectories(folders.forest());
     peers.serve(
-        LookUp.class,
-        request ->
-            (request.live() ? loops.feed() : loops.scan())
-                .submit(() -> completedFuture(lookUp(request))));
+        LookUp.class, request -> queue(request, request.live() ? loops.feed() : loops.scan()));
     endpoint.answer(ReadPages.class, this::readPages);
     metadataCache.watch(endpoint.loop(), this::arrange);
     endpoint
@@ -111,6 +110,18 @@ public final class DirectoryServer {
     } catch (CorruptPageException damage) {
       throw store.discard(damage);
     }
+  }
+
+  /** A node that is behind drops the lookups that their callers have already sent elsewhere. */
+  private CompletableFuture<LookedUp> queue(LookUp request, EventLoop loop) {
+    long deadlineMillis = loop.nowMillis() + request.timeoutMillis();
+    return loop.submit(
+        () -> {
+          if (loop.nowMillis() > deadlineMillis) {
+            throw RpcException.declined("the lookup waited longer than its caller");
+          }
+          return completedFuture(lookUp(request));
+        });
   }
 
   private LookedUp lookUp(LookUp request) {

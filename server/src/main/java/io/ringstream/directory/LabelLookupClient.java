@@ -140,7 +140,10 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
           (live ? LIVE_TIMEOUT_MILLIS : REBUILD_TIMEOUT_MILLIS) * (1 + failed.size())
               + places.length / LABELS_PER_MILLI;
       return endpoint
-          .call(node, new LookUp(generationId, range, packed.array(), live), timeoutMillis)
+          .call(
+              node,
+              new LookUp(generationId, range, packed.array(), live, timeoutMillis),
+              timeoutMillis)
           .handle(
               (reply, failure) -> {
                 if (failure != null) {
