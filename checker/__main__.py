@@ -14,7 +14,7 @@ import verdict
 from administration import Jobs, Watches, intrude
 from client import Client, GaveUp
 from faults import FAULTS, Faults, LocalCluster, demand, is_healthy
-from workload import HUBS, Workload
+from workload import HUBS, Workload, time_window
 
 PRODUCERS, ANALYSTS = 16, 8
 
@@ -31,7 +31,8 @@ def parse_arguments():
         command.add_argument("--processes", type=int, default=4, help="how many check the answers")
     for command in (local, remote):
         command.add_argument("--seconds", type=int, default=300, help="how long faults go on")
-        command.add_argument("--rate", type=int, default=4000, help="links a second")
+        command.add_argument("--rate", type=int, default=30_000, help="links a second, of all copies together")
+        command.add_argument("--copies", type=int, default=20, help="how many equal copies the graph consists of")
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--timeout", type=int, default=120, help="the seconds that a recovery may take")
     local.add_argument("--nodes", type=int, default=5)
@@ -42,6 +43,7 @@ def parse_arguments():
     remote.add_argument("--urls", required=True, help="of all nodes, with commas; the token is $RINGSTREAM_TOKEN")
     remote.add_argument("--ca", help="the authority's certificate, for TLS")
     remote.add_argument("--webhook", metavar="HOST:PORT", help="an address of this machine that the nodes can reach")
+    remote.add_argument("--burst-at", type=int, metavar="SECOND", help="send five times as fast for 30 s from then")
     return parser.parse_args()
 
 
@@ -65,23 +67,30 @@ def record(client, options, webhook_address, disturb):
         return random.Random(f"{options.seed}/{purpose}")
 
     def finish(what, threads):
-        return demand(client, what, options.timeout, lambda: not any(thread.is_alive() for thread in threads))
+        """Jobs read every link, so they get a second more for each 50,000."""
+        timeout = options.timeout + options.rate * client.now() / 50_000
+        return demand(client, what, timeout, lambda: not any(thread.is_alive() for thread in threads))
 
     def last_questions():
         jobs.last_cut()
         for node in range(len(client.urls)):
             client.insist("question", "GET", "/v1/summary", node=node)
         workload.read_pages("members", {"entity": HUBS[0], "limit": 10_000}, None, client.insist, most=1000)
-        workload.read_pages("links", {"limit": 10_000, "muted": "true"}, ["sensor", "s-0"], client.insist, most=1000)
+        sample = ["and", ["sensor", "s-0"], time_window(rng("sample"), 1 / options.copies)]
+        workload.read_pages("links", {"limit": 10_000, "muted": "true"}, sample, client.insist, most=1000)
         time.sleep(5)
         watches.read_all()
         client.insist("status", "GET", "/v1/status")
 
-    workload = Workload(client)
+    client.note("run", copies=options.copies, timeout=options.timeout, unix_time=time.time())
+    workload = Workload(client, options.copies)
     jobs, watches = Jobs(workload, rng("jobs")), Watches(workload, rng("watches"), webhook_address)
     threads = [spawn(client, jobs.run), spawn(client, watches.run), spawn(client, intrude, workload, rng("intruder"))]
     threads += [spawn(client, workload.send, rng(f"p{n}"), f"p{n}", options.rate / PRODUCERS) for n in range(PRODUCERS)]
     threads += [spawn(client, workload.ask, rng(f"a{n}")) for n in range(ANALYSTS)]
+    threads += [spawn(client, workload.send_beacons, rng("beacons")), spawn(client, jobs.follow_purges)]
+    for node in range(len(client.urls)):
+        threads += [spawn(client, workload.probe, rng(f"probe{node}"), node), spawn(client, workload.monitor, node)]
     spawn(client, disturb, workload, rng("faults")).join()
     workload.stopping.set()
     client.note("load_ends")
@@ -119,9 +128,14 @@ def run_local(options, path):
 
 
 def run_remote(options, path):
+    def wait(workload, _):
+        while client.now() < options.seconds:
+            workload.speed = 5 if options.burst_at and 0 <= client.now() - options.burst_at < 30 else 1
+            time.sleep(0.2)
+
     client = Client(path, options.urls.split(","), os.environ["RINGSTREAM_TOKEN"], options.ca)
     host, _, port = (options.webhook or "").rpartition(":")
-    record(client, options, host and (host, int(port)), lambda *_: time.sleep(options.seconds))
+    record(client, options, host and (host, int(port)), wait)
 
 
 def main():

@@ -8,8 +8,9 @@ import secrets
 import threading
 import time
 
+from copies import in_copy
 from predicates import cel
-from workload import HUBS, SENSORS, SITE, name, time_window
+from workload import BEACON_SENSOR, BEACON_TARGET, BEACONS, HUBS, SENSORS, SITE, name, time_window
 
 ENDED = ("done", "cancelled", "failed")
 
@@ -20,6 +21,7 @@ class Jobs:
     def __init__(self, workload, rng):
         self.workload, self.client, self.rng = workload, workload.client, rng
         self.holds, self.liftable_holds, self.liftable_mutes = {}, [], []
+        self.last_done_cut = None
         self._numbers = itertools.count()
 
     def run(self):
@@ -30,6 +32,11 @@ class Jobs:
                 return
             if not self.client.legacy or step in (self._tag_and_cut, self._mute):
                 step()
+
+    def follow_purges(self):
+        while not self.workload.stopping.wait(0.5):
+            if self.last_done_cut:
+                self.client.call("purge", "GET", self.last_done_cut)
 
     def last_cut(self):
         """A cut builds the forest again from the stored links, so it shows what the disks really hold."""
@@ -47,7 +54,12 @@ class Jobs:
                 event = self.client.insist("job", "GET", job["path"])
                 if event["status"] != 200:
                     break
-                if event["reply"]["state"] in ENDED and (event["reply"]["purged"] or not purged):
+                reply = event["reply"]
+                if reply["kind"] != "tagging" and (reply["state"] == "done" or (reply.get("progress") or 0) >= 0.99):
+                    self.workload.job_takes_effect.set()
+                if reply["kind"] == "cut" and reply["state"] == "done":
+                    self.last_done_cut = job["path"]
+                if reply["state"] in ENDED and (reply["purged"] or not purged):
                     break
                 time.sleep(0.15)
 
@@ -55,7 +67,7 @@ class Jobs:
         rng = self.rng
         tree = rng.choice([time_window(rng, 0.04), ["src_ends", str(rng.randrange(10, 100))],
                            ["and", ["sensor", rng.choice(SENSORS)], time_window(rng, 0.6)]])
-        return ["and", tree, ["not", ["tagged", f"case-{rng.randrange(2)}"]]]
+        return ["and", ["or", tree, ["sensor", BEACON_SENSOR]], ["not", ["tagged", f"case-{rng.randrange(2)}"]]]
 
     def _cut(self, **limit):
         return self._place("cut", self._doomed(), "drop", **limit)
@@ -65,7 +77,7 @@ class Jobs:
         self._await(self._place("tagging", tree, "where", tag=f"case-{self.rng.randrange(2)}"), self._cut())
 
     def _mute(self):
-        tree = ["or", ["names", self.rng.choice(HUBS)], time_window(self.rng, 0.05)]
+        tree = ["or", ["either_ends", self.rng.choice(HUBS).partition(":")[2]], time_window(self.rng, 0.05)]
         job = self._place("mute", tree, "where")
         self._await(job)
         # A delayed request may bring a lifted mute or hold back, as the documents say, so those stay.
@@ -119,13 +131,17 @@ class Watches:
             time.sleep(0.2)
         if self.webhook:
             self.client.insist("setup", "PUT", "/v1/webhook-prefixes", body={"prefixes": [self.webhook]})
-        rng, ahead = self.rng, self.workload.frontier + 300_000
+        rng, ahead = self.rng, self.workload.frontier + 200_000
         sites = [rng.randrange(ahead) // SITE * SITE for _ in range(100)]
         watches = {
             "appears": {"a": [name(rng.randrange(ahead)) for _ in range(400)]},
             "reaches-hub": {"a": [name(rng.randrange(ahead)) for _ in range(1000)], "b": HUBS[:2]},
             "in-site": {"a": [name(site + offset) for site in sites for offset in (1, 2, 3)],
-                        "b": [name(site) for site in sites], "webhook": self.webhook}}
+                        "b": [name(site) for site in sites], "webhook": self.webhook},
+            "beacons": {"a": BEACONS, "b": [BEACON_TARGET]}}
+        for watch in watches.values():
+            copy = rng.randrange(self.workload.copies)
+            watch.update({side: [in_copy(entity, copy) for entity in watch[side]] for side in "ab" if side in watch})
         for turn in itertools.count():
             if turn % 60 == 0:
                 for id, watch in watches.items():
@@ -140,7 +156,7 @@ class Watches:
             after = alerts[-1]["number"]
 
     def _read(self, how, after):
-        event = how("alerts", "GET", "/v1/alerts", {"after": after, "limit": 100})
+        event = how("alerts", "GET", "/v1/alerts", {"after": after, "limit": 500})
         alerts = event["reply"]["alerts"] if event["status"] == 200 else []
         self.newest = max([self.newest] + [alert["number"] for alert in alerts])
         return alerts

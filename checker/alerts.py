@@ -3,6 +3,8 @@
 from bisect import bisect_right
 from collections import defaultdict
 
+from copies import original
+
 
 def collect(events, findings):
     """Returns the alerts by number, having checked that all nodes and the webhook always gave the same."""
@@ -29,20 +31,21 @@ def watches(events):
 
 
 def matching(graph, watches):
-    """Returns the pairs of a watch and a name that match in this graph."""
+    """Returns the pairs of a watch and a name that match in this graph. Each watch lies within one copy."""
     pairs = set()
     for id, watch in watches.items():
-        targets = {graph.root(name) for name in watch.get("b", [])}
-        pairs |= {(id, name) for name in watch["a"]
-                  if graph.root(name) is not None and ("b" not in watch or graph.root(name) in targets)}
+        targets = {graph.root(original(name)) for name in watch.get("b", [])}
+        roots = {name: graph.root(original(name)) for name in watch["a"]}
+        pairs |= {(id, name) for name, root in roots.items()
+                  if root is not None and ("b" not in watch or root in targets)}
     return pairs
 
 
 def check_truth(graph, alert, watches, findings):
     watch = watches.get(alert["watch"], {"a": []})
     is_watched = alert["a"] in watch["a"] and alert["b"] in watch.get("b", [None])
-    findings.require("ALERTS_TRUE", is_watched and graph.connected(alert["a"], alert["b"] or alert["a"]),
-                     "a false alert", alert)
+    is_true = graph.connected(original(alert["a"]), original(alert["b"] or alert["a"]))
+    findings.require("ALERTS_TRUE", is_watched and is_true, "a false alert", alert)
 
 
 def check_once(alerts, starts, matches, watched_from, findings):
@@ -51,7 +54,7 @@ def check_once(alerts, starts, matches, watched_from, findings):
     `starts` has the first watermark of each period between cuts and mutes, and `matches` has what
     matched at the first and at the last watermark of each. No alert is due before `watched_from`.
     """
-    raised, alerted = defaultdict(list), set()
+    raised, alerted, ended = defaultdict(list), set(), set()
     for alert in alerts.values():
         raised[bisect_right(starts, alert["watermark"]) - 1].append(alert)
     for period, (_, at_end) in enumerate(matches):
@@ -63,5 +66,7 @@ def check_once(alerts, starts, matches, watched_from, findings):
         goes_on = set() if is_last else matches[period + 1][0]
         if watched_from is not None and (is_last or starts[period + 1] > watched_from):
             for pair in at_end - goes_on:
-                findings.require("ALERTS_ONCE", pair in alerted, "no alert", [pair, starts[period:period + 2]])
+                promise = "ALERTS_AGAIN" if pair in ended else "ALERTS_ONCE"
+                findings.require(promise, pair in alerted, "no alert", [pair, starts[period:period + 2]])
+        ended |= alerted - goes_on
         alerted &= goes_on

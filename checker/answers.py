@@ -2,8 +2,10 @@
 
 import heapq
 import ipaddress
+import re
 from collections import Counter, defaultdict
 
+from copies import as_copy_zero, in_copy, original, split
 from model import View, other_end
 from predicates import Link, millis
 
@@ -19,9 +21,13 @@ def parse(link):
 
 class Answer:
     def __init__(self, graph, pages, findings, group_ids):
-        self.graph, self.pages, self.findings, self.group_ids = graph, pages, findings, group_ids
-        self.event = pages[0]
-        self.query, self.reply = self.event["query"], self.event["reply"]
+        self.graph, self.findings, self.group_ids = graph, findings, group_ids
+        self.event, self.copies = pages[0], range(graph.history.copies)
+        # An answer about one entity lies within one copy. Any other answer may name entities of all copies.
+        subject = self.event["query"].get("entity") or self.event["query"].get("a")
+        self.copy = split(subject)[0] if subject else 0
+        self.pages = as_copy_zero(pages, self.copy) if subject else pages
+        self.query, self.reply = self.pages[0]["query"], self.pages[0]["reply"]
         self.is_whole = not pages[-1]["reply"].get("next")
         self.with_muted = self.query.get("muted") == "true"
         self.view = View(graph, self.event.get("where"), self.with_muted)
@@ -54,11 +60,11 @@ class Answer:
             self.equal(promise, "what is missing", list(expected - actual), [])
 
     def described(self, name, row):
-        root = self.graph.root(name)
+        copy, root = self.copy or split(name)[0], self.graph.root(original(name))
         self.equal("EXACT", f"the size of {name}'s group", row["size"], self.graph.size.get(root, 0))
         self.equal("EXACT", f"whether {name} has no group", row["group"] is None, root is None)
         if root is not None:
-            self.group_ids.add((self.graph.watermark, self.graph.fingerprint[root], row["group"]))
+            self.group_ids.add((self.graph.watermark, (copy, self.graph.fingerprint[root]), row["group"]))
 
     def stored(self, promise, links):
         for link in links:
@@ -87,10 +93,19 @@ class Answer:
         self.equal("EXACT", "the histogram", actual, dict(self.graph.histogram()))
 
     def _groups(self):
-        rows = self.reply["groups"]
-        count = len(rows) if self.reply["truncated"] else self.query["limit"]
-        self.equal("EXACT", "the sizes", [row["size"] for row in rows], heapq.nlargest(count, self.graph.size.values()))
-        self.equal("EXACT", "the distinct groups", len({self.graph.root(row["member"]) for row in rows}), len(rows))
+        rows = self.rows("groups")
+        sizes = [row["size"] for row in rows]
+        if "max_size" in self.query:
+            self.require("LISTINGS", max(sizes, default=0) <= self.query["max_size"], "a group is too large")
+            if self.is_whole:
+                small = sum(size <= self.query["max_size"] for size in self.graph.size.values())
+                self.equal("LISTINGS", "the number of groups", len(rows), small * len(self.copies))
+        else:
+            count = len(rows) if self.reply["truncated"] else self.query["limit"]
+            largest = [size for size in heapq.nlargest(count, self.graph.size.values()) for _ in self.copies]
+            self.equal("EXACT", "the sizes", sizes, largest[:count])
+        groups = {(split(row["member"])[0], self.graph.root(original(row["member"]))) for row in rows}
+        self.equal("EXACT", "the distinct groups", len(groups), len(rows))
         for row in rows:
             self.described(row["member"], row)
 
@@ -134,6 +149,9 @@ class Answer:
         entity, other = self.query.get("entity"), self.query.get("other")
         expected = [comparable(link) for link in self.view.links(entity)
                     if other is None or other_end(link, entity) == other]
+        if entity is None:
+            expected = [link._replace(src=in_copy(link.src, copy), dst=in_copy(link.dst, copy))
+                        for link in expected for copy in self.copies]
         self.listed("LISTINGS", map(parse, self.rows("links")), expected, self.is_whole)
 
     def _path(self):
@@ -185,15 +203,17 @@ class Answer:
 
     def _search(self):
         """This covers the workload's searches: a prefix, a direct parent domain, and a network within a /24."""
-        text, history = self.query["q"], self.graph.history
+        text, history, copies = self.query["q"], self.graph.history, self.copies
         if text.startswith("*."):
             candidates = history.by_parent.get(text[2:], [])
-        elif "/" in text:
+        elif re.fullmatch(r"[\d.]+/\d+", text):
             candidates = [name for name in history.names_starting(f"host:{text.rpartition('.')[0]}.")
                           if ipaddress.ip_address(name.removeprefix("host:")) in ipaddress.ip_network(text)]
         else:
-            candidates = {name for prefix in ("", "host:", "domain:", "account:")
-                          for name in history.names_starting(prefix + text)}
+            prefixes = [text] if ":" in text else [kind + text for kind in ("host:", "domain:", "account:")]
+            copies = [split(prefixes[0])[0]]
+            candidates = {name for prefix in prefixes for name in history.names_starting(original(prefix))}
         if not self.reply["complete"]:
-            candidates = set(candidates) & set(self.reply["entities"])
-        self.listed("SEARCH", self.reply["entities"], filter(self.view.names, candidates), self.reply["complete"])
+            candidates = set(candidates) & set(map(original, self.reply["entities"]))
+        expected = [in_copy(name, copy) for name in filter(self.view.names, candidates) for copy in copies]
+        self.listed("SEARCH", self.reply["entities"], expected, self.reply["complete"])

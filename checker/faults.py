@@ -1,4 +1,4 @@
-"""A cluster on this machine, and the faults that it is put through. Each waits for the last to be repaired."""
+"""A cluster on this machine, and the faults that it is put through. Each begins on a healthy cluster."""
 
 import json
 import os
@@ -6,12 +6,15 @@ import shutil
 import signal
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 LAUNCHER = Path(__file__).resolve().parent.parent / "bin" / "ringstream"
-FAULTS = ["kill", "pause", "wipe", "old_disk", "loss_and_restart", "stutter", "kill_all", "old_disk_and_restart"]
+FAULTS = ["kill:builder", "kill", "pause", "wipe", "old_disk", "loss_and_restart", "stutter", "kill_all",
+          "old_disk_and_restart", "kill_during_repair", "burst"]
 STRIKE_ALL = ["loss_and_restart", "kill_all", "old_disk_and_restart", "upgrade"]
-ROLES = ["head", "builder", "control_leader", "any"]
+ROLES = ["head", "builder", "next_builder", "control_leader", "any"]
+STRIKE_AT_A_SWITCH = ["kill", "pause", "wipe", "kill_all", "loss_and_restart"]
 
 
 class LocalCluster:
@@ -88,8 +91,12 @@ class Faults:
         self.everyone = range(len(self.client.urls))
 
     def inject(self, fault):
-        """Returns whether the cluster became healthy again."""
-        role = self.rng.choice(ROLES)
+        """Takes a fault's name, with or without `:ROLE`. Returns whether the cluster became healthy again."""
+        fault, _, role = fault.partition(":")
+        if not role and fault in STRIKE_AT_A_SWITCH:
+            self.workload.job_takes_effect.clear()
+            self.workload.job_takes_effect.wait(15)
+        role = role or self.rng.choice(ROLES)
         node = self._holder(role)
         struck = list(self.everyone) if fault in STRIKE_ALL else [node]
         print(f"{self.client.now():6.1f} {fault}, node {node} ({role})", flush=True)
@@ -103,8 +110,10 @@ class Faults:
         status = self.client.call("status", "GET", "/v1/status")["reply"] or {}
         holders = {"control_leader": status.get("control_leader")}
         for generation in status.get("generations", []):
-            holders["head"] = generation.get("head")
-            holders["builder"] = next((stage["host"] for stage in generation["stages"] if not stage["sealed"]), None)
+            builder = next((stage["host"] for stage in generation["stages"] if not stage["sealed"]), None)
+            holders["next_builder"] = builder
+            if generation["serving"]:
+                holders.update(head=generation.get("head"), builder=builder)
         return self.rng.choice(self.everyone) if holders.get(role) is None else holders[role]
 
     def _demand_service(self, absent):
@@ -118,18 +127,27 @@ class Faults:
             first.append(event["reply"]["watermark"])
             return self.workload.highest_watermark > first[0]
 
-        demand(self.client, f"links and fresh answers without node {absent}", self.timeout, serves)
+        without = "" if absent is None else f" without node {absent}"
+        demand(self.client, "links and fresh answers" + without, self.timeout, serves)
+
+    @contextmanager
+    def _absence(self, node):
+        since = self.client.now()
+        yield
+        self.client.note("absence", node=node, since=since)
 
     def _kill(self, node):
         self.cluster.kill(node)
-        self._demand_service(node)
-        time.sleep(self.rng.random() * 4)
+        with self._absence(node):
+            self._demand_service(node)
+            time.sleep(self.rng.random() * 4)
         self.cluster.restart(node)
 
     def _pause(self, node):
         self.cluster.signal(node, signal.SIGSTOP)
-        time.sleep(self.rng.uniform(2, 8))
-        self._demand_service(node)
+        with self._absence(node):
+            time.sleep(self.rng.uniform(2, 8))
+            self._demand_service(node)
         self.cluster.signal(node, signal.SIGCONT)
 
     def _wipe(self, node):
@@ -137,11 +155,24 @@ class Faults:
         shutil.rmtree(self.cluster.data(node))
         self.cluster.restart(node)
 
+    def _kill_during_repair(self, node):
+        self._wipe(node)
+        time.sleep(self.rng.uniform(2, 6))
+        other = self.rng.choice([other for other in self.everyone if other != node])
+        self.cluster.kill(other)
+        self.cluster.restart(other)
+
+    def _burst(self, _):
+        self.workload.speed = 5
+        time.sleep(15)
+        self.workload.speed = 1
+
     def _long_loss(self, node):
         """Outlasts the default `replace-after`, so that the node's replicas are made elsewhere."""
         self.cluster.kill(node)
-        self._demand_service(node)
-        time.sleep(140)
+        with self._absence(node):
+            self._demand_service(node)
+            time.sleep(140)
         self.cluster.restart(node)
 
     def _old_disk(self, node):
@@ -181,6 +212,7 @@ class Faults:
     def _kill_all(self, _):
         self.cluster.kill(*self.everyone)
         self.cluster.restart(*self.everyone)
+        self._demand_service(None)
 
     def _upgrade(self, _):
         self.cluster.stop()

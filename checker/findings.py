@@ -21,10 +21,13 @@ PROMISES = {
     "HOLDS": "A hold stays until it is lifted, and setting one cancels the cuts that have not taken effect.",
     "ALERTS_TRUE": "An alert is true at its watermark.",
     "ALERTS_NUMBERED": "Alerts are numbered from 1 without gaps, and keep their numbers.",
-    "ALERTS_ONCE": "A name that matches alerts, and alerts again only after it has stopped matching.",
+    "ALERTS_ONCE": "A name that matches alerts, and not again while it goes on matching.",
+    "ALERTS_AGAIN": "A name that matches again, after a cut or mute ended its match, alerts again.",
     "WEBHOOKS": "A webhook gets each alert at least once, in order.",
     "ACCESS": "A request without a valid token of a sufficient role never succeeds.",
     "REPLIES": "A refusal has a documented status and a code, and a 429 or 503 has Retry-After.",
+    "INGEST": "Batches are acknowledged throughout a cut, unless there is a fault.",
+    "PURGED": "A cut is not called purged while a member that may hold its links is away.",
     "RECOVERY": "The cluster serves without a failed node, and becomes healthy with no operator.",
 }
 

@@ -63,8 +63,9 @@ def apply(events, last, history, findings):
             _cut(intent, job, history, findings)
         elif kind in ("tagging", "mute") and job["state"] == "done":
             selected = history.select(intent["tree"], scope)
+            matched = len(selected) * history.copies
             if not intent["legacy"]:
-                findings.require("COUNTS", job["matched"] == len(selected), f"{len(selected)} matched", job)
+                findings.require("COUNTS", job["matched"] == matched, f"{matched} matched", job)
             if kind == "tagging":
                 history.tag(selected, intent["tag"], scope, watermark)
             else:
@@ -76,11 +77,12 @@ def apply(events, last, history, findings):
 def _cut(intent, job, history, findings):
     selected = history.select(intent["tree"], job["scope"])
     dropped = history.unheld(selected, intent["holds"], job["scope"])
-    must_fail = len(dropped) > intent.get("max_dropped", inf)
-    findings.require("MAX_DROPPED", must_fail == (job["state"] == "failed"), f"it would drop {len(dropped)}", job)
+    count = len(dropped) * history.copies
+    must_fail = count > intent.get("max_dropped", inf)
+    findings.require("MAX_DROPPED", must_fail == (job["state"] == "failed"), f"it would drop {count}", job)
     if job["state"] == "done":
-        held = len(selected) - len(dropped)
-        findings.require("COUNTS", job["dropped"] == len(dropped), f"{len(dropped)} were dropped", job)
+        held = len(selected) * history.copies - count
+        findings.require("COUNTS", job["dropped"] == count, f"{count} were dropped", job)
         if not intent["legacy"]:
             findings.require("COUNTS", job["held"] == held, f"{held} were held", job)
         history.cut(dropped, job["watermark"])
@@ -94,4 +96,5 @@ def check_dry_run(event, history, findings):
     selected = [index for index in stored if test(history.tagged(index, watermark=watermark))]
     dropped = len(history.unheld(selected, event["holds"], watermark))
     expected = {"would_drop": dropped, "would_keep": len(stored) - dropped, "held": len(selected) - dropped}
+    expected = {key: count * history.copies for key, count in expected.items()}
     findings.require("COUNTS", all(reply[key] == expected[key] for key in expected), f"not {expected}", event)

@@ -8,9 +8,10 @@ from predicates import Link, evaluator
 
 
 class History:
-    """Every acknowledged link in the order of its watermark, and what the jobs did to it."""
+    """Every acknowledged link of copy 0 in the order of its watermark, and what the jobs did to it."""
 
-    def __init__(self, batches):
+    def __init__(self, batches, copies):
+        self.copies = copies
         self.links, self.saved_at = [], []
         for watermark, links in sorted(batches, key=lambda batch: batch[0]):
             self.links += (Link(*link[:5], tuple(link[5])) for link in links)
@@ -73,7 +74,7 @@ class Graph:
         self._muted = set().union(*(history.mutes[id][2] for id in self.mutes))
         self._parent, self._next = {}, 0
         self.size, self.fingerprint = {}, {}  # By root. A fingerprint is the sum of the members' hashes.
-        self.link_count = 0
+        self.link_count = self._largest = 0
         self.advance(watermark)
 
     def advance(self, watermark):
@@ -106,16 +107,22 @@ class Graph:
             self._parent[small] = large
             self.size[large] += self.size.pop(small)
             self.fingerprint[large] += self.fingerprint.pop(small)
+        self._largest = max(self._largest, self.size[large])
 
     def connected(self, a, b):
         return self.root(a) is not None and self.root(a) == self.root(b)
 
     def summary(self):
-        return {"links": self.link_count, "entities": len(self._parent), "groups": len(self.size),
-                "largest": max(self.size.values(), default=0)}
+        copies = self.history.copies
+        return {"links": self.link_count * copies, "entities": len(self._parent) * copies,
+                "groups": len(self.size) * copies,
+                "largest": self._largest}
 
     def histogram(self):
-        return Counter(1 << size.bit_length() - 1 for size in self.size.values())
+        buckets = Counter()
+        for size, groups in Counter(self.size.values()).items():
+            buckets[1 << size.bit_length() - 1] += groups * self.history.copies
+        return buckets
 
     def visible(self, indexes, test, with_muted):
         for index in indexes:

@@ -31,8 +31,8 @@ def cel(tree):
             return f"{field} == {json.dumps(value)}"
         case ["tagged", tag]:
             return f"{json.dumps(tag)} in tags"
-        case ["names", entity]:
-            return f"{json.dumps(entity)} in [src, dst]"
+        case ["either_ends", suffix]:
+            return f"(src.endsWith({json.dumps(suffix)}) || dst.endsWith({json.dumps(suffix)}))"
         case ["src_ends", suffix]:
             return f"src.endsWith({json.dumps(suffix)})"
     raise ValueError(f"not a predicate: {tree}")
@@ -60,8 +60,8 @@ def evaluator(tree):
             return lambda link: link.kind == value
         case ["tagged", tag]:
             return lambda link: tag in link.tags
-        case ["names", entity]:
-            return lambda link: entity == link.src or entity == link.dst
+        case ["either_ends", suffix]:
+            return lambda link: link.src.endswith(suffix) or link.dst.endswith(suffix)
         case ["src_ends", suffix]:
             return lambda link: link.src.endswith(suffix)
     raise ValueError(f"not a predicate: {tree}")

@@ -1,6 +1,8 @@
-"""A short, correct record written by hand, and wrong versions of it that must each break the right promise."""
+"""Two short, correct records written by hand, and wrong versions of them that must each break the right promise."""
 
 import verdict
+from copies import in_copy
+from findings import PROMISES
 from predicates import rfc3339
 
 A, B, C, D, E = (f"host:10.0.0.{number}" for number in range(1, 6))
@@ -43,6 +45,7 @@ def story():
     """A triangle and a pair. A cut drops A-B and spares the held B-C; a mute then hides A-C."""
     hop = {"hops": 1, "via": A}
     return {
+        "run": {"type": "run", "copies": 1, "timeout": 120, "unix_time": 0},
         "watch": exchange("watch", "PUT", "/v1/watches/w", {}, request={"a": [A], "b": [C], "webhook": "http://h/"}),
         "empty": answer("summary", {}, 0, links=0, entities=0, groups=0, largest=0),
         "batch": {"type": "batch", "batch": "p/0", "links": [AB, BC, AC]},
@@ -83,6 +86,7 @@ def story():
         "intrusion": exchange("intrusion", "GET", "/v1/summary", {}, 401),
         "refusal": {**exchange("question", "GET", "/v1/summary", {"code": "unavailable"}, 503), "retry_after": "1"},
         "demand": {"type": "demand", "met": True},
+        "load ends": {"type": "load_ends"},
         "end": {"type": "end"},
     }
 
@@ -134,21 +138,82 @@ MISTAKES = [
 ]
 
 
-def judge(changes):
-    events = story()
+def story_of_two_copies():
+    """A-C exists in two copies. A cut drops it while a node is away, and then it returns and alerts again."""
+    a, c = in_copy(A, 1), in_copy(C, 1)
+    copied, alerts = [a, c, *AC[2:]], [{**alert(1, 1), "a": a, "b": c}, {**alert(2, 4), "a": a, "b": c}]
+    done = {"watermark": 3, "dropped": 2, "held": 0}
+    return {
+        "run": {"type": "run", "copies": 2, "timeout": 120, "unix_time": 0},
+        "watch": exchange("watch", "PUT", "/v1/watches/w", {}, request={"a": [a], "b": [c]}),
+        "empty": answer("summary", {}, 0, links=0, entities=0, groups=0, largest=0),
+        "batch": {"type": "batch", "batch": "p/0", "links": [AC]},
+        "receipt": receipt("p/0", 1, 2),
+        "summary": answer("summary", {}, 1, links=2, entities=4, groups=2, largest=2),
+        "histogram": answer("histogram", {}, 1, buckets=[{"min_size": 2, "groups": 2}]),
+        "members": answer("members", {"entity": a, "limit": 9}, 1, group="one", size=2, members=[a, c]),
+        "small groups": answer("groups", {"max_size": 2}, 1, groups=[
+            {"group": "zero", "size": 2, "member": A}, {"group": "one", "size": 2, "member": c}]),
+        "links": answer("links", {}, 1, links=[shown(AC), shown(copied)]),
+        "network": answer("search", {"q": "10.0.0.0/31"}, 1, complete=True, entities=[A, a]),
+        "prefix": answer("search", {"q": "c1/10.0"}, 1, complete=True, entities=[a, c]),
+        "intent": intent("cut", "c", ["kind", "tls"]),
+        "running": job("cut", "c", "running", 2),
+        "retry": receipt("p/0", 1, 2),
+        "status": exchange("status", "GET", "/v1/status", {"whole": True, "nodes": [], "generations": []}),
+        "cut": job("cut", "c", "done", 2, **done),
+        "absence": {"type": "absence", "since": 0},
+        "batch 2": {"type": "batch", "batch": "p/1", "links": [AC]},
+        "receipt 2": receipt("p/1", 4, 2),
+        "purged": job("cut", "c", "done", 2, **done, purged=True),
+        "late retry": {**exchange("send", "POST", "/v1/links", {}, 409), "batch": "p/0", "outside_window": True},
+        "alerts": exchange("alerts", "GET", "/v1/alerts", {"alerts": alerts}, query={"after": 0}),
+        "no more alerts": exchange("alerts", "GET", "/v1/alerts", {"alerts": []}, query={"after": 2}),
+        "load ends": {"type": "load_ends"},
+        "end": {"type": "end"},
+    }
+
+
+FIRST_ALERT = {**alert(1, 1), "a": in_copy(A, 1), "b": in_copy(C, 1)}
+MISTAKES_IN_COPIES = [
+    ("ACKNOWLEDGED", "one copy of a batch is saved", {"receipt": {"links": 1}, "retry": {"links": 1}}),
+    ("EXACT", "one copy's link is lost", {"summary": {"links": 1}}),
+    ("EXACT", "one copy's group is not counted", {"histogram": {"buckets": [{"min_size": 2, "groups": 1}]}}),
+    ("LISTINGS", "a member is of another copy", {"members": {"members": [in_copy(A, 1), C]}}),
+    ("LISTINGS", "one copy's link is listed for the other", {"links": {"links": [shown(AC), shown(AC)]}}),
+    ("LISTINGS", "a small group is missing", {"small groups": {"groups": [{"group": "zero", "size": 2, "member": A}]}}),
+    ("SEARCH", "one copy's name is not found", {"network": {"entities": [A]}}),
+    ("SEARCH", "a prefix finds another copy", {"prefix": {"entities": [A, C]}}),
+    ("GROUP_IDS", "two copies share an id", {"members": {"group": "zero"}}),
+    ("COUNTS", "a cut misses one copy", {"cut": {"dropped": 1}, "purged": {"dropped": 1}}),
+    ("ALERTS_TRUE", "an alert names another copy", {"alerts": {"alerts": [{**FIRST_ALERT, "b": C}]}}),
+    ("ALERTS_AGAIN", "a second alert is missed",
+     {"alerts": {"alerts": [FIRST_ALERT]}, "no more alerts": {"query": {"after": 1}}}),
+    ("REPLIES", "a sequence inside the window is refused", {"late retry": {"outside_window": False}}),
+    ("INGEST", "a cut stops the acknowledgements", {"retry": {"status": 0}}),
+    ("PURGED", "a cut is purged without a member", {"cut": {"purged": True}}),
+    ("RECOVERY", "no probe succeeds for too long", {"run": {"timeout": 10}}),
+]
+
+
+def judge(events, changes):
     for label, fields in changes.items():
         for key, value in fields.items():
             (events[label] if key in events[label] else events[label]["reply"])[key] = value
-    return verdict.judge([{**event, "sent": at - 0.5, "at": at} for at, event in enumerate(events.values())], 1)
+    record = [{**event, "sent": at / 2 - 0.25, "at": at / 2} for at, event in enumerate(events.values())]
+    return verdict.judge(record, 1)
 
 
 def run():
-    correct = judge({})
-    if correct.broken:
-        correct.show()
-        return 1
-    missed = [mistake for promise, mistake, changes in MISTAKES if promise not in judge(changes).broken]
-    print(f"The correct record passes, and {len(MISTAKES) - len(missed)} of {len(MISTAKES)} wrong ones are caught.")
+    planted, missed = MISTAKES + MISTAKES_IN_COPIES, []
+    for tell, mistakes in (story, MISTAKES), (story_of_two_copies, MISTAKES_IN_COPIES):
+        correct = judge(tell(), {})
+        if correct.broken:
+            correct.show()
+            return 1
+        missed += [mistake for promise, mistake, changes in mistakes if promise not in judge(tell(), changes).broken]
+    missed += [f"no mistake breaks {promise}" for promise in PROMISES.keys() - {promise for promise, *_ in planted}]
+    print(f"The correct records pass, and {len(planted) - len(missed)} of {len(planted)} wrong ones are caught.")
     for mistake in missed:
         print(f"Not caught: {mistake}")
     return 1 if missed else 0

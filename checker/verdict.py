@@ -8,6 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 
 import alerts
+import availability
 import jobs
 from answers import Answer
 from client import NO_REPLY, NOT_SENT, UNDECIDED
@@ -45,8 +46,9 @@ def judge(record, processes):
                 for event in succeeded(events["send"] + events["question"] + events["job"]))
     check_replies(record, events, findings)
     check_freshness(events, seen, findings)
-    batches, undecided_from = check_batches(events, seen, findings)
-    history, last = History(batches), jobs.outcomes(events, findings)
+    copies = events["run"][0]["copies"]
+    batches, undecided_from = check_batches(events, seen, copies, findings)
+    history, last = History(batches, copies), jobs.outcomes(events, findings)
     # A run that could not finish leaves batches and jobs open. Only the graph before them is known.
     horizon = min([seen.before(float("inf")), undecided_from]
                   + [job["scope"] - 1 for job in last.values() if job["state"] not in jobs.ENDED])
@@ -54,6 +56,7 @@ def judge(record, processes):
     jobs.apply(events, {key: job for key, job in last.items() if job["scope"] <= horizon}, history, findings)
     check_graphs(events, history, horizon, processes, findings)
     describe(record, events, history, findings)
+    availability.check(events, findings)
     return findings
 
 
@@ -70,6 +73,7 @@ def check_replies(record, events, findings):
             findings.require("REJECTED", status == event["expected"], "the wrong status", event)
         else:
             is_late = (status == 409 and ("cursor" in event["query"] or type == "job" and event["method"] == "DELETE")
+                       or status == 409 and event.get("outside_window")
                        or status == 404 and event["method"] == "DELETE" and type != "job")
             findings.require("REPLIES", status in (200, 202) or is_late, "an unexpected status", event)
     for event in events["demand"]:
@@ -93,7 +97,7 @@ def check_freshness(events, seen, findings):
             findings.require("FRESH", watermark >= floor, f"watermark {floor} had been seen", event)
 
 
-def check_batches(events, seen, findings):
+def check_batches(events, seen, copies, findings):
     """Returns each acknowledged batch's watermark and links, and the last watermark that no other can have joined."""
     attempts, batches, undecided_from = defaultdict(list), [], float("inf")
     for event in events["send"]:
@@ -105,7 +109,8 @@ def check_batches(events, seen, findings):
             undecided_from = min(undecided_from, seen.before(batch["at"]))
             continue
         watermark = receipts[0][0]
-        findings.require("ACKNOWLEDGED", set(receipts) == {(watermark, len(batch["links"]))}, "receipts differ", tries)
+        expected = {(watermark, len(batch["links"]) * copies)}
+        findings.require("ACKNOWLEDGED", set(receipts) == expected, "receipts differ", tries)
         closed = seen.before(min(event["sent"] for event in tries if event["status"] not in (NOT_SENT, 429)))
         findings.require("CLOSED", watermark > closed, f"watermark {closed} had been seen", tries)
         batches.append((watermark, batch["links"]))
@@ -184,9 +189,16 @@ def describe(record, events, history, findings):
     gap, at = max(((later - earlier, earlier) for earlier, later in itertools.pairwise(fresh)), default=(0, 0))
     forests = [generation["directory"] for event in succeeded(events["status"])
                for generation in event["reply"]["generations"] if generation["serving"] and "directory" in generation]
+    sizes = {batch["batch"]: len(batch["links"]) * history.copies for batch in events["batch"]}
+    rates = Counter()
+    for event in succeeded(events["send"]):
+        rates[event["at"] // 10] += sizes.pop(event["batch"], 0) // 10
+    links = len(history.links) * history.copies
     findings.remarks += [
-        f"Links: {len(history.links):,}. Faults: {dict(Counter(fault['fault'] for fault in events['fault']))}",
-        f"Answers: {dict(Counter(event['path'].removeprefix('/v1/') for event in answers))}",
+        f"Links: {links:,}, or {links / load_ends:,.0f} a second, and {max(rates.values(), default=0):,} "
+        f"a second in the best ten seconds.",
+        f"Faults: {dict(Counter(fault['fault'] for fault in events['fault']))}",
+        f"Answers: {len(answers):,}, {dict(Counter(event['path'].removeprefix('/v1/') for event in answers))}",
         f"Stale answers: {sum(bool(event['reply'].get('stale')) for event in answers):,}. "
         f"Questions refused or unanswered: {sum(event['status'] in UNDECIDED for event in events['question']):,}.",
         f"The forest at the end: {forests[-1] if forests else 'unknown'}",
