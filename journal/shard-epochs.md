@@ -3,7 +3,7 @@
 - **Decision:** control has five members, of which any four can start again. It records the log entry that each shard has acknowledged, and on that evidence lets two members of a shard go on in a new epoch.
 - **Stands:** yes.
 - **Evidence:** reasoned, checked by planted bugs in the simulation, and run on eight separate machines.
-- **Repeat it:** `bin/simulate 1 3000`, the unit tests `RecoveryEpochTest` and `LostDisksTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
+- **Repeat it:** `bin/simulate 1 3000`, the unit tests `RecoveryEpochTest`, `DiscardedReplicaTest` and `LostDisksTest`, and the long tests `LossAndRestartIT` and `ForgetfulVoterIT`.
 
 ## The problem
 
@@ -85,9 +85,23 @@ The two complete replicas had snapshots from an older epoch than the floor's. Th
 themselves aside, and nobody was left to fill the leader's gap. `ae0dc20` has the failure.
 
 A replica now consults its own log first. An entry from the leader that committed the floor proves that the snapshot before it is part of the history.
-That removes the common case, in which two epochs follow each other between two snapshots. **A narrower case remains,** by reasoning:
-a snapshot that lies just beyond the floor, and a leader that has both trimmed that entry and not yet fetched its links. The full remedy is to keep a
-discarded replica's links up to the acknowledged position. It needs that position in the epoch, and is not built.
+That removes the common case, in which two epochs follow each other between two snapshots.
+
+A narrower case remained: a snapshot just beyond the floor, and a leader that has trimmed that entry and has not yet fetched its links.
+`RecoveryEpochTest` reproduces it with three real members. A replica whose snapshot really has diverged can also be the only one with the links before that point.
+
+| Option | Verdict |
+|---|---|
+| Keep a discarded replica's links up to the acknowledged position | This was our plan, and it does not cure the case. The leader's snapshot lies beyond the floor too, so its gap reaches beyond that position, and the ring would stop there. |
+| A replica with a gap may not lead | It may have the longest log, and then Raft elects nobody else. |
+| Snapshots hold only acknowledged entries | That removes the problem, but not from folders that exist, and a purge could no longer erase the log at once. |
+| **The leader names the oldest entry that it can compare** | Chosen. If the replica's own log has that entry, its snapshot precedes it, and nothing is discarded. If not, Raft would have replaced that log anyway. |
+| **A replica fills its gaps from `aside/`, as far as the terms agree** | Chosen too. It needs nothing from the controller, and also serves after a damaged log. |
+
+Both are needed, because the links after a replica's snapshot are only in its log. For the second, each store and each snapshot lists the position at which
+every term began to add links (`shard.store.TermHistory`), as Kafka's leader epoch cache does. One leader wrote all links of a term, so two stores agree up to the
+earlier end of the last term that they share. When no other replica can fill a gap, `shard.ReplicaMaintenance` reads `aside/` up to that point and
+applies all cuts again. The leader then fetches the links as usual. `DiscardedReplicaTest` checks what comes back, and what must not.
 
 ## Would a mistake be noticed?
 
@@ -144,4 +158,5 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
   A second replacement therefore waits until the first is complete or its node is down.
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
-- A copy that returns after two epochs is fetched again if the leader has trimmed its log, though it may have been sound.
+- A copy that returns after two epochs is fetched again if the leader has trimmed all of that copy's log, though it may have been sound.
+- Links in `aside/` are restored only if the store shares one of the shard's last 1,000 terms that added links. Version 0.1 recorded no terms.

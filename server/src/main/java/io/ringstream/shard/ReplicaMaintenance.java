@@ -15,6 +15,7 @@ import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentInfo;
+import io.ringstream.shard.store.SetAsideLinks;
 import io.ringstream.shard.store.StoredChunk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Maintains one replica of a shard, in small steps: it fills gaps from the other replicas, purges
- * what cuts have dropped and writes in what taggings have added, repacks small chunks, and scrubs
- * for damage.
+ * Maintains one replica of a shard, in small steps: it fills gaps from the other replicas or from
+ * what it has set aside, purges what cuts have dropped and writes in what taggings have added,
+ * repacks small chunks, and scrubs for damage.
  */
 final class ReplicaMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
@@ -46,6 +47,7 @@ final class ReplicaMaintenance {
   private final ReplicatedLog<?> log;
   private final ShardStateMachine machine;
   private final LinkStore store;
+  private final SetAsideLinks setAside;
   private final long scrubEveryMillis;
   private final BooleanSupplier isCurrent;
   private @Nullable Purge purge;
@@ -82,6 +84,7 @@ final class ReplicaMaintenance {
     this.log = taken.log();
     this.machine = taken.machine();
     this.store = machine.store();
+    this.setAside = new SetAsideLinks(folder.resolve(RaftReplicaHandle.ASIDE));
     this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
     this.scrubEveryMillis = scrubEvery.toMillis();
     this.nextScrubMillis = maintenance.loop().nowMillis() + scrubEveryMillis;
@@ -100,9 +103,15 @@ final class ReplicaMaintenance {
             .toList();
     List<PositionRange> gaps = store.gaps();
     if (!gaps.isEmpty() && !others.isEmpty()) {
-      fetchRange(
-          others.get(Math.floorMod(lender, others.size())),
-          gaps.get(Math.floorMod(lender / others.size(), gaps.size())));
+      // Each failure moves on to the next source, of which the last is this replica's own disk.
+      int sources = others.size() + 1;
+      int source = Math.floorMod(lender, sources);
+      PositionRange gap = gaps.get(Math.floorMod(lender / sources, gaps.size()));
+      if (source < others.size()) {
+        fetchRange(others.get(source), gap);
+      } else {
+        restore(gap);
+      }
     } else if (log.isCaughtUp() && machine.purgedThrough() < metadata.endedJobs()) {
       purge(metadata);
     } else {
@@ -136,6 +145,20 @@ final class ReplicaMaintenance {
             });
   }
 
+  /**
+   * No other replica could supply the links, and each may be waiting for this one's. What was set
+   * aside has missed an unknown number of purges, so all are applied again.
+   */
+  private void restore(PositionRange gap) {
+    List<StoredChunk> chunks = setAside.read(gap, machine.history());
+    if (chunks.isEmpty()) {
+      lender++;
+      step();
+    } else {
+      fill(gap, new RangeResponse(chunks, metadataCache.metadata().version(), 0));
+    }
+  }
+
   private void fill(PositionRange gap, RangeResponse rangeResponse) {
     ClusterMetadata metadata = metadataCache.metadata();
     if (!isCurrent.getAsBoolean()
@@ -159,7 +182,7 @@ final class ReplicaMaintenance {
     }
     var span = new PositionRange(gap.from(), Math.min(gap.to(), chunks.getLast().to()));
     store.fill(span, chunks);
-    step();
+    maintenance.loop().execute(this::step);
   }
 
   private void purge(ClusterMetadata metadata) {

@@ -31,6 +31,20 @@ final class LogDisk {
     return idOf(held());
   }
 
+  /** {@link LogEntryId#NONE} if that entry is trimmed or not there yet. */
+  LogEntryId logged(long index) {
+    return index > trimmed && index <= held() ? idOf((int) index) : LogEntryId.NONE;
+  }
+
+  boolean holds(LogEntryId entry) {
+    return entry.equals(logged(entry.index())) || entry.equals(idOf(snapshotAt));
+  }
+
+  /** The first entry that can still be compared. */
+  LogEntryId oldest() {
+    return idOf(Math.min(trimmed + 1, snapshotAt));
+  }
+
   /** How many of its first entries are also that log's. */
   int sharedWith(List<LogGroup.Entry> log) {
     int shared = Math.min(held(), log.size());

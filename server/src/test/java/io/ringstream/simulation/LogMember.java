@@ -269,9 +269,8 @@ final class LogMember<R> implements ReplicatedLog<R> {
     try {
       snapshotCheck.requireHeldBy(
           entry ->
-              (entry.index() > leaders.trimmed || entry.index() == leaders.snapshotAt)
-                  && entry.index() <= leaders.held()
-                  && leaders.idOf((int) entry.index()).equals(entry),
+              leaders.holds(entry)
+                  || SnapshotEpochGuard.precedes(entry, leaders.oldest(), disk::logged),
           term,
           disk.idOf(applied));
       return true;
@@ -369,6 +368,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   private void apply(LogGroup.Entry entry) {
+    machine.noteTerm(entry.term());
     R result = entry.data() == null ? null : machine.apply(entry.data());
     applied++;
     lastData = entry.data() == null ? lastData : applied;

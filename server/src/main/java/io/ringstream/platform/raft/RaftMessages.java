@@ -33,7 +33,8 @@ final class RaftMessages {
    */
   record AskHolds(int group, long term, LogEntryId entry) implements RpcRequest<Holds> {}
 
-  record Holds(boolean surely) {}
+  /** {@code oldest} is the first entry that the leader can still compare. */
+  record Holds(boolean surely, LogEntryId oldest) {}
 
   record AppendNonce(int group, long nonce) implements RpcRequest<RpcRequest.Done> {}
 

@@ -96,17 +96,17 @@ final class RaftRpcHandler {
     return RpcRequest.Done.DONE;
   }
 
-  /** An entry that has been trimmed cannot be compared, and so counts as missing. */
+  /** A trimmed entry cannot be compared, so the reply also names the oldest one that can. */
   Holds holds(AskHolds ask) throws IOException {
     LogEntryId entry = ask.entry();
-    boolean held =
-        entry.equals(
-                RatisStateMachine.idOf(division.get().getRaftLog().getTermIndex(entry.index())))
-            || entry.equals(machine.lastOfSnapshot());
+    LogEntryId snapshot = machine.lastOfSnapshot();
+    boolean held = entry.equals(logged(entry.index())) || entry.equals(snapshot);
+    LogEntryId first = logged(division.get().getRaftLog().getStartIndex());
+    boolean logIsOlder = !first.equals(LogEntryId.NONE) && first.index() < snapshot.index();
     if (!division.get().getInfo().isLeader() || term() != ask.term()) {
       throw new IOException("not the leader of that term");
     }
-    return new Holds(held);
+    return new Holds(held, logIsOlder ? first : snapshot);
   }
 
   /** Ratis breaks if two calls overlap, as a retry and its late original can after a partition. */
@@ -190,14 +190,20 @@ final class RaftRpcHandler {
     }
     int leader = RatisTransport.node(RaftPeerId.valueOf(header.getRequestorId()));
     snapshotCheck.requireHeldBy(
-        entry ->
-            RatisTransport.await(
-                    endpoint
-                        .peers()
-                        .call(leader, new AskHolds(group, leaderTerm, entry), ASK_MILLIS))
-                .surely(),
+        entry -> {
+          var ask = new AskHolds(group, leaderTerm, entry);
+          Holds reply = RatisTransport.await(endpoint.peers().call(leader, ask, ASK_MILLIS));
+          return reply.surely() || SnapshotEpochGuard.precedes(entry, reply.oldest(), this::logged);
+        },
         leaderTerm,
         machine.lastApplied());
+  }
+
+  /** Returns {@link LogEntryId#NONE} if this member's log has no entry at that index. */
+  private LogEntryId logged(long index) {
+    return index < 0
+        ? LogEntryId.NONE
+        : RatisStateMachine.idOf(division.get().getRaftLog().getTermIndex(index));
   }
 
   private boolean mayFollow(long leaderTerm) {

@@ -118,6 +118,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
       if (LogEntryCodec.kindOf(entry) == LogEntryCodec.DATA) {
         lastDataIndex = logged.getIndex();
       }
+      machine.noteTerm(logged.getTerm());
       Message outcome = apply(entry);
       updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
       bytesSinceSnapshot += entry.size() + ENTRY_OVERHEAD_BYTES;

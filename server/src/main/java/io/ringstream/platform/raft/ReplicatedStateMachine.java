@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * a time calls it.
  */
 public interface ReplicatedStateMachine<R> {
+  /** Names the Raft term of the entry that is applied next. */
+  default void noteTerm(long term) {}
+
   /** Applies a committed entry. The result goes to whoever appended it. */
   R apply(byte[] entry);
 

@@ -1,6 +1,7 @@
 package io.ringstream.platform.raft;
 
 import java.io.IOException;
+import java.util.function.LongFunction;
 
 /**
  * Keeps a snapshot from an older {@link RecoveryEpoch} out of use until it is known to be part of
@@ -42,6 +43,19 @@ public final class SnapshotEpochGuard {
     return !nearestFloor.equals(LogEntryId.NONE)
         && nearestFloor.term() == epoch.floor().term()
         && lastOfSnapshot.index() <= nearestFloor.index();
+  }
+
+  /**
+   * Whether a member's own log leads from its snapshot to an entry of the leader. By log matching,
+   * the snapshot is then part of the leader's history, even if the leader has trimmed it. Such a
+   * log must be kept, because it may hold the links that the leader's snapshot only stands for.
+   *
+   * @param ownLog the member's entry at an index, or {@link LogEntryId#NONE}
+   */
+  public static boolean precedes(
+      LogEntryId lastOfSnapshot, LogEntryId ofLeader, LongFunction<LogEntryId> ownLog) {
+    return lastOfSnapshot.index() < ofLeader.index()
+        && ownLog.apply(ofLeader.index()).equals(ofLeader);
   }
 
   /** An entry that is committed in this epoch commits all before it, the snapshot included. */

@@ -17,6 +17,7 @@ import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.TermHistory;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -39,11 +40,13 @@ import org.jspecify.annotations.Nullable;
  * from the others afterwards.
  *
  * <pre>
- * snapshot = zstd(end i64 | stamped through i64 | producers)
+ * snapshot = zstd(end i64 | stamped through i64 | producers | term history)
  * </pre>
  */
 public final class ShardStateMachine implements ReplicatedStateMachine<List<AppendResult>> {
   public static final int PURGED_MAGIC = 0x52535047; // RSPG
+
+  private static final String LINKS = "links";
 
   private final Path folder;
   private final ProducerDedupTable producers;
@@ -51,6 +54,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private @Nullable LinkIndex index;
   private @Nullable BatchFragment partial;
   private boolean partialHasLinks;
+  private long term;
+  private volatile TermHistory history = TermHistory.EMPTY;
+  private TermHistory savedHistory = TermHistory.EMPTY;
   private volatile long stampedThrough;
   private volatile int purgedThrough;
 
@@ -89,6 +95,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     return requireNonNull(index);
   }
 
+  /** Covers every gap that the store had before this call. */
+  public TermHistory history() {
+    return history;
+  }
+
   public long stampedThrough() {
     return stampedThrough;
   }
@@ -122,6 +133,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   }
 
   @Override
+  public synchronized void noteTerm(long next) {
+    term = next;
+  }
+
+  @Override
   public synchronized List<AppendResult> apply(byte[] bytes) {
     Entry entry = CborCodec.decodeStored(bytes, Entry.class);
     producers.age(entry.elapsedMillis());
@@ -134,9 +150,13 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     if (entry.fragments().isEmpty()) {
       abandon();
     }
+    long endBefore = store().end();
     var outcomes = new ArrayList<AppendResult>();
     entry.mergedBatches().forEach(mergedBatch -> outcomes.addAll(apply(mergedBatch)));
     entry.fragments().forEach(fragment -> outcomes.add(apply(fragment)));
+    if (store().end() > endBefore) {
+      history = history.after(term, bytes, endBefore);
+    }
     return outcomes;
   }
 
@@ -147,6 +167,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   @Override
   public synchronized byte[] snapshot() {
+    if (!history.equals(savedHistory)) {
+      saveHistory();
+    }
     store().closeSegment();
     var bytes = new ByteArrayOutputStream();
     try (var out =
@@ -154,6 +177,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       out.writeLong(store().end());
       out.writeLong(stampedThrough);
       producers.write(out);
+      out.write(history.toBytes());
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
@@ -163,7 +187,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   @Override
   public synchronized void open(byte @Nullable [] snapshot) {
     close();
-    Path links = folder.resolve("links");
+    Path links = folder.resolve(LINKS);
     long end = read(snapshot);
     if (snapshot == null && Files.exists(links)) {
       RaftReplicaHandle.setAside(links);
@@ -174,13 +198,16 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     }
     purgedThrough = readPurged();
     store = LinkStore.open(links, end);
+    saveHistory();
     index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
   }
 
   @Override
   public synchronized void jumpTo(byte[] snapshot) {
     abandon();
-    store().jumpTo(read(snapshot));
+    long end = read(snapshot);
+    saveHistory();
+    store().jumpTo(end);
   }
 
   @Override
@@ -257,6 +284,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     return outcomes;
   }
 
+  private void saveHistory() {
+    history.saveIn(folder.resolve(LINKS));
+    savedHistory = history;
+  }
+
   private void abandon() {
     if (partial != null) {
       store().abandon();
@@ -270,6 +302,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     if (snapshot == null) {
       stampedThrough = 0;
       producers.clear();
+      history = TermHistory.EMPTY;
       return 0;
     }
     try (var in =
@@ -279,6 +312,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       long end = in.readLong();
       stampedThrough = in.readLong();
       producers.read(in);
+      // A snapshot of version 0.1 ends here, and so has an empty history.
+      history = TermHistory.fromBytes(in.readAllBytes());
       return end;
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);

@@ -102,7 +102,7 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Done> erase() {
-    throw new UnsupportedOperationException();
+    return new CompletableFuture<>();
   }
 
   @Override

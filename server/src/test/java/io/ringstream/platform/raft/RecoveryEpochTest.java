@@ -32,10 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Three real members in one process. The leader has committed an entry, and taken a snapshot of it,
- * with one follower alone. That follower now has an older disk, and the leader is cut off.
- */
+/** Three real members in one process, of which the first leader is later cut off. */
 @Timeout(120)
 class RecoveryEpochTest {
   private static final List<Integer> MEMBERS = List.of(0, 1, 2);
@@ -54,7 +51,7 @@ class RecoveryEpochTest {
   private LogEntryId onTheAbsentAlone;
 
   @BeforeEach
-  void loseACommittedEntry(@TempDir Path parent) throws Exception {
+  void start(@TempDir Path parent) throws Exception {
     folder = parent;
     MEMBERS.forEach(node -> open(node, RecoveryEpoch.FIRST));
     await(() -> logs.values().stream().allMatch(ReplicatedLog::isCaughtUp));
@@ -62,6 +59,13 @@ class RecoveryEpochTest {
     survivors = MEMBERS.stream().filter(node -> node != absent).toList();
     onAllThree = append("first ");
     awaitText(MEMBERS, "first ");
+  }
+
+  /**
+   * The leader commits an entry, and takes a snapshot of it, with one follower alone. That follower
+   * then has an older disk, and the leader is cut off.
+   */
+  private void loseACommittedEntry() throws Exception {
     int forgetful = survivors.getFirst();
     copy(logOf(forgetful), folder.resolve("older"));
 
@@ -83,6 +87,7 @@ class RecoveryEpochTest {
 
   @Test
   void theSurvivorsGoOnAndTheAbsentMemberGivesUpWhatTheyLack() throws Exception {
+    loseACommittedEntry();
     survivors.forEach(
         node -> open(node, new RecoveryEpoch(1, onAllThree, true, RecoveryEpoch.Kind.WITNESSED)));
     append("third");
@@ -106,6 +111,7 @@ class RecoveryEpochTest {
 
   @Test
   void noSurvivorIsElectedWithoutTheFloorButTheAbsentMemberIs() throws Exception {
+    loseACommittedEntry();
     survivors.forEach(
         node ->
             open(node, new RecoveryEpoch(1, onTheAbsentAlone, true, RecoveryEpoch.Kind.WITNESSED)));
@@ -125,6 +131,7 @@ class RecoveryEpochTest {
    */
   @Test
   void aNewMemberThatWasStillCatchingUpDoesNotWaitForItsLeaderForEver() throws Exception {
+    loseACommittedEntry();
     int joiner = 3;
     var epoch = new RecoveryEpoch(1, onAllThree, true, RecoveryEpoch.Kind.WITNESSED);
     survivors.forEach(node -> open(node, epoch));
@@ -142,6 +149,39 @@ class RecoveryEpochTest {
 
     await(() -> survivors.stream().allMatch(node -> logs.get(node).candidacy().isPresent()));
     assertThat(logs.get(joiner).candidacy()).isPresent();
+  }
+
+  /**
+   * A shard's snapshot holds no links. So the member that skipped ahead depends on the other, whose
+   * snapshot lies beyond the floor and whose log alone has the third entry.
+   */
+  @Test
+  void aMemberKeepsItsLogIfThatLeadsToTheSnapshotOfTheNewLeader() throws Exception {
+    int complete = survivors.getFirst();
+    int skipped = survivors.getLast();
+    cutOff.add(skipped);
+    append("second ");
+    logs.get(complete).erase().join();
+    machines.get(complete).canSnapshot = false;
+    append("third ");
+    logs.get(absent).erase().join();
+    cutOff.remove(skipped);
+    awaitText(MEMBERS, "first second third ");
+    assertThat(machines.get(skipped).hasJumped()).isTrue();
+    cutOff.add(complete);
+    append("fourth ");
+    cutOff.add(absent);
+    survivors.forEach(node -> logs.get(node).close());
+    cutOff.remove(complete);
+
+    survivors.forEach(
+        node -> open(node, new RecoveryEpoch(1, onAllThree, true, RecoveryEpoch.Kind.WITNESSED)));
+    assertThat(machines.get(complete).text()).isEqualTo("first second ");
+    await(() -> isLed(survivors) || !logs.get(complete).isAlive());
+
+    assertThat(logs.get(complete).isAlive()).isTrue();
+    awaitText(survivors, "first second third fourth ");
+    assertThat(machines.get(complete).hasJumped()).isFalse();
   }
 
   private void open(int node, RecoveryEpoch epoch) {

@@ -12,6 +12,8 @@ final class Text implements ReplicatedStateMachine<String> {
   /** No entry is applied until this completes. */
   volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
+  volatile boolean canSnapshot = true;
+
   String text() {
     return text;
   }
@@ -30,7 +32,7 @@ final class Text implements ReplicatedStateMachine<String> {
 
   @Override
   public boolean canSnapshot() {
-    return true;
+    return canSnapshot;
   }
 
   @Override

@@ -1,0 +1,66 @@
+package io.ringstream.shard.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Reads the stores that a replica set aside when it gave up its log. They may hold the only copy of
+ * links that the other replicas have yet to fetch. They may also hold links that the shard went on
+ * without, so each is read only as far as its {@link TermHistory} agrees with the replica's.
+ */
+public final class SetAsideLinks {
+  private static final int MAX_LINKS = 200_000;
+
+  private final Path aside;
+  private final Map<Path, SegmentSet> opened = new HashMap<>();
+
+  public SetAsideLinks(Path aside) {
+    this.aside = aside;
+  }
+
+  /**
+   * Returns consecutive chunks from the start of a gap on, or none. The last chunk never reaches
+   * beyond the gap.
+   *
+   * @param history of the replica that has the gap, read after the gap was found
+   */
+  public List<StoredChunk> read(PositionRange gap, TermHistory history) {
+    for (Path store : stores()) {
+      long end = Math.min(gap.to(), TermHistory.savedIn(store).agreementWith(history));
+      if (end > gap.from()) {
+        var span = new PositionRange(gap.from(), end);
+        var page = new ReadResultBuilder(span, MAX_LINKS);
+        try {
+          opened.computeIfAbsent(store, SetAsideLinks::open).read(span.from(), page::addFrom);
+          return page.chunks().stream().map(chunk -> chunk.within(span)).toList();
+        } catch (MissingLinksException _) {
+          // This store had the same gap, or its segment is damaged. Another may have the links.
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private static SegmentSet open(Path store) {
+    var directory = new SegmentDirectory(store);
+    return new SegmentSet(directory, directory.recover(Long.MAX_VALUE));
+  }
+
+  private List<Path> stores() {
+    if (!Files.exists(aside)) {
+      opened.clear();
+      return List.of();
+    }
+    try (Stream<Path> folders = Files.list(aside)) {
+      return folders.sorted().toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot list " + aside, failure);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.ringstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Link;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Chunks;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.ManualLog;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.raft.RecoveryEpoch;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.protocol.BatchFragment;
+import io.ringstream.shard.protocol.ShardMessages.FetchRange;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.PositionRange;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The only complete replica gives up its log, and installs the leader's snapshot. The leader had
+ * itself skipped ahead by a snapshot, so no other replica can supply the links.
+ */
+class DiscardedReplicaTest {
+  private static final long NEXT_EPOCH = 1_000_000_001;
+
+  @TempDir private Path folder;
+  private ShardStateMachine replica;
+  private ShardStateMachine leader;
+  private ClusterMetadata metadata = TestMetadata.founding(3);
+
+  @BeforeEach
+  void open() {
+    replica = new ShardStateMachine(folder.resolve("replica"), 3);
+    leader = new ShardStateMachine(folder.resolve("leader"), 3);
+    replica.open(null);
+    leader.open(null);
+  }
+
+  @AfterEach
+  void close() {
+    replica.close();
+    leader.close();
+  }
+
+  @Test
+  void allLinksComeBackIfTheLeaderHasOnlyTrimmedThem() {
+    apply(replica, 1, "a", "b");
+    replica.snapshot();
+    apply(replica, 2, "c");
+    leader.jumpTo(replica.snapshot());
+
+    discardAndRepair();
+
+    assertThat(replica.store().gaps()).isEmpty();
+    assertThat(stored()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void linksThatTheShardWentOnWithoutStayAside() {
+    apply(replica, 1, "a", "b");
+    leader.jumpTo(replica.snapshot());
+    apply(replica, 1, "lost", "lost too");
+    replica.snapshot();
+    apply(leader, NEXT_EPOCH, "c");
+
+    discardAndRepair();
+
+    assertThat(replica.store().gaps()).containsExactly(new PositionRange(2, 3));
+    assertThat(stored()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aLaterTermOfTheReplicaAloneStaysAsideThoughTheLeadersOwnTermWentFurther() {
+    apply(replica, 1, "a");
+    apply(leader, 1, "a", "b", "c");
+    apply(replica, 2, "lost");
+    replica.snapshot();
+
+    discardAndRepair();
+
+    assertThat(stored()).containsExactly("a");
+  }
+
+  @Test
+  void aTermWhoseNumberWasUsedTwiceVouchesForNothing() {
+    apply(replica, 1, "lost");
+    replica.snapshot();
+    apply(leader, 1, "a");
+
+    discardAndRepair();
+
+    assertThat(replica.store().gaps()).containsExactly(new PositionRange(0, 1));
+  }
+
+  @Test
+  void linksThatACutHasDroppedDoNotComeBack() {
+    apply(replica, 1, "dropped", "a");
+    leader.jumpTo(replica.snapshot());
+    var cut = new JobSpec(Job.Kind.CUT, "id", "true", new Formula.Constant(true), null, "desk", 0);
+    var done = new JobRecord.Done(2, 0, 0, false);
+    metadata = metadata.with(new JobRecord(1, cut, 1, new long[] {1, 0, 0}, done));
+
+    discardAndRepair();
+
+    assertThat(stored()).containsExactly("a");
+  }
+
+  private void discardAndRepair() {
+    var loop = new ManualEventLoop();
+    var peers = new ManualRpc();
+    Path own = folder.resolve("replica");
+    var handle =
+        new RaftReplicaHandle<>(
+            0, own, Long.MAX_VALUE, DiscardedReplicaTest::emptyLog, loop, () -> replica);
+    handle.take(List.of(0, 1, 2), RecoveryEpoch.FIRST);
+    loop.runFor(0);
+    replica.jumpTo(leader.snapshot());
+    new ReplicaMaintenance(
+        0,
+        own,
+        new LoopRpc(peers, loop),
+        TestMetadata.metadataCache(folder, metadata),
+        handle,
+        handle.taken().orElseThrow(),
+        Duration.ofDays(1));
+    for (int round = 0; round < 20; round++) {
+      loop.runFor(500);
+      if (!peers.waiting(FetchRange.class).isEmpty()) {
+        peers.fail(FetchRange.class, RpcException.declined("this replica has the same gap"));
+      }
+    }
+  }
+
+  private static <R> ReplicatedLog<R> emptyLog(
+      int group,
+      Path folder,
+      List<Integer> members,
+      RecoveryEpoch epoch,
+      long snapshotBytes,
+      ReplicatedStateMachine<R> machine) {
+    machine.open(null);
+    return new ManualLog<>(machine);
+  }
+
+  /** Applies one entry of one link for each name. */
+  private static void apply(ShardStateMachine machine, long term, String... names) {
+    for (String name : names) {
+      var link = new Link(name, "host:1", Instant.EPOCH, "sensor", List.of());
+      var batch = new BatchFragment(0, 0, true, null, List.of(Chunks.pack(List.of(link))));
+      machine.noteTerm(term);
+      machine.apply(
+          CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(batch))));
+    }
+  }
+
+  /** The links before the first gap. */
+  private List<String> stored() {
+    return replica.store().read(new PositionRange(0, replica.store().end()), 100).stream()
+        .filter(chunk -> chunk.links() > 0)
+        .flatMap(chunk -> Chunks.linksOf(chunk.chunk()).stream())
+        .map(Link::src)
+        .toList();
+  }
+}
