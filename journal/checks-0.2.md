@@ -32,7 +32,7 @@ packets to the others were dropped, one had 150 ms of delay and 3% of loss, and 
 The two runs that missed alerts failed. The checker was not loosened, so a later run may fail in the same ways.
 
 1. **A second alert can be missed.** All nodes were killed just after a cut had disconnected three watched names. New links connected
-   them again, for good, and they raised no second alert. This was only partly fixed, and is now a [documented limit](../docs/watches.md#limits).
+   them again, for good, and they raised no second alert. A first fix was only partial. [The switch of generations](watches.md#the-switch-of-generations) now excludes it.
 2. **A brief connection can raise no alert.** Two names matched for at most four watermarks before a mute took effect, while the active controller
    was stopped for 400 ms of every 500. They alerted only when they matched again. This fits a limit that was already documented.
 3. **With two of five nodes cut off, the other three gave no fresh answer** until the network healed, 14 to 15 s later. This happened both times.

@@ -41,18 +41,32 @@ because a group's label changes whenever a smaller fingerprint joins. Clearing a
 would raise a second alert after a harmless cut. `WatchMatcher` says what counts as proof, and
 `WatchEvaluatorTest` changes the label between two batches.
 
-**A cut can overtake a pass.** The first idea was only to let a cut wait until the watches have been checked
-at its scope. That leaves two holes. A link that arrives during the rebuild can complete a connection through
-links that the cut then drops. And a link that arrives just after the cut can restore a connection before
-anyone has seen it end, so that no second alert comes. `GenerationSwitchBarrier` closes both by giving out no watermark for
-one pass on each side of the switch. Only acknowledgements wait, and for a second at most on each side.
+**A cut can overtake a pass.** A link that arrives during the rebuild can complete a connection through links that the
+cut then drops. And a link that arrives just after the cut can restore a connection before anyone has seen it end, so
+that no second alert comes. The next section is about both.
 
-The hold lives in the leader's memory, which was a mistake. The independent checker killed all nodes within 0.1 s of a
-cut, and three names that the cut had disconnected, and later links connected again, raised no second alert. A new leader
-now resumes the hold if no watermark has followed the switch. That covers a change of leader, but not a ring that needs over
-a second to answer again, as after a crash of all nodes. Holding until it answers would stop acknowledgements for as long
-as [a minute](failure-detection.md#after-a-power-cut), so the miss is a [stated limit](../docs/watches.md#limits). The
-complete remedy is to check the new generation before it serves, and to clear the bits in the entry that switches to it.
+## The switch of generations
+
+| Option | For | Against |
+|---|---|---|
+| Wait for a check at the job's scope | It costs senders nothing | It leaves both holes open |
+| Hold the watermark for one pass on each side of the switch, for 1 s at most | It was built first | Safety depends on that second. Without a limit, a ring that is down stops acknowledgements for [up to a minute](failure-detection.md#after-a-power-cut). |
+| Keep the old generation, and stop the new one at the switch, until both are checked | No acknowledgement waits | Fresh questions wait instead, and a third generation may have to be kept |
+| **Check both generations before the switch, and clear the bits in its log entry** | No failure or delay can lose or repeat an alert, and nothing is left to do afterwards | The new ring must answer before it serves, and a slow check delays the job |
+
+The second option was a mistake. The independent checker killed all nodes within 0.1 s of a cut, and three names that the cut had
+disconnected, and later links connected again, raised no second alert. Letting a new leader resume the hold did not
+help when the ring needed over a second to answer again.
+
+The switch is now a compare-and-set. A job takes effect at W + 1 only in a round that finds both generations checked at exactly W,
+for the current revision of the watches. The old generation's check is the ordinary pass. The new one (`NextGenerationCheck`) asks only
+about names that have alerted and have not been seen to match there, which is usually few or none. The watermark is still held, but only so that the
+condition can become true. A hold that runs out is released without a switch, and the next is twice as long, from 2 s to 8 s.
+A new leader needs no state from the last one: either the entry with the switch and the cleared bits is committed, or neither is.
+
+One conflict remains. If the old forest is lost on all replicas, its last graph can be checked only by building it again, which would double the time without
+answers. The job goes ahead instead, after a minute, and the audit log says so. If the new generation cannot be checked, the bits
+of all names in doubt are cleared, because a repeated alert does less harm than a lost one.
 
 ## Webhooks
 

@@ -60,6 +60,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.watch.GenerationSwitchBarrier.ServingForest;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -339,7 +340,7 @@ final class ActiveController implements CommitBatcher.Listener {
       pendingState.revise(
           pendingState.metadata().withUpgradedMillis(Math.max(1, calendar.millis())));
     }
-    if (!watches.holdsWatermark()) {
+    if (!watches.switchGuard().holdsWatermark()) {
       pendingState.advance(reported);
     }
   }
@@ -348,7 +349,10 @@ final class ActiveController implements CommitBatcher.Listener {
   public void afterPendingRequests(NextControllerState pendingState) {
     if (loop.nowMillis() >= nextReconcileMillis) {
       nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
-      jobs.reconcile(pendingState, scope -> watches.maySwitch(pendingState, scope));
+      jobs.reconcile(
+          pendingState,
+          job ->
+              watches.switchGuard().prepareSwitch(pendingState, job, servingForest(pendingState)));
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
@@ -378,6 +382,16 @@ final class ActiveController implements CommitBatcher.Listener {
             throttle::ringStands);
     List<Held<?>> due = held.stream().filter(reply -> reply.isDue().test(state)).toList();
     due.forEach(this::release);
+  }
+
+  private ServingForest servingForest(NextControllerState pendingState) {
+    ForestGeneration serving = pendingState.metadata().serving();
+    if (rebuilder.isLost(serving)) {
+      return ServingForest.LOST;
+    }
+    return ringProgress.progress(serving).isPresent()
+        ? ServingForest.RUNNING
+        : ServingForest.RECOVERING;
   }
 
   private static Consumer<NextControllerState> by(

@@ -24,7 +24,6 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.AlertLog;
-import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchEnvironment;
 import io.ringstream.watch.WatchEvaluator;
@@ -68,7 +67,7 @@ final class WatchCoordinator implements WatchLog {
   private final RandomGenerator random;
   private final WatchEvaluator evaluator;
   private final WebhookDispatcher dispatcher;
-  private final GenerationSwitchBarrier barrier;
+  private final WatchSwitchGuard switchGuard;
   private @Nullable WatchState dispatched;
   private CompletableFuture<?> lastWrite = completedFuture(true);
   private int queuedWrites;
@@ -81,9 +80,7 @@ final class WatchCoordinator implements WatchLog {
     this.random = world.random();
     this.evaluator = new WatchEvaluator(this, world.lookup(), loop, calendar);
     this.dispatcher = new WebhookDispatcher(this, world.sender(), loop, calendar);
-    this.barrier = new GenerationSwitchBarrier(evaluator, loop::nowMillis);
-    ControllerState state = rounds.state();
-    barrier.resume(state.watches(), state.metadata().serving().floor(), state.ledger().watermark());
+    this.switchGuard = new WatchSwitchGuard(evaluator, world.lookup(), loop);
     loop.execute(this::committed);
   }
 
@@ -119,6 +116,7 @@ final class WatchCoordinator implements WatchLog {
   }
 
   void committed() {
+    switchGuard.committed(rounds.state().metadata());
     evaluator.wake();
     if (dispatched != rounds.state().watches() && !hasEnded()) {
       dispatched = rounds.state().watches();
@@ -126,14 +124,8 @@ final class WatchCoordinator implements WatchLog {
     }
   }
 
-  /** See {@link GenerationSwitchBarrier#holdsWatermark}. */
-  boolean holdsWatermark() {
-    return barrier.holdsWatermark();
-  }
-
-  /** See {@link GenerationSwitchBarrier#maySwitch}. */
-  boolean maySwitch(NextControllerState pendingState, long scope) {
-    return barrier.maySwitch(pendingState.watches(), scope, pendingState.watermark());
+  WatchSwitchGuard switchGuard() {
+    return switchGuard;
   }
 
   List<String> warnings() {

@@ -25,6 +25,7 @@ import io.ringstream.ring.head.PendingQueries;
 import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.FetchJournal;
+import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.RecoverJournal;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
@@ -106,6 +107,15 @@ public final class RingNode {
     endpoint.serve(
         LookupRequest.class,
         ask -> head(metadataCache.metadata().serving().ringEpochId()).ask(ask));
+    endpoint.serve(
+        LookUpInGeneration.class,
+        ask ->
+            head(metadataCache
+                    .metadata()
+                    .generation(ask.generation())
+                    .orElseThrow(RingNode::notHere)
+                    .ringEpochId())
+                .askServingOrNot(ask.lookup()));
     endpoint.answer(
         FetchJournal.class, ask -> replica(ask.ringEpoch().generation(), ask.stage()).serve(ask));
     endpoint.answer(RecoverJournal.class, ask -> replica(ask.generation(), ask.stage()).serve(ask));

@@ -1,107 +1,114 @@
 package io.ringstream.watch;
 
-import java.util.function.LongSupplier;
+import io.ringstream.model.Label;
+import io.ringstream.platform.loop.EventLoop;
+import java.util.Optional;
 
 /**
- * Lets the watches see the last graph before a cut or mute takes effect, and the first one after. A
- * connection could otherwise come and go between two passes, or end and come back, unseen.
+ * Decides when one job may switch to its generation, as far as the watches are concerned.
  *
- * <p>It first waits, at no cost to senders, until the watches have been checked at the job's scope.
- * It then holds the watermark for one pass on each side of the switch. Batches are still saved
- * meanwhile, and only their acknowledgements wait. Every wait has a limit, because a forest that
- * cannot answer must not stop a cut, which may be the remedy.
+ * <p>A job takes effect at watermark W + 1 only if both generations have been checked at exactly W.
+ * The check of the old one has committed every alert that its graph will ever justify. The check of
+ * the new one says which names the job ends, and their bits are cleared by the log entry that
+ * switches. That condition involves no clock, and nothing is left to do after the switch.
+ *
+ * <p>The clock only serves progress. The condition cannot become true while the watermark moves, so
+ * the barrier holds the watermark: batches are still saved and questions answered, and only
+ * acknowledgements wait. A hold that runs out is released without a switch, and a longer one is
+ * tried later. If the checks keep failing, the job goes ahead without them and says so, because a
+ * forest that cannot answer must not stop a cut, which may be the remedy.
  */
 public final class GenerationSwitchBarrier {
-  static final long MAX_HOLD_MILLIS = 1_000;
-  static final long MAX_WAIT_MILLIS = 60_000;
+  static final long FIRST_HOLD_MILLIS = 2_000;
+  static final long MAX_HOLD_MILLIS = 8_000;
 
+  /** After a hold that ran out, senders get this many times its length without one. */
+  static final int PAUSE_FACTOR = 4;
+
+  /** How long a job waits for a serving forest of which a part is lost. */
+  static final long LOST_FOREST_WAIT_MILLIS = 60_000;
+
+  /** How long a job that is ready waits for the check of the old generation. */
+  static final long OLD_GENERATION_WAIT_MILLIS = 120_000;
+
+  /** How long a job that is ready waits for the check of the new generation. */
+  static final long NEW_GENERATION_WAIT_MILLIS = 180_000;
+
+  /** A longer time between two calls means that the job was not ready, and does not count. */
+  private static final long MAX_STEP_MILLIS = 1_000;
+
+  private final long generation;
   private final WatchEvaluator evaluator;
-  private final LongSupplier nowMillis;
-  private Phase phase = new Idle();
+  private final NextGenerationCheck next;
+  private final EventLoop loop;
+  private long lastCallMillis;
+  private long waitedMillis;
+  private long holdMillis = FIRST_HOLD_MILLIS;
+  private long holdUntilMillis = Long.MIN_VALUE;
+  private long nextHoldMillis = Long.MIN_VALUE;
 
-  private sealed interface Phase {}
-
-  private record Idle() implements Phase {}
-
-  private record AwaitingScope(long scope, long revision, long untilMillis) implements Phase {}
-
-  private record BeforeSwitch(long scope, long watermark, long untilMillis, boolean isRepeat)
-      implements Phase {}
-
-  private record AfterSwitch(long watermark, long untilMillis) implements Phase {}
-
-  public GenerationSwitchBarrier(WatchEvaluator evaluator, LongSupplier nowMillis) {
-    this.evaluator = evaluator;
-    this.nowMillis = nowMillis;
+  /** The state of the serving forest. Holding the watermark helps only if it is running. */
+  public enum ServingForest {
+    RUNNING,
+    RECOVERING,
+    LOST
   }
 
   /**
-   * Called by a new leader, with the floor of the serving generation. If no watermark has followed
-   * that one, its predecessor may have died before the watches saw the first graph after a switch.
+   * Permission to switch at the next watermark, in an entry that contains {@code ended}.
+   *
+   * @param oldChecked if not, a match that existed only just before the switch may have no alert
+   * @param newChecked if not, a name that the job leaves matching may alert once more
    */
-  public void resume(WatchState state, long floor, long watermark) {
-    if (floor == watermark) {
-      holdAfterSwitch(state, watermark);
-    }
+  public record Permit(WatchLogRecord.EndedByJob ended, boolean oldChecked, boolean newChecked) {}
+
+  /** {@code generation} is the one that the job builds, and {@code key} fingerprints names. */
+  public GenerationSwitchBarrier(
+      long generation, Label key, WatchEvaluator evaluator, GroupLookup lookup, EventLoop loop) {
+    this.generation = generation;
+    this.evaluator = evaluator;
+    this.next = new NextGenerationCheck(generation, key, lookup, loop);
+    this.loop = loop;
+    this.lastCallMillis = loop.nowMillis();
+  }
+
+  public long generation() {
+    return generation;
   }
 
   /** Whether the next round must give no watermark to new links. */
   public boolean holdsWatermark() {
-    return switch (phase) {
-      case Idle _, AwaitingScope _ -> false;
-      case BeforeSwitch hold -> nowMillis.getAsLong() < hold.untilMillis();
-      case AfterSwitch hold ->
-          nowMillis.getAsLong() < hold.untilMillis()
-              && !evaluator.checked().isExactThrough(hold.watermark());
-    };
+    return loop.nowMillis() < holdUntilMillis;
   }
 
-  /**
-   * Called again and again once the job with that scope is ready. After {@code true} the caller
-   * must make it take effect at the watermark that follows {@code watermark}.
-   */
-  public boolean maySwitch(WatchState state, long scope, long watermark) {
-    if (state.watches().isEmpty()) {
-      phase = new Idle();
-      return true;
+  /** Called again and again while the job is ready, with the state of the round being decided. */
+  public Optional<Permit> trySwitch(WatchState state, long watermark, ServingForest serving) {
+    long now = loop.nowMillis();
+    waitedMillis += Math.min(MAX_STEP_MILLIS, now - lastCallMillis);
+    lastCallMillis = now;
+    boolean oldChecked = evaluator.hasChecked(state, watermark);
+    boolean newChecked = next.isExactAt(state, watermark);
+    boolean waitsForOld = !oldChecked && !givesUpOnOldGeneration(serving);
+    boolean waitsForNew = !newChecked && waitedMillis < NEW_GENERATION_WAIT_MILLIS;
+    if (!waitsForOld && !waitsForNew) {
+      return Optional.of(new Permit(next.ended(state), oldChecked, newChecked));
     }
-    long now = nowMillis.getAsLong();
-    WatchEvaluator.Checked checked = evaluator.checked();
-    if (phase instanceof BeforeSwitch hold && hold.scope() == scope) {
-      if (hold.isRepeat() || now < hold.untilMillis() + MAX_HOLD_MILLIS) {
-        boolean seen = checked.isExactThrough(hold.watermark());
-        return (seen || now >= hold.untilMillis()) && switching(state, watermark);
-      }
-      // The job was not ready for a while, so that check is out of date. One repeat is the limit.
-      holdBeforeSwitch(scope, watermark, true);
-    } else if (!(phase instanceof AwaitingScope wait && wait.scope() == scope)) {
-      if (!holdsWatermark()) {
-        phase = new AwaitingScope(scope, state.revision(), now + MAX_WAIT_MILLIS);
-      }
-    } else if (checked.revision() >= wait.revision() && checked.watermark() >= scope) {
-      holdBeforeSwitch(scope, watermark, false);
-    } else if (now >= wait.untilMillis() || evaluator.stalledMillis() >= MAX_WAIT_MILLIS) {
-      return switching(state, watermark);
+    if (now >= nextHoldMillis && (!waitsForOld || serving == ServingForest.RUNNING)) {
+      holdUntilMillis = now + holdMillis;
+      nextHoldMillis = holdUntilMillis + PAUSE_FACTOR * holdMillis;
+      holdMillis = Math.min(MAX_HOLD_MILLIS, 2 * holdMillis);
     }
-    return false;
+    if (holdsWatermark()) {
+      evaluator.hurry(watermark);
+    }
+    if (waitsForNew) {
+      next.refresh(state, watermark);
+    }
+    return Optional.empty();
   }
 
-  private void holdBeforeSwitch(long scope, long watermark, boolean isRepeat) {
-    phase = new BeforeSwitch(scope, watermark, nowMillis.getAsLong() + MAX_HOLD_MILLIS, isRepeat);
-    evaluator.hurry(watermark);
-  }
-
-  private boolean switching(WatchState state, long watermark) {
-    holdAfterSwitch(state, watermark + 1);
-    return true;
-  }
-
-  /** The first graph after the switch matters only to names that could stop matching. */
-  private void holdAfterSwitch(WatchState state, long watermark) {
-    phase =
-        state.hasAlertedNames()
-            ? new AfterSwitch(watermark, nowMillis.getAsLong() + MAX_HOLD_MILLIS)
-            : new Idle();
-    evaluator.hurry(watermark);
+  private boolean givesUpOnOldGeneration(ServingForest serving) {
+    return waitedMillis >= OLD_GENERATION_WAIT_MILLIS
+        || (serving == ServingForest.LOST && evaluator.stalledMillis() >= LOST_FOREST_WAIT_MILLIS);
   }
 }

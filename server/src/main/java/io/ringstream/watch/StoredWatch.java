@@ -60,6 +60,13 @@ public record StoredWatch(
     return kept;
   }
 
+  /** This watch, with those names free to alert again. */
+  StoredWatch rearmed(BitSet names) {
+    BitSet left = alertedNames();
+    left.andNot(names);
+    return withProgress(left.toLongArray(), lastAlert, delivered);
+  }
+
   StoredWatch withProgress(long[] names, long last, long deliveredThrough) {
     return new StoredWatch(
         id, revision, lists, webhook, setBy, setAtMillis, names, last, deliveredThrough);

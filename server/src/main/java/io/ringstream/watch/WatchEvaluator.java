@@ -45,11 +45,7 @@ public final class WatchEvaluator {
    * @param watermark the lowest among its answers
    * @param exact all its answers had that watermark, so it missed nothing
    */
-  public record Checked(long revision, long watermark, boolean exact) {
-    public boolean isExactThrough(long wanted) {
-      return exact && watermark >= wanted;
-    }
-  }
+  private record Checked(long revision, long watermark, boolean exact) {}
 
   public WatchEvaluator(WatchLog log, GroupLookup lookup, EventLoop loop, InstantSource calendar) {
     this.log = log;
@@ -59,8 +55,12 @@ public final class WatchEvaluator {
     this.currentAtMillis = loop.nowMillis();
   }
 
-  public Checked checked() {
-    return checked;
+  /** Whether every name that matches these watches at that watermark has a committed alert. */
+  boolean hasChecked(WatchState state, long watermark) {
+    return state.watches().isEmpty()
+        || (checked.revision() == state.revision()
+            && checked.exact()
+            && checked.watermark() >= watermark);
   }
 
   /** How long there has been something to check without any pass being completed. */
@@ -69,7 +69,7 @@ public final class WatchEvaluator {
   }
 
   /** Runs passes without a pause until one has all its answers at that watermark or beyond. */
-  public void hurry(long watermark) {
+  void hurry(long watermark) {
     hurryThrough = watermark;
     loop.execute(this::wake);
   }
@@ -100,13 +100,11 @@ public final class WatchEvaluator {
   }
 
   private boolean isCurrent(WatchLog.View view) {
-    return view.state().watches().isEmpty()
-        || (checked.revision() == view.state().revision()
-            && checked.isExactThrough(view.watermark()));
+    return hasChecked(view.state(), view.watermark());
   }
 
   private void start(WatchLog.View view) {
-    var pass = new WatchLookupPass(view);
+    var pass = new WatchLookupPass(view.generation(), view.watermark());
     var next = new HashMap<String, WatchMatcher>();
     for (StoredWatch watch : view.state().watches().values()) {
       WatchMatcher matcher = matchers.get(watch.id());

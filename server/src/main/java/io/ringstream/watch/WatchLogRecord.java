@@ -33,6 +33,14 @@ public sealed interface WatchLogRecord {
   /** Names that have alerted and no longer match, so that they may alert again. */
   record Unmatched(String id, long revision, int[] a) implements WatchLogRecord {}
 
+  /**
+   * The names that stop matching as a job takes effect. It is part of the entry that switches to
+   * the job's generation, so no link can restore a match before its end has been recorded.
+   *
+   * @param names for each watch, a bit for each name in its first list
+   */
+  record EndedByJob(Map<String, long[]> names) implements WatchLogRecord {}
+
   /** For each watch, the number up to which its webhook has accepted every alert. */
   record Delivered(Map<String, Long> through) implements WatchLogRecord {}
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.model.Label;
 import io.ringstream.platform.rpc.Futures;
-import io.ringstream.platform.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,7 +24,8 @@ final class WatchLookupPass {
   /** The ring holds 50,000 waiting labels at most, and analysts need their share. */
   private static final int BATCHES_IN_FLIGHT = 3;
 
-  private final WatchLog.View view;
+  private final long generation;
+  private final long startWatermark;
   private final List<Label> labels = new ArrayList<>();
   private final Map<Label, Integer> slotsOfGroups = new HashMap<>();
   private final BitSet known = new BitSet();
@@ -33,8 +33,10 @@ final class WatchLookupPass {
   private long lowest = Long.MAX_VALUE;
   private long highest;
 
-  WatchLookupPass(WatchLog.View view) {
-    this.view = view;
+  /** A pass that has nothing to ask counts as answered at {@code startWatermark}. */
+  WatchLookupPass(long generation, long startWatermark) {
+    this.generation = generation;
+    this.startWatermark = startWatermark;
   }
 
   /** Adds a name that was no entity when last asked about, and returns the slot of its answer. */
@@ -54,7 +56,7 @@ final class WatchLookupPass {
 
   CompletableFuture<?> run(GroupLookup lookup) {
     if (labels.isEmpty()) {
-      noteWatermark(view.watermark());
+      noteWatermark(startWatermark);
     }
     return Futures.all(
         IntStream.range(0, BATCHES_IN_FLIGHT).mapToObj(_ -> askNext(lookup)).toList());
@@ -84,7 +86,7 @@ final class WatchLookupPass {
     return from == asked
         ? completedFuture(true)
         : lookup
-            .find(List.copyOf(labels.subList(from, asked)))
+            .find(generation, List.copyOf(labels.subList(from, asked)))
             .thenCompose(
                 answer -> {
                   accept(from, answer);
@@ -93,9 +95,6 @@ final class WatchLookupPass {
   }
 
   private void accept(int from, GroupLookup.Groups answer) {
-    if (answer.generation() != view.generation()) {
-      throw RpcException.declined("another generation serves now");
-    }
     noteWatermark(answer.watermark());
     for (int i = 0; i < answer.groups().size(); i++) {
       EntityLookup group = answer.groups().get(i);

@@ -32,6 +32,7 @@ final class WatchMatcher {
   private final Tracked names;
   private final @Nullable Tracked targets;
   private final BitSet unmatched = new BitSet();
+  private BitSet asked = new BitSet();
   private final BitSet keptLabelLastPass = new BitSet();
 
   /**
@@ -82,18 +83,35 @@ final class WatchMatcher {
     unmatched.set(0, names.labels.length);
   }
 
-  boolean isFor(StoredWatch watch, long serving) {
-    return revision == watch.revision() && generation == serving;
+  boolean isFor(StoredWatch watch, long wantedGeneration) {
+    return revision == watch.revision() && generation == wantedGeneration;
+  }
+
+  /** The names that no pass has seen to match. The caller must not change the set. */
+  BitSet unmatched() {
+    return unmatched;
+  }
+
+  /** The names of the last pass. The caller must not change the set. */
+  BitSet asked() {
+    return asked;
   }
 
   /** Adds the labels that it needs to a pass that has not run yet. */
   void ask(WatchLookupPass pass) {
-    if (targets != null && !unmatched.isEmpty()) {
+    askAmong(unmatched, pass);
+  }
+
+  /** Like {@link #ask}, for only some of the watch's names. */
+  void askAmong(BitSet wanted, WatchLookupPass pass) {
+    asked = (BitSet) wanted.clone();
+    asked.and(unmatched);
+    if (targets != null && !asked.isEmpty()) {
       for (int i = 0; i < targets.labels.length; i++) {
         targets.ask(i, pass);
       }
     }
-    unmatched.stream().forEach(index -> names.ask(index, pass));
+    asked.stream().forEach(index -> names.ask(index, pass));
   }
 
   /** Reads the answers of that pass. The caller must commit the findings, or drop this matcher. */
@@ -102,7 +120,7 @@ final class WatchMatcher {
     IntStream.Builder matched = IntStream.builder();
     IntStream.Builder connectedTo = IntStream.builder();
     IntStream.Builder ended = IntStream.builder();
-    for (int i = unmatched.nextSetBit(0); i >= 0; i = unmatched.nextSetBit(i + 1)) {
+    for (int i = asked.nextSetBit(0); i >= 0; i = asked.nextSetBit(i + 1)) {
       Label before = names.known.get(i) ? names.labels[i] : null;
       Label group = names.learn(i, pass);
       boolean keptLabel = group != null && group.equals(before);
@@ -126,7 +144,7 @@ final class WatchMatcher {
 
   private Map<Label, Integer> readTargets(WatchLookupPass pass) {
     var byGroup = new HashMap<Label, Integer>();
-    if (targets != null && !unmatched.isEmpty()) {
+    if (targets != null && !asked.isEmpty()) {
       for (int i = 0; i < targets.labels.length; i++) {
         Label group = targets.learn(i, pass);
         if (group != null) {

@@ -5,6 +5,7 @@ import io.ringstream.platform.codec.CborCodec;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +37,9 @@ public record WatchState(
           new WatchState(revision, watches, set.prefixes(), alerts, upload);
       case WatchLogRecord.Matched matched -> raise(matched);
       case WatchLogRecord.Unmatched unmatched -> clear(unmatched);
+      case WatchLogRecord.EndedByJob ended -> clear(ended.names());
       case WatchLogRecord.Delivered delivered -> deliver(delivered.through());
     };
-  }
-
-  public boolean hasAlertedNames() {
-    return watches.values().stream().anyMatch(watch -> watch.alerted().length > 0);
   }
 
   private WatchState upload(WatchLogRecord.Upload part) {
@@ -113,12 +111,17 @@ public record WatchState(
     if (watch == null || watch.revision() != unmatched.revision()) {
       return this;
     }
-    BitSet alerted = watch.alertedNames();
-    for (int index : unmatched.a()) {
-      alerted.clear(index);
-    }
-    return with(
-        watch.withProgress(alerted.toLongArray(), watch.lastAlert(), watch.delivered()), alerts);
+    var names = new BitSet();
+    Arrays.stream(unmatched.a()).forEach(names::set);
+    return with(watch.rearmed(names), alerts);
+  }
+
+  private WatchState clear(Map<String, long[]> ended) {
+    var all = new TreeMap<>(watches);
+    ended.forEach(
+        (id, names) ->
+            all.computeIfPresent(id, (_, watch) -> watch.rearmed(BitSet.valueOf(names))));
+    return new WatchState(revision, all, prefixes, alerts, upload);
   }
 
   private WatchState deliver(Map<String, Long> through) {

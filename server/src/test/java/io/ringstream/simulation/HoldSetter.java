@@ -70,6 +70,11 @@ final class HoldSetter {
         _ -> verdict.accept(false));
   }
 
+  /** The audit log, as far as it has been read. */
+  List<AuditEntry> auditLog() {
+    return log;
+  }
+
   Findings findings() {
     var inForce = new HashMap<String, Criterion>();
     var holdsByCut = new HashMap<String, List<Criterion>>();

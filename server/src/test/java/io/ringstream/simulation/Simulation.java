@@ -102,7 +102,7 @@ final class Simulation {
     demand("no disk has files of a former generation", this::reviewGenerations);
     demand("an alert for every name that matches, posted to its webhook", watchers::review);
     oracle.judge();
-    watchers.judge();
+    watchers.judge(holds.auditLog());
     operators.judge(holds.findings().cancelled());
     judgeDisks();
   }

@@ -5,14 +5,17 @@ import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Alert;
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Watch;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +23,10 @@ import java.util.stream.Stream;
 
 /** The clients that set watches and read alerts. */
 final class Watchers {
+  /** Without one of these, a job has no reason to give up waiting for the watches. */
+  private static final List<Event> FOREST_LOSSES =
+      List.of(Event.STAGE_LOST, Event.DAMAGED_FOREST_FILE);
+
   private final World world;
   private final Fleet fleet;
   private final Oracle oracle;
@@ -44,8 +51,8 @@ final class Watchers {
   }
 
   /**
-   * Reads on, and says whether every name that matches now has an alert, and whether the webhooks
-   * have had them all. Call it only when the graph no longer changes.
+   * Reads on, and says whether every name that matches now has an alert for this match, and whether
+   * the webhooks have had them all. Call it only when the graph no longer changes.
    */
   void review(Consumer<Boolean> verdict) {
     boolean allConfirmed = unconfirmed == 0;
@@ -59,7 +66,8 @@ final class Watchers {
                     && alerts.values().stream().allMatch(this::wasPostedIfWanted)));
   }
 
-  void judge() {
+  void judge(List<AuditEntry> auditLog) {
+    judgeSwitches(auditLog);
     var previous = new HashMap<List<String>, Alert>();
     for (Alert alert : alerts.values()) {
       Watch.Definition watch = watches.get(alert.watch());
@@ -88,6 +96,57 @@ final class Watchers {
         .webhooks()
         .received()
         .forEach(alert -> assertThat(alerts.get(alert.number())).isEqualTo(alert));
+  }
+
+  /**
+   * No job may end a match that has had no alert, however briefly it lasted. The audit log says
+   * which watches were set before each job took effect, and which jobs gave up waiting for them.
+   */
+  private void judgeSwitches(List<AuditEntry> auditLog) {
+    var inForce = new TreeSet<String>();
+    Iterator<Long> switches = oracle.jobWatermarks().iterator();
+    boolean wasChecked = true;
+    for (AuditEntry entry : auditLog) {
+      if (entry.action().equals("watch.set")) {
+        inForce.add(entry.subject());
+      } else if (entry.action().equals("watches.unchecked")) {
+        world.happened(Event.SWITCH_WITHOUT_WATCH_CHECK, entry);
+        assertThat(world.histogram().neverSeen().containsAll(FOREST_LOSSES))
+            .as("no part of a forest was ever lost, and yet %s", entry)
+            .isFalse();
+        wasChecked = false;
+      } else if (entry.action().endsWith(".done")) {
+        long watermark = switches.next();
+        assertThat(entry.detail() + ",").startsWith("at watermark " + watermark + ",");
+        if (wasChecked) {
+          inForce.forEach(id -> requireAlertsBefore(id, watermark));
+        }
+        wasChecked = true;
+      }
+    }
+  }
+
+  private void requireAlertsBefore(String id, long switchWatermark) {
+    Watch.Definition watch = watches.get(id);
+    for (String name : watch.a()) {
+      if (matches(watch, name, switchWatermark - 1) && !matches(watch, name, switchWatermark)) {
+        world.happened(Event.MATCH_ENDED_BY_JOB, name);
+        assertThat(hasAlertForItsMatch(id, name, switchWatermark - 1))
+            .as("%s has alerted in %s before a job ends its match at %d", name, id, switchWatermark)
+            .isTrue();
+      }
+    }
+  }
+
+  /** Whether the name has alerted since it last began to match, as seen from that watermark. */
+  private boolean hasAlertForItsMatch(String id, String name, long watermark) {
+    long since =
+        oracle.jobWatermarks().stream()
+            .filter(at -> at <= watermark && !matches(watches.get(id), name, at))
+            .reduce(0L, Math::max);
+    return alerts.values().stream()
+        .filter(alert -> alert.watch().equals(id) && alert.a().equals(name))
+        .anyMatch(alert -> alert.watermark() >= since && alert.watermark() <= watermark);
   }
 
   /** A new watch, or one of the earlier ones again, which must change nothing. */
@@ -161,10 +220,7 @@ final class Watchers {
     Watch.Definition watch = watches.get(id);
     return watch.a().stream()
         .filter(name -> matches(watch, name, oracle.highestSeen()))
-        .allMatch(
-            name ->
-                alerts.values().stream()
-                    .anyMatch(alert -> alert.watch().equals(id) && alert.a().equals(name)));
+        .allMatch(name -> hasAlertForItsMatch(id, name, oracle.highestSeen()));
   }
 
   private boolean wasPostedIfWanted(Alert alert) {

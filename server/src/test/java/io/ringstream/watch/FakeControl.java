@@ -7,6 +7,7 @@ import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.RpcException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -15,18 +16,23 @@ import java.util.concurrent.CompletableFuture;
 
 /** A log that commits at once, and a forest whose groups a test sets by hand. */
 final class FakeControl implements WatchLog, GroupLookup {
-  static final long LOOKUP_MILLIS = 10;
-  private static final Label KEY = new Label(1, 2);
+
+  static final Label KEY = new Label(1, 2);
 
   final ManualEventLoop loop = new ManualEventLoop();
   final WatchEvaluator evaluator = new WatchEvaluator(this, this, loop, () -> Instant.EPOCH);
   WatchState state = WatchState.EMPTY;
   long watermark;
   long labelsAsked;
+  long lookupMillis = 10;
   boolean silent;
+  boolean nextIsSilent;
   Runnable afterEachBatch = () -> {};
-  private final Map<Label, Label> groups = new HashMap<>();
-  private long generation = 1;
+  long generation = 1;
+  private Map<Label, Label> groups = new HashMap<>();
+
+  /** The groups of the generation that a job builds. */
+  private Map<Label, Label> nextGroups = new HashMap<>();
 
   void put(String id, List<String> a, List<String> b) {
     var lists = new WatchLists(PackedNameList.of(a), b == null ? null : PackedNameList.of(b));
@@ -38,18 +44,29 @@ final class FakeControl implements WatchLog, GroupLookup {
 
   /** Merges the groups of these names, under the label of the first. */
   void join(String... names) {
+    merge(groups, names);
+  }
+
+  /** Like {@link #join}, with links that the next job keeps. */
+  void joinInBoth(String... names) {
+    merge(nextGroups, names);
+    merge(groups, names);
+  }
+
+  private void merge(Map<Label, Label> forest, String... names) {
     Label label = label(names[0]);
     for (String name : names) {
-      Label old = groups.computeIfAbsent(label(name), own -> own);
-      groups.replaceAll((_, group) -> group.equals(old) ? label : group);
+      Label old = forest.computeIfAbsent(label(name), own -> own);
+      forest.replaceAll((_, group) -> group.equals(old) ? label : group);
     }
     watermark++;
     loop.execute(evaluator::wake);
   }
 
-  /** A cut that drops every link takes effect. */
+  /** A cut takes effect that drops every link but those from {@link #joinInBoth}. */
   void cutAll() {
-    groups.clear();
+    groups = nextGroups;
+    nextGroups = new HashMap<>();
     generation++;
     watermark++;
     loop.execute(evaluator::wake);
@@ -77,23 +94,31 @@ final class FakeControl implements WatchLog, GroupLookup {
   }
 
   @Override
-  public CompletableFuture<Groups> find(List<Label> entities) {
+  public CompletableFuture<Groups> find(long asked, List<Label> entities) {
     labelsAsked += entities.size();
-    return silent
+    Map<Label, Label> forest = asked == generation ? groups : nextGroups;
+    return (asked == generation ? silent : nextIsSilent)
         ? new CompletableFuture<>()
-        : loop.pause(LOOKUP_MILLIS).thenApply(_ -> answer(entities));
+        : loop.pause(lookupMillis)
+            .thenApply(
+                _ -> {
+                  if (asked < generation) {
+                    throw RpcException.declined("that generation is gone");
+                  }
+                  return answer(forest, entities);
+                });
   }
 
-  private Groups answer(List<Label> entities) {
+  private Groups answer(Map<Label, Label> forest, List<Label> entities) {
     List<EntityLookup> found =
         entities.stream()
             .map(
                 it ->
-                    groups.containsKey(it)
-                        ? new EntityLookup(groups.get(it), 1, 0, 0, 0)
+                    forest.containsKey(it)
+                        ? new EntityLookup(forest.get(it), 1, 0, 0, 0)
                         : EntityLookup.of(it))
             .toList();
-    var answer = new Groups(generation, watermark, found);
+    var answer = new Groups(watermark, found);
     afterEachBatch.run();
     return answer;
   }

@@ -12,8 +12,8 @@ import io.ringstream.harness.history.Alerting;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +28,9 @@ import java.util.stream.Collectors;
  * moves forward, has reached the step's watermark.
  */
 final class Alerts {
+  private static final long FIRST = -1;
+  private static final long LAST = Long.MAX_VALUE;
+
   private final Workload workload;
   private final Alerting history;
   private final Verdict verdict;
@@ -36,15 +39,15 @@ final class Alerts {
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::watermark).thenComparingLong(Step::rank));
 
-  /** For each watch and name, the watermark of its first alert. */
-  private final Map<List<String>, Long> firstAlerts = new HashMap<>();
-
   /** The names that have alerted, as far as the steps have come, and have matched ever since. */
   private final Set<List<String>> standing = new HashSet<>();
 
   private record Watched(Set<String> a, Set<String> b, long acceptedNanos) {}
 
-  /** At one watermark, a job's effect comes first, and then the alerts by their numbers. */
+  /**
+   * At one watermark, a job's effect comes first, and then the alerts by their numbers, and then
+   * the demand for those that are missing.
+   */
   private record Step(long watermark, long rank, Consumer<Groups> check) {}
 
   Alerts(Workload workload, Alerting history, SeenWatermarks seen, Verdict verdict) {
@@ -68,25 +71,42 @@ final class Alerts {
       return;
     }
     for (Alert alert : byNumber.values()) {
-      firstAlerts.merge(List.of(alert.watch(), alert.a()), alert.watermark(), Math::min);
       steps.add(new Step(alert.watermark(), alert.number(), groups -> check(alert, groups)));
     }
-    long previous = 0;
     for (Effect effect : jobs.effects()) {
       steps.add(new Step(effect.watermark(), 0, this::forgetWhatHasEnded));
-      if (history.isComplete() && !effect.is(Kind.TAGGING) && effect.scope() > previous) {
-        long placedNanos = jobs.placedNanos(effect.instruction());
-        steps.add(
-            new Step(
-                effect.scope(), 0, groups -> requireAll(groups, placedNanos, effect.watermark())));
+      if (history.isComplete()) {
+        requireAllBefore(effect, jobs.placedNanos(effect.instruction()));
       }
-      previous = effect.watermark();
     }
     if (history.isComplete()) {
       steps.add(
           new Step(
-              Long.MAX_VALUE, 0, groups -> requireAll(groups, Long.MAX_VALUE, Long.MAX_VALUE)));
+              Long.MAX_VALUE,
+              LAST,
+              groups -> requireAll(matching(groups, Long.MAX_VALUE), "by the end")));
     }
+  }
+
+  /**
+   * Whatever matches in the last graph before a job has alerted by then. A tagging may take effect
+   * without waiting for the watches, but only if it ends no match.
+   */
+  private void requireAllBefore(Effect effect, long placedNanos) {
+    var due = new HashSet<List<String>>();
+    steps.add(
+        new Step(
+            effect.watermark() - 1, LAST, groups -> due.addAll(matching(groups, placedNanos))));
+    steps.add(
+        new Step(
+            effect.watermark(),
+            FIRST,
+            groups -> {
+              if (effect.is(Kind.TAGGING)) {
+                matching(groups, placedNanos).forEach(due::remove);
+              }
+              requireAll(due, "below " + effect.watermark());
+            }));
   }
 
   /** Moves the graph on as far as the last step that is not beyond {@code watermark}. */
@@ -151,11 +171,13 @@ final class Alerts {
     standing.retainAll(new HashSet<>(matching(groups, Long.MAX_VALUE)));
   }
 
-  /** Each name that matches a watch accepted by that time has alerted below that watermark. */
-  private void requireAll(Groups groups, long acceptedByNanos, long below) {
-    for (List<String> name : matching(groups, acceptedByNanos)) {
-      boolean alerted = firstAlerts.getOrDefault(name, Long.MAX_VALUE) < below;
-      verdict.require(alerted, ALERTS_ARE_NOT_LOST, name, "has no alert below", below);
+  /**
+   * Each of these names has alerted since it last began to match. An earlier alert is not enough.
+   */
+  private void requireAll(Collection<List<String>> names, String when) {
+    for (List<String> name : names) {
+      verdict.require(
+          standing.contains(name), ALERTS_ARE_NOT_LOST, name, "has no alert for its match", when);
     }
   }
 

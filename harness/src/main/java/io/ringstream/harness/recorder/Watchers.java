@@ -32,6 +32,8 @@ final class Watchers implements AutoCloseable {
   private final Set<List<String>> alerted = ConcurrentHashMap.newKeySet();
   private volatile boolean audited;
 
+  private record WatchList(List<Watch> watches) {}
+
   Watchers(TimedSender wire) {
     this.wire = wire;
   }
@@ -58,7 +60,7 @@ final class Watchers implements AutoCloseable {
     List<List<String>> due = watches.keySet().stream().flatMap(this::matchingNow).toList();
     long deadlineNanos = System.nanoTime() + Await.LIMIT.toNanos();
     while (reader.busy() > 0
-        && !alerted.containsAll(due)
+        && !(alerted.containsAll(due) && alerting() >= due.size())
         && System.nanoTime() - deadlineNanos < 0) {
       Await.sleep(BETWEEN_READINGS);
     }
@@ -83,6 +85,12 @@ final class Watchers implements AutoCloseable {
     for (long after = 0; ; Await.sleep(BETWEEN_READINGS)) {
       after = note(after, wire.once(page(after)));
     }
+  }
+
+  /** How many names the cluster counts as alerting. One that awaits its second alert is not. */
+  private long alerting() {
+    Exchange last = wire.untilFinal(Request.get("/v1/watches")).getLast();
+    return last.reply().as(WatchList.class).watches().stream().mapToLong(Watch::alerting).sum();
   }
 
   /** Returns the number after which to read on. */

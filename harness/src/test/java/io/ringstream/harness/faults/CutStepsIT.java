@@ -2,14 +2,18 @@ package io.ringstream.harness.faults;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Status;
+import io.ringstream.api.Watch;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Client;
+import io.ringstream.harness.workload.Indicators;
+import io.ringstream.harness.workload.Rule;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -51,6 +55,7 @@ class CutStepsIT {
       }
       strike(drill, Step.HALF_BUILT, Role.SHARD_LEADER, false);
       strike(drill, Step.SWITCHED, Role.SHARD_LEADER, false);
+      strikeAllAsACutPartsWatchedNames(drill);
       drill.finish();
     }
   }
@@ -66,6 +71,21 @@ class CutStepsIT {
       strike(drill, Step.SWITCHED, Role.BUILDER, true);
       drill.finish();
     }
+  }
+
+  /**
+   * The cut ends many matches, and the batches that wait for the restart restore some before any
+   * ring answers. The oracle demands a second alert for each. A long list of unseen names makes
+   * every check of the watches last longer than it takes to kill the nodes.
+   */
+  private static void strikeAllAsACutPartsWatchedNames(Drill drill) {
+    drill.recorder.watch("feed", Watch.Definition.of(Indicators.unseen(200_000), null));
+    // The routine's cuts leave these sensors alone.
+    Rule sensors = IntStream.range(34, 40).mapToObj(Rule::seenBy).reduce(Rule::or).orElseThrow();
+    drill.carryOut(Instruction.cut("parting", sensors.and(Rule.unheld())));
+    drill.nodes.killAll();
+    drill.nodes.restartAll();
+    drill.awaitHealthy();
   }
 
   private static void strike(Drill drill, Step step, Role role, boolean ofNewRing) {

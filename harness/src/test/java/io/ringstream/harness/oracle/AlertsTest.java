@@ -10,6 +10,7 @@ import io.ringstream.api.Alert;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.workload.Rule;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The watch asks whether entity 0 is connected to 3, which batches 0 and 1 make true together. */
@@ -45,6 +46,30 @@ class AlertsTest {
     assertThat(lifted.read(0, 2, alert(1, 2), alert(2, 6)).broken()).isEmpty();
     assertThat(connected().read(0, 2, alert(1, 2), alert(2, 2)).broken())
         .containsExactly(ALERTS_ARE_NOT_REPEATED);
+  }
+
+  @Test
+  void catchesASecondAlertThatNeverCame() {
+    Instruction mute = Instruction.mute("first", FIRST_BATCH);
+    Story lifted = connected().done(mute, 3, 4, 2).done(mute.lifting(), 5, 6, 0);
+
+    assertThat(lifted.read(0, 1, alert(1, 2)).broken()).containsExactly(ALERTS_ARE_NOT_LOST);
+  }
+
+  @Test
+  void catchesAMissedConnectionThatBeganAfterTheScopeOfTheMuteThatEndedIt() {
+    Instruction mute = Instruction.mute("first", FIRST_BATCH);
+    Supplier<Story> brief =
+        () ->
+            new Story()
+                .watching("w", 0, 3)
+                .acknowledged(0, 1)
+                .queued(mute, 2)
+                .acknowledged(1, 3)
+                .done(mute, 2, 4, 2);
+
+    assertThat(brief.get().read(0, 1, alert(1, 3)).broken()).isEmpty();
+    assertThat(brief.get().read(0, 0).broken()).containsExactly(ALERTS_ARE_NOT_LOST);
   }
 
   @Test

@@ -32,8 +32,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Admits jobs and runs them one at a time. A new generation is built beside the serving one, and a
@@ -184,10 +184,10 @@ public final class JobScheduler {
   }
 
   /**
-   * Starts and finishes jobs. {@code maySwitch} is given the scope of a job that is ready, and can
-   * delay its switch.
+   * Starts and finishes jobs. {@code prepareSwitch} is given a job that is ready. If it returns
+   * true, the job takes effect in this round, and otherwise it waits.
    */
-  public void reconcile(NextControllerState pendingState, LongPredicate maySwitch) {
+  public void reconcile(NextControllerState pendingState, Predicate<JobRecord> prepareSwitch) {
     markPurged(pendingState);
     ClusterMetadata metadata = pendingState.metadata();
     JobRecord next = metadata.currentJob().orElse(null);
@@ -209,7 +209,7 @@ public final class JobScheduler {
       } else if (pendingState.checkpoint(building).hasReached(next.positions())
           && (ringProgress.hasCaughtUp(building, pendingState.watermark())
               || ringProgress.isLevelWith(building, metadata.serving()))
-          && maySwitch.test(next.scope())) {
+          && prepareSwitch.test(next)) {
         RingCheckpoint reached =
             ringProgress.progress(building).orElse(pendingState.checkpoint(building));
         takeEffect(pendingState, pendingState.checkpoint(building).counts(), reached.links());
@@ -317,10 +317,6 @@ public final class JobScheduler {
   private static void takeEffect(
       NextControllerState pendingState, JobMatchCounts counts, long kept) {
     JobRecord job = running(pendingState);
-    if (exceedsItsLimit(job, counts)) {
-      failOverLimit(pendingState, job);
-      return;
-    }
     long watermark = pendingState.nextWatermark();
     long dropped = job.kind() == Job.Kind.CUT ? counts.dropped() : 0;
     ClusterMetadata metadata = pendingState.metadata();

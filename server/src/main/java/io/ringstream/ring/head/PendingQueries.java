@@ -48,6 +48,7 @@ public final class PendingQueries {
     private static final int IDLE = Integer.MAX_VALUE;
 
     final LookupRequest ask;
+    final boolean mustServe;
     final long sinceMillis;
     final CompletableFuture<LookupResponse> reply = new CompletableFuture<>();
     long freshAt;
@@ -61,8 +62,9 @@ public final class PendingQueries {
     /** The retired stages of the lookup that is under way, if one is. */
     private int resolving = IDLE;
 
-    Question(LookupRequest ask, long sinceMillis) {
+    Question(LookupRequest ask, boolean mustServe, long sinceMillis) {
       this.ask = ask;
+      this.mustServe = mustServe;
       this.sinceMillis = sinceMillis;
     }
 
@@ -77,13 +79,14 @@ public final class PendingQueries {
     this.onResolved = onResolved;
   }
 
-  CompletableFuture<LookupResponse> add(LookupRequest ask, long nowMillis, int retired) {
+  CompletableFuture<LookupResponse> add(
+      LookupRequest ask, boolean mustServe, long nowMillis, int retired) {
     int weight = 1 + ask.entityLookups().size();
     if (entityLookups + weight > MAX_ENTITY_LOOKUPS) {
       throw Refusal.unavailable("Too many questions are waiting. Ask again in a moment.");
     }
     entityLookups += weight;
-    var question = new Question(ask, nowMillis);
+    var question = new Question(ask, mustServe, nowMillis);
     question.reply.whenComplete(
         (_, _) -> {
           entityLookups -= weight;
@@ -122,7 +125,8 @@ public final class PendingQueries {
   void read(List<Question> questions, WatermarkResponse watermarkResponse) {
     for (Question question : questions) {
       long wanted = question.ask.freshness().minWatermark();
-      if (watermarkResponse.role() != Role.SERVING) {
+      if (watermarkResponse.role() == Role.SUPERSEDED
+          || (watermarkResponse.role() == Role.BUILDING && question.mustServe)) {
         question.reply.completeExceptionally(notServing());
       } else if (wanted > watermarkResponse.watermark()) {
         question.reply.completeExceptionally(

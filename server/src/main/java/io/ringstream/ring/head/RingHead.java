@@ -110,8 +110,17 @@ public final class RingHead {
   }
 
   public CompletableFuture<LookupResponse> ask(LookupRequest ask) {
+    return ask(ask, true);
+  }
+
+  /** Answers also while this generation is being built, so the answer is not for clients. */
+  public CompletableFuture<LookupResponse> askServingOrNot(LookupRequest ask) {
+    return ask(ask, false);
+  }
+
+  private CompletableFuture<LookupResponse> ask(LookupRequest ask, boolean mustServe) {
     CompletableFuture<LookupResponse> reply =
-        questions.add(ask, context.loop().nowMillis(), retired());
+        questions.add(ask, mustServe, context.loop().nowMillis(), retired());
     read();
     return reply;
   }

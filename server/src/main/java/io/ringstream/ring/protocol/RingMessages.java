@@ -106,6 +106,13 @@ public final class RingMessages {
       long timeoutMillis)
       implements RpcRequest<LookupResponse> {}
 
+  /**
+   * Asks the head of a generation that need not serve yet. The watches use it to learn what a job
+   * will change before it takes effect.
+   */
+  public record LookUpInGeneration(long generation, LookupRequest lookup)
+      implements RpcRequest<LookupResponse> {}
+
   /** The answer to any question, and where to find the evidence for it. */
   public record LookupResponse(
       ReadView readView,

@@ -1,0 +1,104 @@
+package io.ringstream.watch;
+
+import io.ringstream.model.Label;
+import io.ringstream.platform.loop.EventLoop;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds out which of the names that have alerted still match in the generation that a job is
+ * building. It commits nothing, because that generation may never serve.
+ */
+final class NextGenerationCheck {
+  private final long generation;
+  private final Label key;
+  private final GroupLookup lookup;
+  private final EventLoop loop;
+  private Map<String, WatchMatcher> matchers = Map.of();
+
+  /** The one watermark of all answers of the last pass, or -1 if there is no such watermark. */
+  private long exactAt = -1;
+
+  private boolean running;
+
+  NextGenerationCheck(long generation, Label key, GroupLookup lookup, EventLoop loop) {
+    this.generation = generation;
+    this.key = key;
+    this.lookup = lookup;
+    this.loop = loop;
+  }
+
+  /** Whether every name in {@link #ended} is known not to match at that watermark. */
+  boolean isExactAt(WatchState state, long watermark) {
+    return state.watches().values().stream()
+        .allMatch(
+            watch -> {
+              BitSet inDoubt = notSeenToMatch(watch);
+              if (exactAt == watermark && hasMatcher(watch)) {
+                inDoubt.andNot(matcher(watch).asked());
+              }
+              return inDoubt.isEmpty();
+            });
+  }
+
+  /** The names that have alerted, and that have not been seen to match in the new generation. */
+  WatchLogRecord.EndedByJob ended(WatchState state) {
+    var ended = new TreeMap<String, long[]>();
+    for (StoredWatch watch : state.watches().values()) {
+      BitSet names = notSeenToMatch(watch);
+      if (!names.isEmpty()) {
+        ended.put(watch.id(), names.toLongArray());
+      }
+    }
+    return new WatchLogRecord.EndedByJob(ended);
+  }
+
+  /** Looks those names up again, unless a pass is running. A failed pass changes nothing. */
+  void refresh(WatchState state, long watermark) {
+    if (running) {
+      return;
+    }
+    var pass = new WatchLookupPass(generation, watermark);
+    var next = new HashMap<String, WatchMatcher>();
+    for (StoredWatch watch : state.watches().values()) {
+      if (watch.alerted().length > 0) {
+        WatchMatcher matcher = matcher(watch);
+        matcher.askAmong(watch.alertedNames(), pass);
+        next.put(watch.id(), matcher);
+      }
+    }
+    matchers = next;
+    exactAt = -1;
+    running = true;
+    loop.when(
+        pass.run(lookup),
+        _ -> {
+          matchers.values().forEach(matcher -> matcher.read(pass, new BitSet()));
+          exactAt = pass.isAtOneWatermark() ? pass.lowestWatermark() : -1;
+          running = false;
+        },
+        _ -> running = false);
+  }
+
+  private BitSet notSeenToMatch(StoredWatch watch) {
+    BitSet names = watch.alertedNames();
+    if (hasMatcher(watch)) {
+      names.and(matcher(watch).unmatched());
+    }
+    return names;
+  }
+
+  private boolean hasMatcher(StoredWatch watch) {
+    WatchMatcher matcher = matchers.get(watch.id());
+    return matcher != null && matcher.isFor(watch, generation);
+  }
+
+  private WatchMatcher matcher(StoredWatch watch) {
+    WatchMatcher matcher = matchers.get(watch.id());
+    return matcher != null && matcher.isFor(watch, generation)
+        ? matcher
+        : new WatchMatcher(watch, key, generation);
+  }
+}
