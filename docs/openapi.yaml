@@ -1316,6 +1316,7 @@ paths:
       description: |
         The console takes it from the address `/#ticket=TICKET`, so that no token gets into the
         browser's history. It works once, for ten minutes, and only at the node that made it.
+        That node keeps the newest 32 tickets of each token.
       requestBody:
         required: true
         content:
@@ -1595,7 +1596,7 @@ components:
       required: [watch, secret]
       properties:
         watch: {$ref: "#/components/schemas/Watch"}
-        secret: {type: [string, "null"], description: The key that signs its webhook's posts.}
+        secret: {type: [string, "null"], description: "The key that signs its webhook's posts. Only the token that chose it, or for which it was made, is told."}
     Watches:
       type: object
       required: [watches]

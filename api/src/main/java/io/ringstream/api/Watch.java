@@ -57,6 +57,9 @@ public record Watch(
    */
   public record Delivery(String origin, boolean pending, @Nullable String error) {}
 
-  /** The reply to setting a watch. {@code secret} signs its webhook's posts, if it has one. */
+  /**
+   * The reply to setting a watch. {@code secret} signs its webhook's posts. It is {@code null}
+   * without a webhook, and for every token but the one that chose the secret or first got it.
+   */
   public record Saved(Watch watch, @Nullable String secret) {}
 }

@@ -10,6 +10,7 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
 import io.ringstream.api.Trust;
+import io.ringstream.api.Watch;
 import io.ringstream.cli.local.Manifest;
 import io.ringstream.client.Ringstream;
 import io.ringstream.harness.cluster.ClusterSpec;
@@ -86,6 +87,28 @@ class AccessIT {
     admin.tokens().retire("branch");
     Await.until("the retirement", () -> send(node, old, batch), reply -> reply.status() == 401);
     assertThat(admin.summary().links()).isEqualTo(3);
+  }
+
+  @Test
+  void onlyTheTokenThatSetAWebhookIsToldItsSecret() {
+    String owner = admin.tokens().create("olivia", Token.Role.ANALYST);
+    String other = admin.tokens().create("oscar", Token.Role.ANALYST);
+    admin.watches().setWebhookPrefixes(List.of("http://127.0.0.1:1/"));
+    String secret = setWatch(owner, "first").secret();
+
+    assertThat(secret).startsWith("whsec_");
+    for (String name : List.of("first", "second", "second")) {
+      assertThat(setWatch(other, name).secret()).isNull();
+    }
+    assertThat(setWatch(owner, "second").secret()).isEqualTo(secret);
+    admin.watches().remove("signed");
+  }
+
+  private Watch.Saved setWatch(String token, String name) {
+    var watch = new Watch.Definition(List.of(name), null, "http://127.0.0.1:1/desk", null, null);
+    return send(
+            cluster.client().nodes().getFirst(), token, Request.put("/v1/watches/signed", watch))
+        .as(Watch.Saved.class);
   }
 
   @Test

@@ -158,7 +158,7 @@ final class WatchCoordinator implements WatchLog {
         () ->
             read(state -> changesFor(request, state))
                 .thenCompose(changes -> commitInOrder(request, changes))
-                .thenApply(_ -> saved(request.id())));
+                .thenApply(_ -> saved(request)));
   }
 
   /**
@@ -238,14 +238,19 @@ final class WatchCoordinator implements WatchLog {
     String secret = request.secret();
     if (url == null) {
       return null;
-    } else if (secret == null && old != null && old.url().equals(url)) {
-      secret = old.secret();
-    } else if (secret == null) {
-      byte[] key = new byte[SECRET_BYTES];
-      random.nextBytes(key);
-      secret = Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
+    } else if (old != null
+        && old.url().equals(url)
+        && (secret == null || secret.equals(old.secret()))) {
+      return new Webhook(url, request.authorization(), old.secret(), old.secretOwner());
     }
-    return new Webhook(url, request.authorization(), secret);
+    return new Webhook(
+        url, request.authorization(), secret == null ? newSecret() : secret, request.by());
+  }
+
+  private String newSecret() {
+    byte[] key = new byte[SECRET_BYTES];
+    random.nextBytes(key);
+    return Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
   }
 
   private static void requireCapacity(PutWatch request, WatchState state) {
@@ -262,11 +267,16 @@ final class WatchCoordinator implements WatchLog {
     }
   }
 
-  private Watch.Saved saved(String id) {
-    StoredWatch watch = find(rounds.state().watches(), id);
+  /**
+   * Any analyst may set any watch, so knowing the URL must not be enough to learn the secret. Its
+   * owner gets it every time, because the first reply may have been lost.
+   */
+  private Watch.Saved saved(PutWatch request) {
+    StoredWatch watch = find(rounds.state().watches(), request.id());
     Webhook webhook = watch.webhook();
-    return new Watch.Saved(
-        watch.summary(dispatcher.error(id)), webhook == null ? null : webhook.secret());
+    String secret =
+        webhook != null && request.by().equals(webhook.secretOwner()) ? webhook.secret() : null;
+    return new Watch.Saved(watch.summary(dispatcher.error(request.id())), secret);
   }
 
   private CompletableFuture<Watches> delete(DeleteWatch request) {

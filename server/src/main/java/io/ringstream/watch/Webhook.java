@@ -8,11 +8,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a watch's alerts are posted. All three fields may be secrets.
+ * Where a watch's alerts are posted. The first three fields may be secrets.
  *
  * @param secret in the form of Standard Webhooks: {@code whsec_} and then the key in base 64
+ * @param secretOwner the name of the token that chose the secret, or for which it was made
  */
-public record Webhook(String url, @Nullable String authorization, String secret) {
+public record Webhook(
+    String url, @Nullable String authorization, String secret, @Nullable String secretOwner) {
   public static final String SECRET_PREFIX = "whsec_";
 
   private static final int MAX_URL_CHARS = 2048;

@@ -36,6 +36,18 @@ class AlertLogTest {
     assertThat(log.after(139_999, 5)).containsExactly(huge(140_000));
   }
 
+  @Test
+  void aShortenedLogKeepsEveryNumberFromItsOldestOnAcrossASnapshot() {
+    AlertLog log = logOf(140_500, AlertLogTest::huge);
+    AlertLog reopened = CborCodec.decode(CborCodec.encode(log), AlertLog.class);
+    AlertLog longer = reopened.plus(range(140_501, 143_000, AlertLogTest::huge));
+
+    assertThat(longer.newest()).isEqualTo(143_000);
+    assertThat(longer.oldest()).isGreaterThan(log.oldest());
+    assertThat(longer.after(0, 143_000))
+        .isEqualTo(range(longer.oldest(), 143_000, AlertLogTest::huge));
+  }
+
   private static AlertLog logOf(long count, LongFunction<Alert> alert) {
     AlertLog log = AlertLog.EMPTY;
     while (log.newest() < count) {

@@ -49,5 +49,10 @@ public final class WatchMessages {
 
   public record Prefixes(List<String> prefixes) {}
 
-  public record ReadAlerts(long after, int limit) implements RpcRequest<Alert.Page> {}
+  public record ReadAlerts(long after, int limit) implements RpcRequest<Alert.Page> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
 }

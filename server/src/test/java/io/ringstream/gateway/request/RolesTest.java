@@ -107,6 +107,29 @@ class RolesTest extends GatewayFixture {
         .containsExactly("sensor/p", "admin/p");
   }
 
+  @Test
+  void aViewerWhoAsksForManyTicketsEvictsOnlyItsOwn() throws IOException {
+    RawHttpClient viewer = connect().bearing(FakeCluster.SECRETS.get(Role.VIEWER));
+    String ofAdmin = ticketFor(connect().bearing(FakeCluster.SECRETS.get(Role.ADMIN)));
+    String first = ticketFor(viewer);
+    String last = first;
+    for (int i = 0; i < 1_500; i++) {
+      last = ticketFor(viewer);
+    }
+
+    assertThat(redeem(ofAdmin)).isEqualTo(FakeCluster.SECRETS.get(Role.ADMIN));
+    assertThat(redeem(last)).isEqualTo(FakeCluster.SECRETS.get(Role.VIEWER));
+    assertThat(redeem(first)).isNull();
+  }
+
+  private static String ticketFor(RawHttpClient caller) throws IOException {
+    return caller.call("POST /v1/tickets", "{}").json().required("ticket").textValue();
+  }
+
+  private String redeem(String ticket) throws IOException {
+    return connect().call("DELETE /tickets/" + ticket, "").json().required("token").textValue();
+  }
+
   private RawHttpClient.Response call(Route route, String secret) throws IOException {
     try (RawHttpClient wire = connect().bearing(secret)) {
       return wire.call(route.method() + " " + route.path().replace("{id}", "1"), "");
