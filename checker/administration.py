@@ -21,7 +21,6 @@ class Jobs:
     def __init__(self, workload, rng):
         self.workload, self.client, self.rng = workload, workload.client, rng
         self.holds, self.liftable_holds, self.liftable_mutes = {}, [], []
-        self.last_done_cut = None
         self._numbers = itertools.count()
 
     def run(self):
@@ -35,8 +34,8 @@ class Jobs:
 
     def follow_purges(self):
         while not self.workload.stopping.wait(0.5):
-            if self.last_done_cut:
-                self.client.call("purge", "GET", self.last_done_cut)
+            if self.workload.last_done_cut:
+                self.client.call("purge", "GET", self.workload.last_done_cut)
 
     def last_cut(self):
         """A cut builds the forest again from the stored links, so it shows what the disks really hold."""
@@ -58,7 +57,7 @@ class Jobs:
                 if reply["kind"] != "tagging" and (reply["state"] == "done" or (reply.get("progress") or 0) >= 0.99):
                     self.workload.job_takes_effect.set()
                 if reply["kind"] == "cut" and reply["state"] == "done":
-                    self.last_done_cut = job["path"]
+                    self.workload.last_done_cut = job["path"]
                 if reply["state"] in ENDED and (reply["purged"] or not purged):
                     break
                 time.sleep(0.15)

@@ -28,7 +28,8 @@ def check(events, findings):
 
 
 def _moment(run, at):
-    return f"second {at:.1f} ({datetime.fromtimestamp(run['unix_time'] + at - run['at'], timezone.utc):%T.%f}"[:-5] + ")"
+    clock = datetime.fromtimestamp(run["unix_time"] + at - run["at"], timezone.utc).time()
+    return f"second {at:.1f} ({clock.isoformat('milliseconds')} UTC)"
 
 
 def _check_ingest(events, pauses, findings):

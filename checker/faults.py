@@ -11,7 +11,7 @@ from pathlib import Path
 
 LAUNCHER = Path(__file__).resolve().parent.parent / "bin" / "ringstream"
 FAULTS = ["kill:builder", "kill", "pause", "wipe", "old_disk", "loss_and_restart", "stutter", "kill_all",
-          "old_disk_and_restart", "kill_during_repair", "burst"]
+          "old_disk_and_restart", "kill_during_repair", "pause_for_a_cut", "burst"]
 STRIKE_ALL = ["loss_and_restart", "kill_all", "old_disk_and_restart", "upgrade"]
 ROLES = ["head", "builder", "next_builder", "control_leader", "any"]
 STRIKE_AT_A_SWITCH = ["kill", "pause", "wipe", "kill_all", "loss_and_restart"]
@@ -148,6 +148,17 @@ class Faults:
         with self._absence(node):
             time.sleep(self.rng.uniform(2, 8))
             self._demand_service(node)
+        self.cluster.signal(node, signal.SIGCONT)
+
+    def _pause_for_a_cut(self, node):
+        """Lasts until a cut has taken effect without the node, or for 45 s."""
+        self.cluster.signal(node, signal.SIGSTOP)
+        with self._absence(node):
+            self._demand_service(node)
+            before, deadline = self.workload.last_done_cut, self.client.now() + 45
+            while self.workload.last_done_cut == before and self.client.now() < deadline:
+                time.sleep(0.2)
+            time.sleep(4)
         self.cluster.signal(node, signal.SIGCONT)
 
     def _wipe(self, node):

@@ -38,6 +38,7 @@ def time_window(rng, share):
 class Workload:
     def __init__(self, client, copies):
         self.client, self.copies = client, copies
+        self.last_done_cut = None
         self.speed = 1  # A burst multiplies the rate by this.
         self.job_takes_effect = threading.Event()  # Some faults wait for this.
         self.stopping = threading.Event()
