@@ -51,6 +51,11 @@ class DemoIT {
             "7 of them by a hold")
         .containsPattern("console is at http://127.0.0.1:\\d+/#ticket=\\w")
         .doesNotContain("Exception");
+    var step = Pattern.compile("\\|\\s+(\\S+Z)\\s").matcher(read(output));
+    assertThat(step.results().map(match -> match.group(1)).skip(1))
+        .as("the times of the path's steps after the beacon")
+        .hasSize(3)
+        .isSorted();
     List<String> groups = groupsNamedIn(read(output));
     assertThat(groups).hasSize(4);
     assertThat(groups.get(0)).isEqualTo(groups.get(1));

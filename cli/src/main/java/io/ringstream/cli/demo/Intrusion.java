@@ -44,7 +44,7 @@ record Intrusion(Instant now) {
     for (int ago = 180; ago > 0; ago -= BEACON_EVERY_MINUTES) {
       links.add(seen(ago, LAPTOP, COMMAND_SERVER, "tls", "sales"));
     }
-    for (int host = 0; host < SCANNED_HOSTS; host++) {
+    for (int host = 1; host <= SCANNED_HOSTS; host++) {
       links.add(seen(120, LAPTOP, "host:10.2.3." + host, "tcp/445", "sales"));
     }
     return links;

@@ -23,6 +23,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /** What the demo shows. It goes through the same commands that the reader will type. */
 final class Tour {
@@ -98,7 +99,8 @@ final class Tour {
     send(intrusion.lateralMovement());
     awaitAlert(2);
     run("alerts", "--after", "1");
-    run("path", COMMAND_SERVER, BUILD_SERVER);
+    tell("How? Ask for the path, through the links of the last four hours.");
+    run("path", COMMAND_SERVER, BUILD_SERVER, "--where", "time > now - duration(\"4h\")");
   }
 
   private void cut() throws InterruptedException {
@@ -155,7 +157,8 @@ final class Tour {
   }
 
   private void run(String... words) {
-    terminal.print("$ ringstream " + String.join(" ", words));
+    var typed = Stream.of(words).map(word -> word.contains(" ") ? "'" + word + "'" : word);
+    terminal.print("$ ringstream " + String.join(" ", typed.toList()));
     int exitCode = commands.applyAsInt(List.of(words));
     if (exitCode == Exit.INTERRUPTED) {
       throw new CancellationException();

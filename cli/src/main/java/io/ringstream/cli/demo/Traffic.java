@@ -54,7 +54,8 @@ final class Traffic {
       case 0 ->
           new Link("account:user" + host + "@" + name, self, time, sensor, List.of(), "logon");
       case 1 ->
-          new Link(self, host(site, popular(SERVERS_PER_SITE)), time, sensor, List.of(), "tcp/443");
+          new Link(
+              self, host(site, 1 + popular(SERVERS_PER_SITE)), time, sensor, List.of(), "tcp/443");
       default -> {
         String service = "domain:app" + popular(SERVICES_PER_SITE) + "." + name + ".example";
         yield new Link(
