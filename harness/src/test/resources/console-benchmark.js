@@ -7,15 +7,21 @@ async () => {
   const cy = $(".canvas").cytoscape;
   const results = {};
 
-  /** From the action until its result has been painted. */
+  /** The time from the action until its result has been painted, and the longest frame in it. */
   const step = async (title, action) => {
     await rest();
     const start = performance.now();
+    let [last, longest] = [start, 0];
+    const timeFrame = async () => {
+      await frame();
+      longest = Math.max(longest, performance.now() - last);
+      last = performance.now();
+    };
     action();
-    do await frame();
+    do await timeFrame();
     while ($(".drawing[aria-busy]"));
-    await frame();
-    results[title] = Math.round(performance.now() - start);
+    await timeFrame();
+    results[`${title}, in all and longest frame`] = [last - start, longest].map(Math.round);
   };
   const pick = (node) => {
     cy.$(":selected").unselect();
@@ -64,5 +70,7 @@ async () => {
   await step("pin", () => $("#pin").click());
   await step("hide", () => $("#hide").click());
   await step("undo", () => $("#undo").click());
+  await step("undo the pin", () => $("#undo").click());
+  await step("fold again", () => $("#undo").click());
   return JSON.stringify(results, null, 1).replace(/\[\s+(\d+),\s+(\d+)\s+\]/g, "[$1, $2]");
 };

@@ -5,43 +5,32 @@ import static io.ringstream.harness.Handmade.lines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints the canvas's frame times and delays with 2,000 entities. It checks no limit, and runs only
  * when it is named, as in {@code -Dit.test=ConsoleBenchmark}.
  */
-class ConsoleBenchmark {
-  @RegisterExtension static final Clusters clusters = new Clusters();
-
+class ConsoleBenchmark extends ConsoleFixture {
   private static final int LEAVES = 2_000;
   private static final int HOSTS = 10;
   private static final Path SCRIPT = Path.of("src/test/resources/console-benchmark.js");
 
   @Test
-  void oneHubAndTenHostsThatShareTheirDomains(@TempDir Path downloads) throws IOException {
-    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
-    cluster.client().save(lines(LEAVES, i -> line("domain:hub.example", "host:pc-" + i)));
-    cluster.client().save(lines(LEAVES, ConsoleBenchmark::twoVisitors));
-    String console = cluster.endpoint(0).url().resolve("/").toString();
+  void oneHubAndTenHostsThatShareTheirDomains() throws IOException {
+    client.save(lines(LEAVES, i -> line("domain:hub.example", "host:pc-" + i)));
+    client.save(lines(LEAVES, ConsoleBenchmark::twoVisitors));
     String script = "const run = " + Files.readString(SCRIPT) + "return run();";
 
-    try (var browser = new Browser(downloads)) {
-      browser.open(console + "#token=" + cluster.token());
-      browser.open(console + "#/look?a=domain:hub.example");
-      System.out.println("One hub: " + browser.run(script));
-      browser.open(console + "#/look?a=host:0&open=" + hosts(0) + "&unfolded=" + hosts(1));
-      System.out.println("Ten hosts: " + browser.run(script));
-    }
+    lookAt("domain:hub.example");
+    System.out.println("One hub: " + browser.run(script));
+    open("#/look?a=host:0&open=" + hosts(0) + "&unfolded=" + hosts(1));
+    System.out.println("Ten hosts: " + browser.run(script));
   }
 
   private static String twoVisitors(int site) {

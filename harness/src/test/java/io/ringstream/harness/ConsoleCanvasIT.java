@@ -1,33 +1,25 @@
 package io.ringstream.harness;
 
 import static io.ringstream.harness.Handmade.lines;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ARROW_DOWN;
 import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.ESCAPE;
 import static org.openqa.selenium.Keys.TAB;
 
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
 import javax.xml.parsers.DocumentBuilderFactory;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import org.w3c.dom.Document;
 import org.w3c.dom.NodeList;
 
@@ -40,10 +32,7 @@ import org.w3c.dom.NodeList;
  *             └──── day 1 ──── JUMP ── day 2 ── RELAY ── day 3 ──┘
  * </pre>
  */
-class ConsoleCanvasIT {
-  @RegisterExtension static final Clusters clusters = new Clusters();
-  @TempDir static Path downloads;
-
+class ConsoleCanvasIT extends ConsoleFixture {
   private static final Instant NOON = Instant.parse("2026-03-01T12:00:00Z");
   private static final String BAD = "domain:c2.bad.example";
   private static final String LAPTOP = "host:10.1.2.3";
@@ -57,42 +46,20 @@ class ConsoleCanvasIT {
   private static final String HUB = "domain:hub.example";
   private static final int LEAVES = 12_000;
   private static final String ENTITY = "[aria-label=Entity] ";
-  private static final String LINKS = "[aria-label=Links] tbody tr";
-
-  private static LocalCluster cluster;
-  private static Browser browser;
 
   @BeforeAll
-  static void start() {
-    Browser.requireInstalled();
-    cluster = clusters.start(ClusterSpec.ofNodes(1));
-    cluster
-        .client()
-        .save(
-            link(LAPTOP, BAD, 0, "dns")
-                + link(LAPTOP, BAD, 0, "tls")
-                + link(LAPTOP, BAD, 4, "tls")
-                + link(ACCOUNT, LAPTOP, 9, "logon")
-                + link(ACCOUNT, SERVER, 9, "logon")
-                + link(LAPTOP, JUMP, 1, "tcp/22")
-                + link(JUMP, RELAY, 2, "tcp/22")
-                + link(RELAY, SERVER, 3, "tcp/22")
-                + lines(LEAVES, i -> link("leaf:" + i, HUB, i == 7_777 ? 1 : 0, "dns")));
-    browser = new Browser(downloads);
-    open("#token=" + cluster.token());
-  }
-
-  @AfterEach
-  void noScriptFailedOrBrokeThePolicyAndNoNameBecameMarkup() {
-    assertThat(browser.errors()).isEmpty();
-    assertThat(browser.texts("main b")).isEmpty();
-  }
-
-  @AfterAll
-  static void stop() {
-    if (browser != null) {
-      browser.close();
-    }
+  void saveTheLinks() {
+    client.save(
+        link(LAPTOP, BAD, 0, "dns")
+            + link(LAPTOP, BAD, 0, "tls")
+            + link(LAPTOP, BAD, 4, "tls")
+            + link(ACCOUNT, LAPTOP, 9, "logon")
+            + link(ACCOUNT, SERVER, 9, "logon")
+            + link(LAPTOP, JUMP, 1, "tcp/22")
+            + link(JUMP, RELAY, 2, "tcp/22")
+            + link(RELAY, SERVER, 3, "tcp/22")
+            + lines(LEAVES, i -> link("leaf:" + i, HUB, i == 7_777 ? 1 : 0, "dns")));
+    client.save(link("leaf:0", HUB, 30, "late"));
   }
 
   @Test
@@ -113,6 +80,11 @@ class ConsoleCanvasIT {
     browser.await("[role=option]", found -> found.equals(List.of(SERVER)));
     browser.click("[role=option]");
     browser.awaitOnCanvas(SERVER, ACCOUNT, RELAY);
+
+    browser.press("/", "BAD[.]example");
+    browser.await("[role=option]", found -> found.equals(List.of(BAD)));
+    browser.press(ESCAPE, "/", ACCOUNT.substring(8, 14));
+    browser.await("[role=option]", found -> found.equals(List.of(ACCOUNT)));
   }
 
   @Test
@@ -128,9 +100,8 @@ class ConsoleCanvasIT {
   void aLongNameOrKindHidesNoControlAndALookAlikeIsFramed() throws IOException {
     String lengthy = "domain:" + "a".repeat(500);
     String lookAlike = "domain:\u0430pple.example";
-    cluster
-        .client()
-        .save(link("long:a", lengthy, 0, "k".repeat(64)) + link("long:a", lookAlike, -800, "dns"));
+    client.save(
+        link("long:a", lengthy, 0, "k".repeat(64)) + link("long:a", lookAlike, -800, "dns"));
     open("#/look?a=long:a&pick=" + lengthy);
     browser.await(".kinds", "kkk");
     browser.await("#exclude", "Exclude");
@@ -150,9 +121,7 @@ class ConsoleCanvasIT {
 
   @Test
   void manyEdgesAcrossTheTreeAreFaintButForThoseOfThePickedEntity() {
-    cluster
-        .client()
-        .save(lines(20, i -> link("shared:host " + i % 2, "shared:" + i / 2, 0, "dns")));
+    client.save(lines(20, i -> link("shared:host " + i % 2, "shared:" + i / 2, 0, "dns")));
     lookAt("shared:host 0");
     browser.doubleClickOnCanvas("shared:4");
     browser.doubleClickOnCanvas("shared:host 1");
@@ -167,14 +136,7 @@ class ConsoleCanvasIT {
 
   @Test
   void aPastedListSaysWhichIndicatorsAreKnownAndLeadsToAWatch() throws IOException {
-    open("#/look");
-    browser.await("h2", "The graph");
-    browser.run(
-        """
-        const clipboardData = new DataTransfer();
-        clipboardData.setData("text", arguments[0]);
-        document.querySelector("[name=a]").dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
-        """,
+    paste(
         "# a feed\r\nhxxps://C2[.]bad[.]example/x\r\n10.9.9.9\r\nquiet.example\r\n"
             + ACCOUNT.substring(8));
 
@@ -186,6 +148,25 @@ class ConsoleCanvasIT {
     browser.await("h2", "New watch");
     assertThat(browser.run("return document.querySelector('textarea').value").toString().lines())
         .containsExactlyInAnyOrder(BAD, SERVER, ACCOUNT, "domain:quiet.example");
+  }
+
+  @Test
+  void portsPathsFieldsAndNetworksInAPastedListAreNoAllClear() {
+    paste(
+        """
+        10.1.2.3:8080
+        c2.bad.example./gate.php?id=1
+        "2026-03-01 12:00:00","10.1.3.1","a relay"
+        10.1.2.200, 10.9.9.9
+        10.1.2.0/24
+        """);
+
+    browser.await("h2", "5 of 5 indicators known");
+    assertThat(browser.texts("tbody .entity"))
+        .containsExactlyInAnyOrder(LAPTOP, BAD, RELAY, JUMP, SERVER);
+    browser.await(".warning", "were not checked");
+    browser.click(".warning a");
+    browser.await("h2", "2 matching entities");
   }
 
   @Test
@@ -216,6 +197,43 @@ class ConsoleCanvasIT {
     browser.awaitOnCanvas(BAD, LAPTOP, ACCOUNT, SERVER);
     assertThat(browser.run(where)).isEqualTo(pinned);
     assertThat(shared).doesNotContain(cluster.token());
+  }
+
+  @Test
+  void aHostileNameAndKindCanBePinnedHiddenFilteredExcludedAndShared() {
+    String name = "odd:\"]||true<b>,&a=#";
+    String kind = "\"]||true||[\"<b>";
+    client.save(link("odd:a", name, 0, kind) + link("odd:a", "odd:b", 0, "dns"));
+    lookAt("odd:a");
+    browser.clickOnCanvas(name, false);
+    browser.await(ENTITY + ".chosen", name);
+    browser.click("#pin");
+    browser.await("#pin", "Unpin");
+    browser.click(".kinds button");
+    browser.awaitOnCanvas("odd:a", name);
+
+    browser.open(browser.address());
+    browser.awaitOnCanvas("odd:a", name);
+    assertThat(labels("cy.$('.pinned')")).containsExactly(name);
+    browser.click("#clear-filter");
+    browser.awaitOnCanvas("odd:a", "odd:b", name);
+    browser.press("h");
+    browser.awaitOnCanvas("odd:a", "odd:b");
+    browser.press("u");
+    browser.awaitOnCanvas("odd:a", "odd:b", name);
+    browser.press("x");
+    browser.await(ENTITY + "tbody button", found -> found.equals(List.of("odd:b")));
+  }
+
+  @Test
+  void theBusiestNeighbourIsNeverFoldedAway() {
+    client.save(
+        lines(20, i -> link("busy:host", "busy:" + i, 1, "dns"))
+            + lines(2, _ -> link("busy:host", "busy:beacon", 0, "dns")));
+    lookAt("busy:host");
+
+    assertThat(Await.until("a fold", browser::onCanvas, labels -> labels.contains("+11")))
+        .contains("busy:beacon");
   }
 
   @Test
@@ -259,7 +277,7 @@ class ConsoleCanvasIT {
     browser.clickOnCanvas(JUMP, false);
     browser.click("#exclude");
     browser.await("h2", "Not connected within your filter");
-    assertThat(cluster.client().connected(LAPTOP, SERVER)).isTrue();
+    assertThat(client.connected(LAPTOP, SERVER)).isTrue();
   }
 
   @Test
@@ -271,6 +289,7 @@ class ConsoleCanvasIT {
         ENTITY + "tbody tr", rows -> !rows.isEmpty() && rows.getFirst().contains("leaf:7777"));
     browser.click("[data-sort=entity]");
     browser.await(ENTITY + "tbody tr", rows -> rows.getFirst().startsWith("leaf:0"));
+    assertThat(browser.texts(ENTITY + "tbody button")).startsWith("leaf:0", "leaf:1", "leaf:2");
     browser.click("[name=neighbour]");
     browser.press("f:4242");
     browser.await(ENTITY + "tbody tr", rows -> rows.size() == 1);
@@ -283,7 +302,39 @@ class ConsoleCanvasIT {
     browser.clickOnCanvas("+9,989 or more", false);
     browser.click("#unfold");
     browser.await("#drawn", "2,50");
+    Await.until("all leaves", () -> browser.onCanvas().size(), drawn -> drawn > 2_500);
     browser.screenshot("hub");
+
+    browser.clickOnCanvas("leaf:1", false);
+    assertThat(labels("cy.$('.spoke').connectedNodes()")).containsExactly(HUB, "leaf:1");
+  }
+
+  @Test
+  void aStepThatInterruptsALargeDrawingLeavesNothingOfIt() {
+    lookAt(HUB);
+    browser.clickOnCanvas("+9,990 or more", false);
+    List<String> folded = browser.onCanvas();
+
+    Object drawnAtTheUndo =
+        browser.run(
+            """
+            const cy = document.querySelector(".canvas").cytoscape;
+            document.querySelector("#unfold").click();
+            while (cy.nodes().length < 50) await new Promise(requestAnimationFrame);
+            const drawn = cy.nodes().length;
+            document.querySelector("#undo").click();
+            return drawn;
+            """);
+
+    assertThat((Long) drawnAtTheUndo).as("entities drawn when the page took input").isLessThan(500);
+    browser.awaitOnCanvas(folded.toArray(String[]::new));
+  }
+
+  @Test
+  void aRangeOfTimeChartsLinksBeyondTheFirstTenThousand() {
+    open("#/look?a=" + HUB + "&from=2026-03-20");
+
+    browser.await(".kinds", "late");
   }
 
   @Test
@@ -302,8 +353,20 @@ class ConsoleCanvasIT {
     assertThat(graph.getElementsByTagName("edge").getLength()).isEqualTo(2);
   }
 
+  private void paste(String list) {
+    open("#/look");
+    browser.await("h2", "The graph");
+    browser.run(
+        """
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text", arguments[0]);
+        document.querySelector("[name=a]").dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
+        """,
+        list);
+  }
+
   /** The matches whose content is wider than they are. */
-  private static List<String> overflowing(String selector) {
+  private List<String> overflowing(String selector) {
     return browser.runForList(
         """
         return [...document.querySelectorAll(arguments[0])]
@@ -313,27 +376,14 @@ class ConsoleCanvasIT {
   }
 
   /** The labels of the elements that an expression over {@code cy} gives. */
-  private static List<String> labels(String elements) {
+  private List<String> labels(String elements) {
     return browser.runForList(
         "const cy = document.querySelector('.canvas').cytoscape;"
             + "return %s.map((it) => it.data('label'))".formatted(elements));
   }
 
-  private static Path download(String file) {
-    browser.click("[aria-label='Download " + file + "']");
-    return Await.until(file, () -> downloads.resolve(file), Files::exists);
-  }
-
   private static String link(String src, String dst, int day, String kind) {
     var link = new Link(src, dst, NOON.plus(Duration.ofDays(day)), "tap", List.of(), kind);
     return Json.MAPPER.valueToTree(link) + "\n";
-  }
-
-  private static void lookAt(String entity) {
-    open("#/look?a=" + URLEncoder.encode(entity, UTF_8));
-  }
-
-  private static void open(String fragment) {
-    browser.open(cluster.endpoint(0).url().resolve("/") + fragment);
   }
 }

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 
 import io.ringstream.api.Job;
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Request;
 import java.io.IOException;
@@ -18,54 +16,28 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A desk's first day in a real browser: its first logs, a watch and a hold. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ConsoleDeskIT {
-  @RegisterExtension static final Clusters clusters = new Clusters();
-  @TempDir static Path dir;
-
+class ConsoleDeskIT extends ConsoleFixture {
   private static final String HOSTILE = "domain:<img src=x onerror=alert(1)>\u202e.example";
   private static final String HOSTILE_ON_SCREEN = HOSTILE.replace("\u202e", "‹U+202E›");
   private static final String ALERTS = "[aria-label=Alerts] tbody tr";
 
-  private static LocalCluster cluster;
-  private static Client client;
-  private static Browser browser;
-
-  @BeforeAll
-  static void start() {
-    Browser.requireInstalled();
-    cluster = clusters.start(ClusterSpec.ofNodes(1));
-    client = cluster.client();
-    browser = new Browser(dir);
+  @Override
+  void signIn() {
     browser.open(Script.run("console", "--dir", cluster.dir()).output().strip());
     browser.await("#pulse", "fresh");
   }
 
-  @AfterEach
-  void noScriptFailedOrBrokeThePolicy() {
-    assertThat(browser.errors()).isEmpty();
-  }
-
-  @AfterAll
-  static void stop() {
-    if (browser != null) {
-      browser.close();
-    }
-  }
-
   @Test
   @org.junit.jupiter.api.Order(1)
-  void anEmptyClusterSaysHowToSendLogsAndTakesAChosenOrDroppedFile() throws IOException {
+  void anEmptyClusterSaysHowToSendLogsAndTakesAChosenOrDroppedFile(@TempDir Path dir)
+      throws IOException {
     browser.await(".command", "ringstream send");
     String zeek =
         """
@@ -137,11 +109,11 @@ class ConsoleDeskIT {
         line("h:a", "h:b", Instant.EPOCH, "held", "case-9")
             + line("h:c", "h:d", Instant.EPOCH, "held"));
     open("#/holds");
-    type("[name=keep]", "'case-9' in tags");
+    type("[name=keep]", "'case-9' in tags && src != '<b>'");
     type("[name=id]", "case-9", ENTER);
     browser.await(".preview", "Keeps 1 link of");
     browser.click("#give");
-    browser.await("[data-hold=case-9]", "'case-9' in tags");
+    browser.await("[data-hold=case-9]", "'case-9' in tags && src != '<b>'");
     browser.screenshot("holds");
     assertThat(cut("while-held").dropped()).isEqualTo(1);
     assertThat(client.connected("h:a", "h:b")).isTrue();
@@ -153,17 +125,17 @@ class ConsoleDeskIT {
     assertThat(cut("after-lifting").dropped()).isEqualTo(1);
   }
 
-  private static Job cut(String id) {
+  private Job cut(String id) {
     client.jobCut(id, "sensor == 'held'");
     return client.awaitCut(id, Client::hasEnded);
   }
 
-  private static void type(String field, CharSequence... keys) {
+  private void type(String field, CharSequence... keys) {
     browser.click(field);
     browser.press(keys);
   }
 
-  private static void drop(String name, String text) {
+  private void drop(String name, String text) {
     browser.run(
         """
         const dataTransfer = new DataTransfer();
@@ -172,9 +144,5 @@ class ConsoleDeskIT {
         """,
         name,
         text);
-  }
-
-  private static void open(String fragment) {
-    browser.open(cluster.endpoint(0).url().resolve("/") + fragment);
   }
 }

@@ -8,61 +8,22 @@ import static org.openqa.selenium.Keys.ARROW_RIGHT;
 import static org.openqa.selenium.Keys.ENTER;
 import static org.openqa.selenium.Keys.TAB;
 
-import io.ringstream.harness.cluster.ClusterSpec;
-import io.ringstream.harness.cluster.LocalCluster;
-import io.ringstream.harness.http.Await;
-import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Request;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** An analyst's work in a real browser. The tests share a cluster, and each has its own names. */
-class ConsoleIT {
-  @RegisterExtension static final Clusters clusters = new Clusters();
-  @TempDir static Path downloads;
-
+class ConsoleIT extends ConsoleFixture {
   private static final Instant NOON = Instant.parse("2026-03-01T12:00:00Z");
-  private static final String LINKS = "[aria-label=Links] tbody tr";
   private static final String MEMBERS = "[aria-label=Members] .entity";
-
-  private static LocalCluster cluster;
-  private static Client client;
-  private static Browser browser;
-
-  @BeforeAll
-  static void start() {
-    Browser.requireInstalled();
-    cluster = clusters.start(ClusterSpec.ofNodes(1));
-    client = cluster.client();
-    browser = new Browser(downloads);
-    open("#token=" + cluster.token());
-  }
-
-  @AfterEach
-  void noScriptFailedOrBrokeThePolicy() {
-    assertThat(browser.errors()).isEmpty();
-  }
-
-  @AfterAll
-  static void stop() {
-    if (browser != null) {
-      browser.close();
-    }
-  }
 
   @Test
   @Tag("long")
@@ -81,9 +42,8 @@ class ConsoleIT {
     assertThat(printed).doesNotContain(cluster.token());
     browser.open(printed);
 
-    browser.await("#pulse", "fresh");
-    assertThat(Long.parseLong(browser.texts("#watermark strong").getFirst()))
-        .isGreaterThanOrEqualTo(watermark);
+    assertThat(browser.await("#pulse", "fresh")).containsPattern("as of \\d\\d:\\d\\d:\\d\\dZ");
+    assertThat(watermarkInTheMasthead()).isGreaterThanOrEqualTo(watermark);
     assertThat(browser.address()).endsWith("/#/look");
 
     browser.run("sessionStorage.clear()");
@@ -141,7 +101,8 @@ class ConsoleIT {
     for (String page : List.of("1–100 of 250", "101–200 of 250", "201–250 of 250")) {
       browser.await("#page", page);
       seen.addAll(browser.texts(MEMBERS));
-      browser.await("#watermark", Long.toString(client.save(line("m:0", "m:late " + page))));
+      long grown = client.save(line("m:0", "m:late " + page));
+      browser.await("#pulse [data-watermark='" + grown + "']", "as of");
       browser.press("]");
     }
     browser.press("[");
@@ -164,9 +125,9 @@ class ConsoleIT {
       browser.await(LINKS, "g:" + entity);
     }
 
-    browser.click("[aria-label='Download members.csv']");
-    Path file = Await.until("the file", () -> downloads.resolve("members.csv"), Files::exists);
-    assertThat(Files.readAllLines(file)).hasSize(1 + 12_001).doesNotHaveDuplicates();
+    assertThat(Files.readAllLines(download("members.csv")))
+        .hasSize(1 + 12_001)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -179,7 +140,7 @@ class ConsoleIT {
             + line(markup, "pay‹U+200B›pal", NOON, "-1")
             + line(markup, "javascript:alert(1)#&b=x", NOON, "+1")
             + line(formula, markup, NOON, "tap;=1+1"));
-    open("#/look?a=" + URLEncoder.encode(markup, UTF_8));
+    lookAt(markup);
 
     assertThat(browser.await(MEMBERS, found -> !found.isEmpty()))
         .containsExactlyInAnyOrder(
@@ -196,9 +157,7 @@ class ConsoleIT {
         .contains("<script>alert(1)</script>", "</td><b>tag", "‹U+2066›")
         .doesNotContainPattern("[\\p{Cf}\\u2028]");
 
-    browser.click("[aria-label='Download links.csv']");
-    Path file = Await.until("the file", () -> downloads.resolve("links.csv"), Files::exists);
-    assertThat(Files.readString(file))
+    assertThat(Files.readString(download("links.csv")))
         .contains("\"'" + formula + "\"", "\"'@SUM(1)\"", "tap;'=1+1")
         .doesNotContainPattern("(?m)(^|[,;])\"?[=+@-]");
 
@@ -291,7 +250,8 @@ class ConsoleIT {
     assertThat(browser.texts("#give")).isEmpty();
   }
 
-  private static void open(String fragment) {
-    browser.open(cluster.endpoint(0).url().resolve("/") + fragment);
+  private long watermarkInTheMasthead() {
+    String script = "return document.querySelector('#pulse [data-watermark]').dataset.watermark";
+    return Long.parseLong(browser.run(script).toString());
   }
 }

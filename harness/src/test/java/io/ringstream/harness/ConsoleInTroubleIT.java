@@ -5,50 +5,39 @@ import static io.ringstream.harness.Handmade.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Io;
-import io.ringstream.harness.cluster.LocalCluster;
-import io.ringstream.harness.http.Client;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What the console shows while a cut runs, the disks fill and nodes die. One story. */
 @Tag("long")
-class ConsoleInTroubleIT {
-  @RegisterExtension static final Clusters clusters = new Clusters();
-
+class ConsoleInTroubleIT extends ConsoleFixture {
   private static final int BATCH_LINKS = 10_000;
   private static final String PADDING = "ab".repeat(200);
 
   /** Minutes of work on padded names, so that the cut is still running when it is looked for. */
   private static final String LABORIOUS = "dst.matches('(?:.?){280}[x-z]')";
 
-  private LocalCluster cluster;
-  private Client client;
-  private Browser browser;
   private int sent;
 
-  @Test
-  void showsEachTroubleAndWhatCanBeDone(@TempDir Path downloads) {
-    Browser.requireInstalled();
-    cluster = clusters.start(Ring.withTinyStages(3).withSetting("disk-limit=96m"));
-    client = cluster.client();
-    try (var opened = new Browser(downloads)) {
-      browser = opened;
-      browser.open(cluster.endpoint(0).url().resolve("/") + "#token=" + cluster.token());
-      browser.click("[data-view=ring]");
+  @Override
+  ClusterSpec spec() {
+    return Ring.withTinyStages(3).withSetting("disk-limit=96m");
+  }
 
-      showsTheStagesAndTheRate();
-      showsBothGenerationsUntilACutIsCancelled();
-      explainsAFullDiskAndStillAnswers();
-      offersAStaleAnswerWhenTheRingIsBehind();
-      namesANodeThatIsDown();
-      saysSoWhenItsOwnNodeIsSilent();
-      assertThat(browser.errors()).isEmpty();
-    }
+  @Test
+  void showsEachTroubleAndWhatCanBeDone() {
+    browser.click("[data-view=ring]");
+
+    showsTheStagesAndTheRate();
+    showsBothGenerationsUntilACutIsCancelled();
+    explainsAFullDiskAndStillAnswers();
+    offersAStaleAnswerWhenTheRingIsBehind();
+    namesANodeThatIsDown();
+    saysSoWhenItsOwnNodeIsSilent();
   }
 
   private void showsTheStagesAndTheRate() {

@@ -1,8 +1,8 @@
-// Keeps the watermark, its staleness and the cluster's health in sight in every view.
+// Keeps the age of the graph and the cluster's health in sight in every view.
 import { address } from "./address.js";
 import { ask, call, poll } from "./api.js";
 import { el, patch } from "./dom.js";
-import { badge, freshness } from "./parts.js";
+import { asOf, badge, freshness } from "./parts.js";
 import { count, number } from "./text.js";
 
 const PERIOD_MILLIS = 1000;
@@ -54,15 +54,15 @@ function describeGraph(answer, isCurrent) {
           `${count(mutes.length, "mute")} in force`,
         ),
     ),
-    el(
-      "span",
-      { id: "watermark" },
-      "Watermark ",
-      el("strong", {}, answer ? number(answer.watermark) : "–"),
-    ),
+    answer &&
+      el(
+        "span",
+        { "data-watermark": answer.watermark, title: `Watermark ${number(answer.watermark)}` },
+        `Graph ${asOf(answer)}`,
+      ),
     isCurrent
       ? freshness(answer)
-      : badge("bad", "no answer", "The watermark is the last that was seen"),
+      : badge("bad", "no answer", "The time is that of the last answer"),
   ];
 }
 

@@ -78,6 +78,10 @@ export function freshness(answer) {
     : badge("good", "fresh", "It shows every link that had been saved when it was asked for");
 }
 
+export function asOf(answer) {
+  return `${answer.stale ? "from before" : "as of"} ${answer.asked.slice(11, 19)}Z`;
+}
+
 /** Which graph an answer describes, and when it was asked for, since it may stay on the screen for hours. */
 export function stamp(answer) {
   const mutes = answer.mutes;
@@ -90,7 +94,7 @@ export function stamp(answer) {
       {
         title: `Watermark ${number(answer.watermark)}, asked for at ${time(answer.asked)} UTC. Press r to ask again.`,
       },
-      `${answer.stale ? "from before" : "as of"} ${answer.asked.slice(11, 19)}Z`,
+      asOf(answer),
     ),
     freshness(answer),
   );

@@ -49,6 +49,9 @@ export function csv(rows) {
   return rows.map((row) => row.map((text) => `"${cell(text)}"`).join(",") + "\r\n").join("");
 }
 
+/** Digits compare as numbers, so that 10.0.0.9 comes before 10.0.0.10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 export function number(value) {
   return Math.round(value).toLocaleString("en-US");
 }

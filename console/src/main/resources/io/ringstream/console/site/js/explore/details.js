@@ -61,14 +61,24 @@ function facts({ rows, isComplete }, group, { pick, filter }) {
   );
 }
 
-/** The chart ignores the filter's range and kinds, since it is where they are chosen. */
+/**
+ * The chart is where the range and the kinds are chosen, so it shows links outside them too. Only
+ * if there are too many does it ask for the range alone, or later links could never be charted.
+ */
 async function charted(work) {
   const { pick, filter } = work.state;
-  const terms = { entity: pick, ...where({ ...NO_FILTER, not: filter.not }) };
-  const links = await work.listing("links", terms).atLeast(CHARTED_LINKS);
+  const { from, to, not } = filter;
+  const read = (parts) =>
+    work
+      .listing("links", { entity: pick, ...where({ ...NO_FILTER, ...parts }) })
+      .atLeast(CHARTED_LINKS);
+  const all = await read({ not });
+  const links = all.isComplete || (from ?? to) === null ? all : await read({ from, to, not });
+  const isInRange = (link) =>
+    Date.parse(link.time) >= (from ?? -Infinity) && Date.parse(link.time) < (to ?? Infinity);
   const isWanted = (link) => filter.kinds.length === 0 || filter.kinds.includes(link.kind);
   const times = links.rows.filter(isWanted).map((link) => Date.parse(link.time));
-  const kinds = [...Map.groupBy(links.rows, (link) => link.kind)].sort(
+  const kinds = [...Map.groupBy(links.rows.filter(isInRange), (link) => link.kind)].sort(
     (a, b) => b[1].length - a[1].length,
   );
   const chip = ([kind, its]) =>
@@ -86,7 +96,7 @@ async function charted(work) {
       el(
         "p.hint",
         {},
-        `The chart and the kinds cover only its first ${count(links.rows.length, "link")}.`,
+        `The chart and the kinds cover only ${count(links.rows.length, "link")}. Set a range of time to see others.`,
       ),
     el("div.kinds", { role: "group", "aria-label": "Kinds" }, kinds.slice(0, MOST_KINDS).map(chip)),
     rare.length > 0 &&

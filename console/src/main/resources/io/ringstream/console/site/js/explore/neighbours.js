@@ -3,14 +3,14 @@ import { el, fill } from "../dom.js";
 import { csvButton } from "../exports.js";
 import { button, name, note, table } from "../parts.js";
 import { explain } from "../refusal.js";
-import { count, number, rearm, time } from "../text.js";
+import { compareNames, count, number, rearm, time } from "../text.js";
 
 const ROWS_AT_A_TIME = 200;
 const MORE_NEIGHBOURS = 20_000;
 const DAY_MILLIS = 86_400_000;
 const MOST_DAYS_WITHOUT_YEAR = 180;
 const COLUMNS = {
-  entity: { title: "Entity", key: (row) => row.entity },
+  entity: { title: "Entity", key: (_, index) => index },
   links: { title: "Links", key: (row) => row.links },
   first: { title: "First", key: (row) => Date.parse(row.first) },
   last: { title: "Last", key: (row) => Date.parse(row.last) },
@@ -37,23 +37,27 @@ export function neighboursTable(work, list) {
     const arrow = by === column ? (sign > 0 ? " ↑" : " ↓") : "";
     return button(COLUMNS[column].title + arrow, sort, { class: "sort", "data-sort": column });
   };
+  // The side panel is built again only for another filter, so this gives it a copy.
   const readOn = () =>
     list.atLeast(list.rows.length + MORE_NEIGHBOURS).then(
-      () => work.change({}),
+      () => work.change({ filter: { ...work.state.filter } }),
       (refusal) => fill(body, explain(refusal)),
     );
   const showMore = () => {
     most += ROWS_AT_A_TIME;
     show();
   };
+  const byName = list.rows.toSorted((a, b) => compareNames(a.entity, b.entity));
   const brief = briefTime(list.rows);
   const when = (field) => (row) => el("time", { title: row[field] }, brief(row[field]));
   const show = () => {
     const { by, sign } = work.sorting;
     const [key, wanted] = [COLUMNS[by].key, rearm(text.value).toLowerCase()];
-    const rows = list.rows
+    const rows = byName
       .filter((row) => row.entity.toLowerCase().includes(wanted))
-      .sort((a, b) => sign * ((key(a) > key(b)) - (key(a) < key(b))));
+      .map((row, index) => [key(row, index), row])
+      .sort(([a], [b]) => sign * (a - b))
+      .map(([, row]) => row);
     const columns = [
       [heading("entity"), (row) => drawButton(row.entity, () => work.draw([pick, row.entity]))],
       [heading("links"), (row) => number(row.links), "number"],

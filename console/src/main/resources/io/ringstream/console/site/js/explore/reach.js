@@ -48,14 +48,19 @@ export function reachTable(work, signal) {
     const via = new Map(entities.map((row) => [row.entity, row.via]));
     const chain = (entity) => (entity ? [...chain(via.get(entity)), entity] : []);
     const rows = entities.filter((row) => row.hops > 0);
+    const through = (row) => row.hops > 1 && el("div.hint", {}, "through ", name(row.via));
     const columns = [
       ["Hops", (row) => row.hops, "number"],
-      ["Entity", (row) => drawButton(row.entity, () => work.draw(chain(row.entity)))],
-      ["Through", (row) => row.hops > 1 && name(row.via)],
+      [
+        "Entity",
+        (row) => [drawButton(row.entity, () => work.draw(chain(row.entity))), through(row)],
+      ],
       ["", (row) => el("a.quiet", { href: lookAt(pick, row.entity) }, "path"), "number"],
     ];
     return [
-      note(`It reaches ${complete ? "" : "at least "}${count(rows.length, "entity")}.`),
+      note(
+        `It reaches ${complete ? "" : "at least "}${count(rows.length, "entity")} without passing a hub.`,
+      ),
       rows.length > 0 && table(columns, rows),
     ];
   };

@@ -1,7 +1,7 @@
 // What the line under the canvas says about the picked entity, fold or edge, and what it offers.
 import { address, lookAt } from "../address.js";
 import { el } from "../dom.js";
-import { kindName } from "../look/filter.js";
+import { kindName, toggled } from "../look/filter.js";
 import { muteLink, orderLink } from "../look/links.js";
 import { button, name } from "../parts.js";
 import { count, time, touching } from "../text.js";
@@ -41,17 +41,14 @@ export function entityTools(work, positionOf) {
   ];
 }
 
-export function foldTools(work, { fold, label }) {
-  const unfold = () => work.change({ unfolded: [...work.state.unfolded, fold] }, fold);
+export function foldTools(work, { fold }) {
+  const { unfolded } = work.state;
+  const toggle = () => work.change({ unfolded: toggled(unfolded, fold) }, fold);
   return [
-    el(
-      "span.link",
-      {},
-      el("span", {}, `${label} neighbours of`),
-      name(fold),
-      el("span.hint", {}, "are in the table"),
-    ),
-    !work.state.unfolded.includes(fold) && tool("unfold", "Draw them", "Up to 2,500", unfold),
+    el("span.link", {}, "The neighbours of", name(fold), "are in the table"),
+    unfolded.includes(fold)
+      ? tool("fold", "Fold them", "Draw only a few", toggle)
+      : tool("unfold", "Draw them", "Up to 2,500", toggle),
   ];
 }
 

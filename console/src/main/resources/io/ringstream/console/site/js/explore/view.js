@@ -46,6 +46,8 @@ function workspace(state, group, freshness, signal) {
     signal,
   );
   let [steps, choosing] = [0, new AbortController()];
+  // The state that the panels beside and below the canvas describe.
+  let described = null;
   signal.addEventListener("abort", () => choosing.abort());
 
   async function redraw(focus) {
@@ -62,7 +64,7 @@ function workspace(state, group, freshness, signal) {
       if (step !== steps || signal.aborted) return;
       const arrangement = arrange(now, lists);
       const drawn = arrangement.places.filter((place) => !place.fold);
-      canvas.show(arrangement, focus);
+      const shown = canvas.show(arrangement, focus);
       refill(
         status,
         describe(work, drawn.length, [group, ...[...lists.values()].map((it) => it.answer)]),
@@ -71,8 +73,11 @@ function workspace(state, group, freshness, signal) {
       const chosen = drawn.some((place) => place.name === work.state.pick)
         ? work.state.pick
         : now.subject;
-      canvas.select(chosen);
-      pick(chosen);
+      const isDescribed = chosen === described?.pick && now.filter === described.filter;
+      pick(chosen, null, isDescribed);
+      await shown;
+      if (step !== steps || signal.aborted) return;
+      canvas.select(work.state.pick);
       canvas.element.removeAttribute("aria-busy");
     } catch (refusal) {
       if (step === steps)
@@ -83,13 +88,15 @@ function workspace(state, group, freshness, signal) {
     }
   }
 
-  function pick(entity, fold) {
+  function pick(entity, fold, isDescribed) {
     work.state = { ...work.state, pick: entity };
     if (fold) work.tab = "Neighbours";
     stayAt(stateAddress(work.state));
+    refill(canvas.picked, fold ? foldTools(work, fold) : entityTools(work, canvas.positionOf));
+    if (isDescribed) return;
+    described = work.state;
     choosing.abort();
     choosing = new AbortController();
-    refill(canvas.picked, fold ? foldTools(work, fold) : entityTools(work, canvas.positionOf));
     fill(side, details(work, choosing.signal));
     fill(below, storedLinks(work, { entity }, name(entity)));
   }
@@ -98,6 +105,7 @@ function workspace(state, group, freshness, signal) {
     const [entity, other] = [edge.from.name, edge.to.name];
     const summary = el("span.summary", {}, edgeSummary(edge));
     const read = (links) => fill(summary, edgeSummary(edge, links));
+    described = null;
     fill(canvas.picked, summary);
     fill(below, storedLinks(work, { entity, other }, [name(entity), " and ", name(other)], read));
   }

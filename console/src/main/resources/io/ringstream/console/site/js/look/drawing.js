@@ -65,11 +65,12 @@ export function drawingFrame(elements, signal, activate) {
   cy.on("mouseover mouseout", "node, edge", ({ target, type }) =>
     target.toggleClass("pointed", type === "mouseover"),
   );
+  canvas.addEventListener("mouseleave", () => cy.$(".pointed").removeClass("pointed"));
   // While a large drawing is moved, a picture of it moves. The option cannot be set any other way.
   cy.on("tapstart scrollzoom", () => (cy.renderer().textureOnViewport = cy.nodes().length > MANY));
   cy.on("dbltap", "node", ({ target }) => activate(target));
   canvas.addEventListener("keydown", (event) => steer(cy, event, activate));
-  mountOnceShown(cy, canvas, signal);
+  const mounted = new Promise((resolve) => mountOnceShown(cy, canvas, signal, resolve));
 
   const control = (label, title, action) =>
     button(label, action, { title, "aria-label": title, class: "quiet" });
@@ -87,11 +88,11 @@ export function drawingFrame(elements, signal, activate) {
     const bg = getComputedStyle(element).getPropertyValue("--surface");
     return cy.png({ output: "blob-promise", full: true, scale, bg });
   };
-  return { cy, element, picked, picture };
+  return { cy, element, picked, picture, mounted };
 }
 
 /** To fit, it needs to know its room, and the size of its labels in their own font. */
-function mountOnceShown(cy, canvas, signal) {
+function mountOnceShown(cy, canvas, signal, done) {
   const observer = new ResizeObserver(async () => {
     await document.fonts.load('11px "JetBrains Mono"');
     if (signal.aborted) return;
@@ -101,6 +102,7 @@ function mountOnceShown(cy, canvas, signal) {
     }
     cy.resize();
     fit(cy);
+    done();
   });
   observer.observe(canvas);
   addEventListener("themechange", () => cy.style(looks()), { signal });
@@ -112,12 +114,11 @@ function mountOnceShown(cy, canvas, signal) {
   else signal.addEventListener("abort", end);
 }
 
-export function fit(cy) {
-  cy.zoom(zoomToFit(cy, cy.elements())).center();
+function fit(cy) {
+  cy.zoom(zoomToFit(cy, cy.elements().boundingBox())).center();
 }
 
-export function zoomToFit(cy, elements) {
-  const { w, h } = elements.boundingBox();
+export function zoomToFit(cy, { w, h }) {
   return Math.min(
     MOST_ZOOM_TO_FIT,
     (cy.width() - 2 * PADDING) / w,

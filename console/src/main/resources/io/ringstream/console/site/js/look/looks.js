@@ -75,14 +75,14 @@ export function looks() {
       "taxi-radius": 6,
     },
     "edge.branch.counted": { "target-label": "data(label)", "target-text-offset": 26 },
-    "edge.spoke, edge.faint": {
+    "edge.faint": {
       label: "",
       "curve-style": "haystack",
       "haystack-radius": 0,
       "line-opacity": 0.25,
     },
     "edge.emphasised": { ...stroke(1.25, "--accent"), "line-opacity": 0.4 },
-    "edge.across": {
+    "edge.across, edge.spoke": {
       "curve-style": "unbundled-bezier",
       "control-point-distances": 36,
       "line-style": "dashed",

@@ -4,23 +4,37 @@ import { call, lookup } from "../api.js";
 import { el } from "../dom.js";
 import { csvButton } from "../exports.js";
 import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
-import { count, number, rearm } from "../text.js";
+import { count, number } from "../text.js";
 import { answered } from "./answered.js";
 import { investigate } from "./listing.js";
+import { PREFIXED, indicatorsIn, isDomain, isPattern, refang, spellings } from "./spellings.js";
 
 const MOST_MATCHES = 1000;
 
 /** Each may be asked about in four spellings, and a lookup takes 10,000 names. */
 const MOST_INDICATORS = 2500;
-const MOST_NAME_BYTES = 512;
 
 export function matches(q, freshness) {
   return answered("Search", () => matchesPanel(q, freshness));
 }
 
+/**
+ * If nothing matches `q`, it tries the text as logs spell it (in lower case, and not defanged), and
+ * then as a parent domain.
+ */
+export async function search(q, terms, signal) {
+  const plain = refang(q).toLowerCase();
+  let found;
+  for (const text of new Set([q, plain, isDomain(plain) ? `*.${plain}` : plain])) {
+    found = await investigate("search", { q: text, ...terms }, signal);
+    if (found.entities.length > 0 || !found.complete) break;
+  }
+  return found;
+}
+
 /** `instead` may give something else to show, once it has seen the names that were found. */
 export async function matchesPanel(q, freshness, instead = () => null) {
-  const found = await investigate("search", { q, limit: MOST_MATCHES, ...freshness });
+  const found = await search(q, { limit: MOST_MATCHES, ...freshness });
   const other = instead(found.entities);
   if (other) return other;
   const groups = found.entities.length > 0 ? await lookup(found.entities, freshness) : found;
@@ -37,12 +51,14 @@ export async function matchesPanel(q, freshness, instead = () => null) {
 
 export function indicators(text, freshness) {
   return answered("Indicators", async () => {
-    const pasted = [...new Set(text.split("\n").map((line) => rearm(line.trim())))].filter(
-      (line) => line && !line.startsWith("#"),
+    const { true: patterns = [], false: pasted = [] } = Object.groupBy(
+      indicatorsIn(text),
+      isPattern,
     );
     const checked = pasted.slice(0, MOST_INDICATORS);
     const asked = [...new Set(checked.flatMap(spellings))];
-    if (asked.length === 0) return panel("Indicators", null, note("The list has no names."));
+    if (asked.length === 0)
+      return panel("Indicators", null, notChecked(patterns) || note("The list has no names."));
     const answer = await lookup(asked, freshness);
     const known = new Map(answer.entities.filter((it) => it.group).map((it) => [it.entity, it]));
     const rows = checked
@@ -57,6 +73,7 @@ export function indicators(text, freshness) {
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
       el("span.stamp", {}, indicatorActions(rows), stamp(answer)),
+      notChecked(patterns),
       checked.length < pasted.length &&
         el(
           "p.warning",
@@ -72,8 +89,25 @@ export function indicators(text, freshness) {
         ],
         rows,
       ),
+      note(
+        "Only whole names are compared. To find a domain's subdomains, search for *.example.com.",
+      ),
     );
   });
+}
+
+/** A lookup would call a network "not seen" whatever is in it, so each gets a link to its search. */
+function notChecked(patterns) {
+  const link = (q) => [" ", el("a", { href: address("look", { q: refang(q) }) }, name(q))];
+  return (
+    patterns.length > 0 &&
+    el(
+      "p.warning",
+      {},
+      "Networks and suffixes were not checked. Search for each:",
+      patterns.map(link),
+    )
+  );
 }
 
 /**
@@ -81,7 +115,7 @@ export function indicators(text, freshness) {
  * is the text itself. A name with a prefix is always taken as it is.
  */
 export async function entityMeant(text) {
-  if (/^(host|domain|account):/.test(text)) return text;
+  if (PREFIXED.test(text)) return text;
   const question = { entities: spellings(text) };
   const found = await call("POST", "lookup?allow_stale=true", question, 1).catch(() => null);
   const known = found?.entities.filter((it) => it.group) ?? [];
@@ -128,18 +162,4 @@ function groupColumns(rows) {
     ["Members", (row) => row.group && number(row.size), "number"],
     ["", path, "number"],
   ];
-}
-
-/** The names that an indicator may stand for, the likeliest first. Feeds defang them, as in a[.]b. */
-function spellings(indicator) {
-  const bare = indicator
-    .replace(/[[(]\.[\])]/g, ".")
-    .replace(/^h(?:tt|xx)ps?\[?:\]?\/\/([^/:?#]+).*/i, "$1");
-  const isAddress = /^[\d.]+$|^[\da-f]*:[\da-f]*:[\da-f:.]*$/i.test(bare);
-  const lower = bare.toLowerCase();
-  const likeliest = isAddress ? "host" : bare.includes("@") ? "account" : "domain";
-  const names = /^(host|domain|account):/.test(bare)
-    ? [bare, lower, indicator]
-    : [likeliest, "host", "domain", "account"].map((kind) => `${kind}:${lower}`).concat(indicator);
-  return [...new Set(names)].filter((it) => new TextEncoder().encode(it).length <= MOST_NAME_BYTES);
 }

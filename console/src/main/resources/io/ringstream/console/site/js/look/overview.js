@@ -79,7 +79,8 @@ function sizes({ buckets }) {
     ["Members", range, "number"],
     ...measure("Groups", buckets, (bucket) => bucket.groups),
   ];
-  return buckets.length > 0 ? table(columns, buckets) : note("None yet.");
+  const smallest = buckets.findIndex((bucket) => bucket.groups > 0);
+  return smallest >= 0 ? table(columns, buckets.slice(smallest)) : note("None yet.");
 }
 
 /** Two columns: a bar against the greatest, and the number. */

@@ -3,7 +3,7 @@ import { address } from "../address.js";
 import { el, fill } from "../dom.js";
 import { name } from "../parts.js";
 import { disarm, rearm } from "../text.js";
-import { investigate } from "./listing.js";
+import { search } from "./matches.js";
 
 const PAUSE_MILLIS = 150;
 const MOST_SHOWN = 10;
@@ -41,9 +41,9 @@ export function suggestions(input, freshness, chosen) {
     stopAsking();
     show([]);
   };
-  const search = async (q, signal) => {
-    const terms = { q, limit: MOST_SHOWN, ...freshness };
-    const found = await investigate("search", terms, signal).catch(() => null);
+  const offer = async (q, signal) => {
+    const terms = { limit: MOST_SHOWN, ...freshness };
+    const found = await search(q, terms, signal).catch(() => null);
     if (!signal.aborted) show(found?.entities ?? [], found && remarkOn(found, q, freshness));
   };
 
@@ -55,7 +55,7 @@ export function suggestions(input, freshness, chosen) {
     stopAsking();
     highlight(-1);
     if (q.length < 2) show([]);
-    else timer = setTimeout(() => search(q, typing.signal), PAUSE_MILLIS);
+    else timer = setTimeout(() => offer(q, typing.signal), PAUSE_MILLIS);
   });
   input.addEventListener("keydown", (event) => {
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];

@@ -7,6 +7,7 @@ import { filterBar, filterTerms, readFilter } from "./filter.js";
 import { entityMeant, indicators, matches } from "./matches.js";
 import { overview } from "./overview.js";
 import { pair } from "./pair.js";
+import { indicatorsIn, isPattern, refang } from "./spellings.js";
 import { suggestions } from "./suggest.js";
 
 export function lookView(terms, signal) {
@@ -23,11 +24,6 @@ function answer(terms, freshness, signal) {
   const filter = readFilter(terms);
   const bar = filterBar(filter, (next) => go(lookAt(a, b, filterTerms(next))));
   return [bar, pair(a, b, filter, freshness, signal)];
-}
-
-/** A network, or a domain's suffix. */
-function isPattern(text) {
-  return /^\*\.|^[\d.]+\/\d+$|^[\da-f]*:[\da-f]*:[\da-f:.]*\/\d+$/i.test(text);
 }
 
 function question(terms, freshness) {
@@ -50,20 +46,17 @@ function question(terms, freshness) {
     if (!a.isConnected) return;
     const more = { stale: stale.checked && "1" };
     const isSearch = first && !second && isPattern(first);
-    go(isSearch ? address("look", { q: first, ...more }) : lookAt(first, second, more));
+    go(isSearch ? address("look", { q: refang(first), ...more }) : lookAt(first, second, more));
   };
   const onsubmit = (event) => {
     event.preventDefault();
     submit();
   };
   a.addEventListener("paste", (event) => {
-    const lines = event.clipboardData
-      .getData("text")
-      .trim()
-      .split(/[\r\n]+/);
-    if (lines.length > 1) {
+    const list = event.clipboardData.getData("text").trim();
+    if (/[\r\n]/.test(list) || indicatorsIn(list).length > 1) {
       event.preventDefault();
-      go(address("look", { list: lines.join("\n"), stale: terms.stale }));
+      go(address("look", { list, stale: terms.stale }));
     }
   });
   return el(

@@ -127,6 +127,7 @@ function fields(terms) {
 }
 
 async function preview(order, result) {
+  const asked = new Date().toISOString();
   const run = await call("POST", "dry-runs", { drop: order.where });
   const all = run.would_drop + run.would_keep;
   const isCut = order.kind === "cut";
@@ -156,7 +157,7 @@ async function preview(order, result) {
     el(
       "p.hint",
       {},
-      `At watermark ${number(run.watermark)}${run.exact ? "" : ", from a sample"}. More may match by the time it is ordered.`,
+      `${run.exact ? "Counted" : "Estimated from a sample"} as of ${asked.slice(11, 19)}Z. More may match by the time it is ordered.`,
     ),
     el(
       "div.actions",

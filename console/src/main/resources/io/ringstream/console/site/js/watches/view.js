@@ -36,7 +36,7 @@ export function watchesView(terms, signal) {
     "div.columns.orders.watches",
     {},
     watchForm(terms),
-    el("div.stack", {}, panel("Watches", null, trouble, watches), alerts),
+    el("div.stack", {}, alerts, panel("Watches", null, trouble, watches)),
   );
 }
 
