@@ -207,8 +207,7 @@ public final class JobScheduler {
       } else if (metadata.leavesGroupsAlone(next)) {
         finishCounting(pendingState, next, pendingState.checkpoint(building));
       } else if (pendingState.checkpoint(building).hasReached(next.positions())
-          && (ringProgress.hasCaughtUp(building, pendingState.watermark())
-              || ringProgress.isLevelWith(building, metadata.serving()))
+          && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.watermark())
           && prepareSwitch.test(next)) {
         RingCheckpoint reached =
             ringProgress.progress(building).orElse(pendingState.checkpoint(building));

@@ -124,6 +124,13 @@ public final class HeadReportTracker {
         && millisByWatermark.floorKey(stoodAt(generation)) != null;
   }
 
+  /** Whether answers would be no later if {@code building} served in place of {@code serving}. */
+  public boolean mayTakeOver(ForestGeneration building, ForestGeneration serving, long newest) {
+    return hasCaughtUp(building, newest)
+        || isLevelWith(building, serving)
+        || (isStuck(serving) && hasNearlyCaughtUp(building));
+  }
+
   /**
    * Whether a generation is at least as far on as another one that is running. On a slow network
    * neither may ever count as caught up.

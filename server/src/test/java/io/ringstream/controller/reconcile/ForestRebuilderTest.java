@@ -48,6 +48,16 @@ class ForestRebuilderTest {
     assertThat(reconcileWithReplacementAt(NEWEST / 2).serving()).isEqualTo(metadata.serving());
   }
 
+  @Test
+  void aJobsForestThatStaysSomeRoundsBehindTakesOverOnlyFromOneThatIsStuck() {
+    reconcileWithReplacementAt(NEWEST - 5);
+    assertThat(reports.mayTakeOver(replacement, metadata.serving(), NEWEST)).isFalse();
+
+    reports.stuck(metadata.serving().ringEpochId());
+
+    assertThat(reports.mayTakeOver(replacement, metadata.serving(), NEWEST)).isTrue();
+  }
+
   private ClusterMetadata reconcileWithReplacementAt(long watermark) {
     for (long round = 1; round <= NEWEST; round++) {
       nowMillis += 1_000;
