@@ -14,6 +14,7 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,10 +39,10 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
   private static final long SEARCH_MILLIS = 3_000;
 
   /** The search for a shorter chain than the forest's ends then, with time left to fetch it. */
-  private static final long SHORTEN_MILLIS = 2_200;
+  private static final long SHORTEN_MILLIS = 1_600;
 
   /** By then the forest's chain is returned, whatever the shards are doing. */
-  private static final long PATH_MILLIS = 2_600;
+  private static final long PATH_MILLIS = 1_900;
 
   private final LinkQueryStarter contexts;
   private final EventLoop timer;
