@@ -42,6 +42,9 @@ final class PartitionReplica {
   /** Merges give way to fetches, because a stage stays in the ring until those are done. */
   private static final long MERGE_PAUSE_MILLIS = 4;
 
+  /** Only the first replica gets lookups, so the others spread their merges over more time. */
+  private static final long STANDBY_MERGE_PAUSE_MILLIS = 24;
+
   private static final int SCRUB_PAGES = 512;
 
   private final LoopRpc endpoint;
@@ -174,7 +177,7 @@ final class PartitionReplica {
     }
     try {
       if (!running.step()) {
-        endpoint.loop().after(MERGE_PAUSE_MILLIS, () -> continueMerge(running, output));
+        endpoint.loop().after(mergePauseMillis(), () -> continueMerge(running, output));
         return;
       }
       store.add(output);
@@ -184,6 +187,12 @@ final class PartitionReplica {
     running.close();
     store.endMerge(partition);
     merge = null;
+  }
+
+  private long mergePauseMillis() {
+    return directory.replicas(generation, partition).getFirst() == endpoint.self()
+        ? MERGE_PAUSE_MILLIS
+        : STANDBY_MERGE_PAUSE_MILLIS;
   }
 
   private void scrub() {
