@@ -32,6 +32,10 @@ public final class BloomFilterCache implements AutoCloseable {
   private int freeCount;
   private int hand;
 
+  // This field only keeps the compiler from removing the reads that prefetch.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
+
   /** A range of one file, and the frames that hold parts of it. */
   static final class Table {
     private final PagedFile file;
@@ -72,6 +76,15 @@ public final class BloomFilterCache implements AutoCloseable {
     int frame = table.frameOfPart[part];
     return (long) (frame == ABSENT ? load(table, part) : frame) * FRAME_BYTES
         + offset % FRAME_BYTES;
+  }
+
+  /** Starts to fetch that offset from memory, so that the processor waits for many at once. */
+  void prefetch(Table table, long offset) {
+    int frame = table.frameOfPart[(int) (offset / FRAME_BYTES)];
+    if (frame != ABSENT) {
+      prefetched +=
+          frames.get(ValueLayout.JAVA_BYTE, (long) frame * FRAME_BYTES + offset % FRAME_BYTES);
+    }
   }
 
   long word(long location) {

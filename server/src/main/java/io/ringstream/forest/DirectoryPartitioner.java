@@ -31,4 +31,9 @@ public record DirectoryPartitioner(int partitions) {
   int bucket(long low, int buckets) {
     return (int) ((((key(low) * partitions) & KEY_MASK) * buckets) >>> KEY_BITS);
   }
+
+  /** Estimates how many of its bucket's {@code records} precede the label, as keys are uniform. */
+  long rankInBucket(long low, int buckets, long records) {
+    return ((((key(low) * partitions) & KEY_MASK) * buckets & KEY_MASK) * records) >>> KEY_BITS;
+  }
 }

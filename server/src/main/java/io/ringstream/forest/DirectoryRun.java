@@ -3,7 +3,7 @@ package io.ringstream.forest;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
-import io.ringstream.platform.os.Readahead;
+import io.ringstream.platform.os.PageCache;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,6 +34,10 @@ public final class DirectoryRun implements AutoCloseable {
 
   private static final int RECORDS_PER_READ = 128;
   private static final int MIN_READAHEAD_BUCKETS = 4;
+  private static final int PREFETCH_LABELS = 64;
+
+  /** This many records around a label's estimated place include it in about 19 cases of 20. */
+  private static final int WINDOW_RECORDS = 13;
 
   /** Buckets this close are requested as one read, which costs an SSD little more than one page. */
   private static final int READAHEAD_GAP_RECORDS = 400;
@@ -42,7 +46,7 @@ public final class DirectoryRun implements AutoCloseable {
 
   private final ForestFileId id;
   private final PagedFile file;
-  private final Readahead readahead;
+  private final PageCache pageCache;
   private final int buckets;
   private final DirectoryPartitioner partitioning;
   private final BloomFilterCache cache;
@@ -52,7 +56,7 @@ public final class DirectoryRun implements AutoCloseable {
   public DirectoryRun(Path path, ForestFileId id, BloomFilterCache cache) {
     this.id = id;
     this.file = new PagedFile(path, id);
-    this.readahead = new Readahead(path);
+    this.pageCache = new PageCache(path);
     this.buckets = (int) file.field(1);
     this.partitioning = new DirectoryPartitioner((int) file.field(2));
     this.cache = cache;
@@ -65,7 +69,7 @@ public final class DirectoryRun implements AutoCloseable {
 
   /**
    * Looks up those of the labels at {@code places} that have no entry in {@code found} yet. It
-   * first finds all buckets that must be read, so that the disk can work on them at once.
+   * first takes what the page cache has, and then lets the disk work on all other buckets at once.
    *
    * @param labels two longs each
    */
@@ -73,22 +77,27 @@ public final class DirectoryRun implements AutoCloseable {
       long[] labels, int[] places, StageLookupRange range, LabelLookupResults found) {
     long[] wanted = passFilter(labels, places, found);
     long[] spans = new long[wanted.length];
-    for (int i = 0; i < wanted.length; i++) {
-      spans[i] = cache.word(line((int) (wanted[i] >>> Integer.SIZE)));
+    int[] uncached = new int[wanted.length];
+    int count = 0;
+    var cachedSearch = new Search(labels, range, found, false);
+    for (long bucketAndPlace : wanted) {
+      spans[count] = cache.word(line((int) (bucketAndPlace >>> Integer.SIZE)));
+      uncached[count] = (int) bucketAndPlace;
+      count += cachedSearch.find(spans[count], uncached[count]) ? 0 : 1;
     }
-    if (spans.length >= MIN_READAHEAD_BUCKETS) {
-      readAhead(spans);
+    if (count >= MIN_READAHEAD_BUCKETS) {
+      readAhead(Arrays.copyOf(spans, count));
     }
-    for (int i = 0; i < wanted.length; i++) {
-      int place = (int) wanted[i];
-      search(spans[i], labels[2 * place], labels[2 * place + 1], place, range, found);
+    var diskSearch = new Search(labels, range, found, true);
+    for (int i = 0; i < count; i++) {
+      diskSearch.find(spans[i], uncached[i]);
     }
   }
 
   @Override
   public void close() {
     cache.release(lines);
-    readahead.close();
+    pageCache.close();
     file.close();
   }
 
@@ -105,11 +114,21 @@ public final class DirectoryRun implements AutoCloseable {
   private long[] passFilter(long[] labels, int[] places, LabelLookupResults found) {
     long[] wanted = new long[places.length];
     int count = 0;
-    for (int place : places) {
-      if (!found.isFound(place)) {
-        int bucket = partitioning.bucket(labels[2 * place + 1], buckets);
-        wanted[count] = (long) bucket << Integer.SIZE | place;
-        count += mayContain(line(bucket), labels[2 * place]) ? 1 : 0;
+    for (int from = 0; from < places.length; from += PREFETCH_LABELS) {
+      int first = count;
+      int end = count;
+      for (int i = from; i < Math.min(places.length, from + PREFETCH_LABELS); i++) {
+        int bucket = partitioning.bucket(labels[2 * places[i] + 1], buckets);
+        wanted[end] = (long) bucket << Integer.SIZE | places[i];
+        end += found.isFound(places[i]) ? 0 : 1;
+      }
+      for (int i = first; i < end; i++) {
+        cache.prefetch(lines, (wanted[i] >>> Integer.SIZE) * LINE_BYTES);
+      }
+      for (int i = first; i < end; i++) {
+        long line = line((int) (wanted[i] >>> Integer.SIZE));
+        wanted[count] = wanted[i];
+        count += mayContain(line, labels[2 * (int) wanted[i]]) ? 1 : 0;
       }
     }
     Arrays.sort(wanted, 0, count);
@@ -126,7 +145,8 @@ public final class DirectoryRun implements AutoCloseable {
         end = endOf(spans[i++]);
       }
       long from = PagedFile.pageStart(offsetOf(first));
-      readahead.request(from, PagedFile.pageStart(offsetOf(end) - 1) + PagedFile.PAGE_BYTES - from);
+      pageCache.readAhead(
+          from, PagedFile.pageStart(offsetOf(end) - 1) + PagedFile.PAGE_BYTES - from);
     }
   }
 
@@ -154,17 +174,64 @@ public final class DirectoryRun implements AutoCloseable {
     return missing == 0;
   }
 
-  private void search(
-      long span, long high, long low, int place, StageLookupRange range, LabelLookupResults found) {
-    long end = endOf(span);
-    for (long next = firstOf(span); next < end; next += RECORDS_PER_READ) {
-      int bytes = (int) Math.min(RECORDS_PER_READ, end - next) * RECORD_BYTES;
-      file.read(offsetOf(next), records.array(), bytes);
+  /** Searches buckets for the labels of one lookup. */
+  private final class Search {
+    private final long[] labels;
+    private final StageLookupRange range;
+    private final LabelLookupResults found;
+    private final boolean waitsForDisk;
+
+    Search(long[] labels, StageLookupRange range, LabelLookupResults found, boolean waitsForDisk) {
+      this.labels = labels;
+      this.range = range;
+      this.found = found;
+      this.waitsForDisk = waitsForDisk;
+    }
+
+    /** Returns false if it would have had to wait for the disk. */
+    boolean find(long span, int place) {
+      long first = firstOf(span);
+      long end = endOf(span);
+      if (end - first > WINDOW_RECORDS) {
+        long low = labels[2 * place + 1];
+        long estimate = first + partitioning.rankInBucket(low, buckets, end - first);
+        long from = Math.clamp(estimate - WINDOW_RECORDS / 2, first, end - WINDOW_RECORDS);
+        if (!scan(from, WINDOW_RECORDS, place)) {
+          return false;
+        }
+        // A label has a record for each stage that met it, and the window must have had them all.
+        long key = DirectoryPartitioner.key(low);
+        if ((from == first || keyAt(0) < key)
+            && (from + WINDOW_RECORDS == end || key < keyAt(WINDOW_RECORDS - 1))) {
+          return true;
+        }
+      }
+      for (long next = first; next < end; next += RECORDS_PER_READ) {
+        if (!scan(next, (int) Math.min(RECORDS_PER_READ, end - next), place)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean scan(long first, int count, int place) {
+      int bytes = count * RECORD_BYTES;
+      if (waitsForDisk) {
+        file.read(offsetOf(first), records.array(), bytes);
+      } else if (!file.readIfCached(pageCache, offsetOf(first), records.array(), bytes)) {
+        return false;
+      }
       for (int at = 0; at < bytes; at += RECORD_BYTES) {
-        if (records.getLong(at) == high && records.getLong(at + Long.BYTES) == low) {
+        if (records.getLong(at) == labels[2 * place]
+            && records.getLong(at + Long.BYTES) == labels[2 * place + 1]) {
           found.offer(place, records, at + 2 * Long.BYTES, range);
         }
       }
+      return true;
+    }
+
+    private long keyAt(int record) {
+      return DirectoryPartitioner.key(records.getLong(record * RECORD_BYTES + Long.BYTES));
     }
   }
 }

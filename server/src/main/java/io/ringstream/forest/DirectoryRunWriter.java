@@ -21,6 +21,7 @@ final class DirectoryRunWriter {
   private int bucket;
   private long bucketStart;
   private long count;
+  private long lastKey;
 
   DirectoryRunWriter(
       PagedFileWriter file, DirectoryPartitioner partitioning, long expectedRecords) {
@@ -33,7 +34,12 @@ final class DirectoryRunWriter {
 
   /** Appends the record at that offset of the buffer. */
   void add(ByteBuffer in, int at) {
-    closeBucketsBefore(partitioning.bucket(in.getLong(at + Long.BYTES), buckets));
+    long low = in.getLong(at + Long.BYTES);
+    if (DirectoryPartitioner.key(low) < lastKey) {
+      throw new IllegalStateException("the records of a run are out of order");
+    }
+    lastKey = DirectoryPartitioner.key(low);
+    closeBucketsBefore(partitioning.bucket(low, buckets));
     long high = in.getLong(at);
     for (int word = 0; word < filter.length; word++) {
       filter[word] |= DirectoryRun.filterBit(high, word);
@@ -50,9 +56,6 @@ final class DirectoryRunWriter {
   }
 
   private void closeBucketsBefore(int next) {
-    if (next < bucket) {
-      throw new IllegalStateException("the records of a run are out of order");
-    }
     for (; bucket < next; bucket++) {
       lines.putLong(bucketStart << DirectoryRun.COUNT_BITS | (count - bucketStart));
       for (long word : filter) {

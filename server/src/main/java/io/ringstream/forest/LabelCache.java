@@ -9,11 +9,12 @@ import java.lang.foreign.ValueLayout;
  * label is a root, and of what size, is true only for a given number of retired stages.
  *
  * <pre>
- * pointer bucket = 2 slots of: label (16 bytes) | a later label of its set (16); one cache line
- * root slot      = label (2 longs) | size | retired stages
+ * bucket  = 2 slots; one cache line
+ * pointer = label (16 bytes) | a later label of its set (16)
+ * root    = label (16 bytes) | the label's high half again | retired stages (24 bits) and size (40)
  * </pre>
  *
- * A new pointer takes the second slot and a hit moves it to the first, so labels that are seen only
+ * A new entry takes the second slot and a hit moves it to the first, so labels that are seen only
  * once evict only each other. Callers synchronize on the cache.
  */
 public final class LabelCache implements AutoCloseable {
@@ -21,12 +22,12 @@ public final class LabelCache implements AutoCloseable {
 
   private static final int SLOT_BYTES = 32;
   private static final int BUCKET_BYTES = 2 * SLOT_BYTES;
-  private static final int MAX_ROOTS = 1 << 16;
+  private static final int SIZE_BITS = 40;
+  private static final long MAX_SIZE = (1L << SIZE_BITS) - 1;
 
   private final long buckets;
   private final OffHeapMemory memory;
-  private final MemorySegment pointers;
-  private final long[] roots;
+  private final MemorySegment slots;
   private int newestRetired;
   private boolean closed;
 
@@ -37,8 +38,7 @@ public final class LabelCache implements AutoCloseable {
   public LabelCache(long bytes) {
     this.buckets = Math.max(1, bytes / BUCKET_BYTES);
     this.memory = new OffHeapMemory(buckets * BUCKET_BYTES);
-    this.pointers = memory.segment();
-    this.roots = new long[4 * Math.clamp(buckets, 1, MAX_ROOTS)];
+    this.slots = memory.segment();
   }
 
   @Override
@@ -73,17 +73,16 @@ public final class LabelCache implements AutoCloseable {
     long startLow = labels[2 * place + 1];
     long size = UNKNOWN;
     int hops = 0;
-    while (size == UNKNOWN) {
-      long slot = find(labels[2 * place], labels[2 * place + 1]);
-      if (slot != UNKNOWN) {
-        labels[2 * place] = word(slot + 16);
-        labels[2 * place + 1] = word(slot + 24);
-        hops++;
-      }
-      size = rootSize(labels[2 * place], labels[2 * place + 1], retired);
-      if (slot == UNKNOWN) {
+    for (long slot = find(startHigh, startLow);
+        slot != UNKNOWN;
+        slot = find(labels[2 * place], labels[2 * place + 1])) {
+      if (word(slot + 16) == labels[2 * place]) {
+        size = word(slot + 24) >>> SIZE_BITS == retired ? word(slot + 24) & MAX_SIZE : UNKNOWN;
         break;
       }
+      labels[2 * place] = word(slot + 16);
+      labels[2 * place + 1] = word(slot + 24);
+      hops++;
     }
     if (hops > 1) {
       putPointer(startHigh, startLow, labels[2 * place], labels[2 * place + 1]);
@@ -92,24 +91,22 @@ public final class LabelCache implements AutoCloseable {
   }
 
   void putPointer(long high, long low, long parentHigh, long parentLow) {
-    long first = bucket(low);
-    boolean takesFirst = holds(first, high, low) || holds(first, 0, 0);
-    put(takesFirst ? first : first + SLOT_BYTES, high, low, parentHigh, parentLow);
+    // Such a pointer would be read as a root.
+    if (parentHigh != high) {
+      insert(high, low, parentHigh, parentLow);
+    }
   }
 
   void putRoot(long high, long low, long size, int retired) {
-    int slot = rootSlot(low);
-    roots[slot] = high;
-    roots[slot + 1] = low;
-    roots[slot + 2] = size;
-    roots[slot + 3] = retired;
+    if (size <= MAX_SIZE && retired >>> (Long.SIZE - SIZE_BITS) == 0) {
+      insert(high, low, high, (long) retired << SIZE_BITS | size);
+    }
   }
 
-  private long rootSize(long high, long low, int retired) {
-    int slot = rootSlot(low);
-    return roots[slot] == high && roots[slot + 1] == low && roots[slot + 3] == retired
-        ? roots[slot + 2]
-        : UNKNOWN;
+  private void insert(long high, long low, long valueHigh, long valueLow) {
+    long first = bucket(low);
+    boolean takesFirst = holds(first, high, low) || holds(first, 0, 0);
+    put(takesFirst ? first : first + SLOT_BYTES, high, low, valueHigh, valueLow);
   }
 
   private long find(long high, long low) {
@@ -121,15 +118,11 @@ public final class LabelCache implements AutoCloseable {
     if (!holds(second, high, low)) {
       return UNKNOWN;
     }
-    long parentHigh = word(second + 16);
-    long parentLow = word(second + 24);
+    long valueHigh = word(second + 16);
+    long valueLow = word(second + 24);
     put(second, word(first), word(first + 8), word(first + 16), word(first + 24));
-    put(first, high, low, parentHigh, parentLow);
+    put(first, high, low, valueHigh, valueLow);
     return first;
-  }
-
-  private int rootSlot(long low) {
-    return 4 * (int) Math.unsignedMultiplyHigh(low, roots.length / 4);
   }
 
   private long bucket(long low) {
@@ -141,13 +134,13 @@ public final class LabelCache implements AutoCloseable {
   }
 
   private long word(long at) {
-    return pointers.get(ValueLayout.JAVA_LONG_UNALIGNED, at);
+    return slots.get(ValueLayout.JAVA_LONG_UNALIGNED, at);
   }
 
-  private void put(long slot, long high, long low, long parentHigh, long parentLow) {
-    pointers.set(ValueLayout.JAVA_LONG_UNALIGNED, slot, high);
-    pointers.set(ValueLayout.JAVA_LONG_UNALIGNED, slot + 8, low);
-    pointers.set(ValueLayout.JAVA_LONG_UNALIGNED, slot + 16, parentHigh);
-    pointers.set(ValueLayout.JAVA_LONG_UNALIGNED, slot + 24, parentLow);
+  private void put(long slot, long high, long low, long valueHigh, long valueLow) {
+    slots.set(ValueLayout.JAVA_LONG_UNALIGNED, slot, high);
+    slots.set(ValueLayout.JAVA_LONG_UNALIGNED, slot + 8, low);
+    slots.set(ValueLayout.JAVA_LONG_UNALIGNED, slot + 16, valueHigh);
+    slots.set(ValueLayout.JAVA_LONG_UNALIGNED, slot + 24, valueLow);
   }
 }

@@ -1,6 +1,7 @@
 package io.ringstream.forest.file;
 
 import io.ringstream.platform.disk.FileIo;
+import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an immutable file whose pages are checksummed one by one, so that a random read verifies
@@ -27,7 +29,7 @@ public final class PagedFile implements AutoCloseable {
   static final long FORMAT = 0x5253464f52455301L; // RSFORES, version 1
   static final int FIXED_FIELDS = 2;
 
-  private static final int PAGES_PER_READ = 16;
+  private static final int PAGES_PER_READ = PageCache.MAX_READ_BYTES / PAGE_BYTES;
   private static final int VERIFY_PAGES = 256;
   private static final ThreadLocal<ByteBuffer> SCRATCH =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(PAGES_PER_READ * PAGE_BYTES));
@@ -96,18 +98,12 @@ public final class PagedFile implements AutoCloseable {
 
   /** Copies {@code length} bytes of payload to the start of {@code into}. */
   public void read(long offset, byte[] into, int length) {
-    ByteBuffer pages = SCRATCH.get();
-    for (int done = 0; done < length; ) {
-      long first = (offset + done) / PAYLOAD_BYTES;
-      int skip = (int) ((offset + done) % PAYLOAD_BYTES);
-      int count = Math.min(PAGES_PER_READ, Math.ceilDiv(skip + length - done, PAYLOAD_BYTES));
-      readVerified(first, pages.clear().limit(count * PAGE_BYTES));
-      for (int page = 0; page < count; page++, skip = 0) {
-        int bytes = Math.min(PAYLOAD_BYTES - skip, length - done);
-        System.arraycopy(pages.array(), page * PAGE_BYTES + skip, into, done, bytes);
-        done += bytes;
-      }
-    }
+    read(offset, into, length, null);
+  }
+
+  /** Like {@link #read}, but returns false instead of waiting for the disk. */
+  public boolean readIfCached(PageCache cache, long offset, byte[] into, int length) {
+    return read(offset, into, length, cache);
   }
 
   /** Where in the file the page begins that has that byte of payload. */
@@ -123,6 +119,28 @@ public final class PagedFile implements AutoCloseable {
     var crc = new CRC32C();
     crc.update(bytes, from, PAYLOAD_BYTES);
     return (int) crc.getValue() ^ (seed + (int) page * 0x9e3779b9);
+  }
+
+  private boolean read(long offset, byte[] into, int length, @Nullable PageCache onlyFrom) {
+    ByteBuffer pages = SCRATCH.get();
+    for (int done = 0; done < length; ) {
+      long first = (offset + done) / PAYLOAD_BYTES;
+      int skip = (int) ((offset + done) % PAYLOAD_BYTES);
+      int count = Math.min(PAGES_PER_READ, Math.ceilDiv(skip + length - done, PAYLOAD_BYTES));
+      if (onlyFrom == null) {
+        readVerified(first, pages.clear().limit(count * PAGE_BYTES));
+      } else if (onlyFrom.read(first * PAGE_BYTES, pages.array(), count * PAGE_BYTES)) {
+        verify(id, seed, first, pages.array(), count * PAGE_BYTES);
+      } else {
+        return false;
+      }
+      for (int page = 0; page < count; page++, skip = 0) {
+        int bytes = Math.min(PAYLOAD_BYTES - skip, length - done);
+        System.arraycopy(pages.array(), page * PAGE_BYTES + skip, into, done, bytes);
+        done += bytes;
+      }
+    }
+    return true;
   }
 
   private void readVerified(long first, ByteBuffer pages) {
