@@ -69,6 +69,9 @@ One conflict remains. If the old forest is lost on all replicas, its last graph 
 answers. The job goes ahead instead, after a minute, and the audit log says so. If the new generation cannot be checked, the bits
 of all names in doubt are cleared, because a repeated alert does less harm than a lost one.
 
+With the old barrier put back, the stricter oracles fail: 7 of the simulation's seeds 1 to 400 lose an alert, and `CutStepsIT`, which kills all nodes as a
+cut takes effect, lost two second alerts in its one run. A hand-written test of one name on three nodes passed with the old barrier too, and was dropped.
+
 ## Webhooks
 
 Each watch consumes the alert log with its own committed offset, as a Kafka consumer does. So there is no

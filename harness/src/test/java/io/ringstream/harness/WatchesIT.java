@@ -86,25 +86,6 @@ class WatchesIT {
   }
 
   @Test
-  void aNameThatACutEndsAlertsAgainThoughAllNodesDieAsItTakesEffect() {
-    // The long list makes every check last longer than it takes to kill the nodes.
-    put("ballast", Map.of("a", Indicators.unseen(140_000)));
-    put("rematch", Map.of("a", List.of("parted", "kept"), "b", List.of("safe")));
-    client.save(line("parted", "safe") + line("kept", "safe"));
-    awaitAlerts("rematch", 2);
-
-    long ended = cut("parting", "src == 'parted'").watermark();
-    cluster.killAll();
-    cluster.startAll();
-    client.save(line("parted", "safe"));
-
-    List<Alert> alerts = awaitAlerts("rematch", 3);
-    assertThat(alerts).extracting(Alert::a).containsExactly("kept", "parted", "parted");
-    assertThat(alerts.getLast().watermark()).isGreaterThan(ended);
-    assertThat(client.send(Request.delete("/v1/watches/ballast")).isSuccess()).isTrue();
-  }
-
-  @Test
   void webhooksAreSignedAndRetriedAndADeadOneDelaysNoOther() throws IOException {
     try (var hooks = new HookServer()) {
       assertThat(client.send(setting("good", hooks.url("/desk/flaky"))).status()).isEqualTo(422);
