@@ -63,6 +63,7 @@ The switch is now a compare-and-set. A job takes effect at W + 1 only in a round
 for the current revision of the watches. The old generation's check is the ordinary pass. The new one (`NextGenerationCheck`) asks only
 about names that have alerted and have not been seen to match there, which is usually few or none. The watermark is still held, but only so that the
 condition can become true. A hold that runs out is released without a switch, and the next is twice as long, from 2 s to 8 s.
+The longest goes on while the rings gain, because on one-core machines the checker saw a ring lag by over 5 s during a job.
 A new leader needs no state from the last one: either the entry with the switch and the cleared bits is committed, or neither is.
 
 One conflict remains. If the old forest is lost on all replicas, its last graph can be checked only by building it again, which would double the time without

@@ -349,6 +349,7 @@ final class ActiveController implements CommitBatcher.Listener {
   public void afterPendingRequests(NextControllerState pendingState) {
     if (loop.nowMillis() >= nextReconcileMillis) {
       nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
+      watches.switchGuard().noteProgress(pendingState.metadata(), ringProgress);
       jobs.reconcile(
           pendingState,
           job ->

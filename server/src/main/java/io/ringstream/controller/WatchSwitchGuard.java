@@ -3,10 +3,12 @@ package io.ringstream.controller;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.GenerationSwitchBarrier.Permit;
@@ -45,6 +47,16 @@ final class WatchSwitchGuard {
     ForestGeneration building = metadata.building();
     if (barrier != null && (building == null || building.id() != barrier.generation())) {
       barrier = null;
+    }
+  }
+
+  void noteProgress(ClusterMetadata metadata, HeadReportTracker ringProgress) {
+    if (barrier != null) {
+      barrier.ringsHaveFed(
+          metadata.generations().stream()
+              .flatMap(generation -> ringProgress.progress(generation).stream())
+              .mapToLong(RingCheckpoint::fed)
+              .sum());
     }
   }
 

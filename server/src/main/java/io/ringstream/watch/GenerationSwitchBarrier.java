@@ -43,7 +43,8 @@ public final class GenerationSwitchBarrier {
   private final EventLoop loop;
   private long lastCallMillis;
   private long waitedMillis;
-  private long holdMillis = FIRST_HOLD_MILLIS;
+  private long holdMillis;
+  private long mostLinksFed;
   private long holdUntilMillis = Long.MIN_VALUE;
   private long nextHoldMillis = Long.MIN_VALUE;
 
@@ -81,6 +82,18 @@ public final class GenerationSwitchBarrier {
     return loop.nowMillis() < holdUntilMillis;
   }
 
+  /**
+   * Takes the number of links that both rings have applied. A hold of the greatest length goes on
+   * while they work off their lag, or rings that lag by more than that would never be checked. The
+   * watermark stands still, so this comes to an end.
+   */
+  public void ringsHaveFed(long links) {
+    if (links > mostLinksFed && holdMillis == MAX_HOLD_MILLIS && holdsWatermark()) {
+      holdUntil(Math.max(holdUntilMillis, loop.nowMillis() + MAX_HOLD_MILLIS / 2));
+    }
+    mostLinksFed = Math.max(mostLinksFed, links);
+  }
+
   /** Called again and again while the job is ready, with the state of the round being decided. */
   public Optional<Permit> trySwitch(WatchState state, long watermark, ServingForest serving) {
     long now = loop.nowMillis();
@@ -94,9 +107,8 @@ public final class GenerationSwitchBarrier {
       return Optional.of(new Permit(next.ended(state), oldChecked, newChecked));
     }
     if (now >= nextHoldMillis && (!waitsForOld || serving == ServingForest.RUNNING)) {
-      holdUntilMillis = now + holdMillis;
-      nextHoldMillis = holdUntilMillis + PAUSE_FACTOR * holdMillis;
-      holdMillis = Math.min(MAX_HOLD_MILLIS, 2 * holdMillis);
+      holdMillis = Math.clamp(2 * holdMillis, FIRST_HOLD_MILLIS, MAX_HOLD_MILLIS);
+      holdUntil(now + holdMillis);
     }
     if (holdsWatermark()) {
       evaluator.hurry(watermark);
@@ -105,6 +117,11 @@ public final class GenerationSwitchBarrier {
       next.refresh(state, watermark);
     }
     return Optional.empty();
+  }
+
+  private void holdUntil(long millis) {
+    holdUntilMillis = millis;
+    nextHoldMillis = millis + PAUSE_FACTOR * holdMillis;
   }
 
   private boolean givesUpOnOldGeneration(ServingForest serving) {

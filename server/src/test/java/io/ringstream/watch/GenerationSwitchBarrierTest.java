@@ -21,6 +21,8 @@ class GenerationSwitchBarrierTest {
       new GenerationSwitchBarrier(
           control.generation + 1, FakeControl.KEY, control.evaluator, control, control.loop);
   private ServingForest serving = ServingForest.RUNNING;
+  private boolean ringsGain;
+  private long linksFed;
   private long heldMillis;
   private long longestHoldMillis;
 
@@ -85,6 +87,20 @@ class GenerationSwitchBarrierTest {
     assertThat(runRoundsUnderLoad(FIRST_HOLD_MILLIS + 1_000)).isEmpty();
     assertThat(barrier.holdsWatermark()).isFalse();
     Permit permit = runRoundsUnderLoad(OLD_GENERATION_WAIT_MILLIS / 2).orElseThrow();
+
+    assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
+    assertThat(control.alertedNames()).containsExactly("a");
+  }
+
+  @Test
+  void theLongestHoldGoesOnWhileTheRingsWorkOffTheirLag() {
+    control.put("w", List.of("a"), List.of("b"));
+    control.loop.runFor(1_000);
+    control.lookupMillis = 2 * MAX_HOLD_MILLIS;
+    ringsGain = true;
+    control.join("a", "b");
+
+    Permit permit = runRoundsUnderLoad(OLD_GENERATION_WAIT_MILLIS).orElseThrow();
 
     assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
     assertThat(control.alertedNames()).containsExactly("a");
@@ -170,6 +186,8 @@ class GenerationSwitchBarrierTest {
       if (!barrier.holdsWatermark()) {
         unlessHeld.run();
       }
+      linksFed += ringsGain ? 1 : 0;
+      barrier.ringsHaveFed(linksFed);
       Optional<Permit> permit = trySwitch();
       if (permit.isPresent()) {
         return permit;
