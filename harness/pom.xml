@@ -16,8 +16,8 @@
   <properties>
     <!-- Tests on real processes are named *IT. Those tagged "long" run only with -Plong. -->
     <excludedGroups>long</excludedGroups>
-    <!-- One cluster at a time for every six cores. -->
-    <clusters.at.once>0.17C</clusters.at.once>
+    <!-- One cluster at a time for about every five cores. A fault test uses three to five. -->
+    <clusters.at.once>0.19C</clusters.at.once>
   </properties>
 
   <dependencies>
