@@ -91,6 +91,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The oracle makes batches again from a seed](oracle.md) | Yes | Measured |
 | [Fault tests use real processes and no switches](faults.md) | Yes | Reasoned |
 | [A seeded simulation runs real nodes on one thread](simulation.md) | Yes | Reasoned |
+| [CI runs its phases in turn, and the longest tests first](test-schedule.md) | Yes | Reasoned |
 | [Outsiders read the code for bugs](reading.md) | Yes | Tests |
 | [The benchmark times each batch and each producer](measuring.md) | Yes | Measured |
 | [An independent checker is kept, and checked version 0.2](checks-0.2.md) | Yes | Measured |
