@@ -3,7 +3,7 @@
 - **Decision:** fault tests run real processes behind TCP relays, with a preloaded library, and the product has no switch for them.
 - **Stands:** yes.
 - **Evidence:** reasoned, with the bugs that the suite found.
-- **Repeat it:** [the promises](../docs/promises.md#running-it) have the command.
+- **Repeat it:** [the page on the fault tests](../docs/fault-tests.md#running-it) has the command.
 
 **Problem.** Show on real processes that the promises of [docs/promises.md](../docs/promises.md)
 hold, with no switch in the product, and so that a green run means something.
