@@ -59,6 +59,10 @@ terms from n × 10⁹ on. Each copy closes its log, and opens it again in the ne
 Changes of members are entries too, and can be lost beyond the floor. An epoch therefore begins only while at most one copy is moving. At most
 three processes are then vouched for, and two lists of members cannot each find two voters among them.
 
+A node that was lost during a move used to break that bound: its replacement became a fifth holder, and a restart then waited for the lost node. So
+`controller.reconcile.ReplicaReconciler` now ends the first move before it begins the next. If the lost node is an old member, the move can finish without it, and the
+replica that moved away is dropped once both other target nodes report the new members. If it is the new replica, and the others still report the old members, the move is cancelled.
+
 ## When more than one disk has gone back
 
 Two lost disks may lose a link, but the cluster must then refuse. At first only a new epoch enforced the floor. So three restarted members, one
@@ -73,10 +77,11 @@ with an empty disk and one with an old one, elected the third. If that was a dep
 
 Until the answer has come, the member neither votes nor follows. Then it votes only for a log that reaches the floor, and follows no leader of
 an earlier term (`platform.raft.FloorCheck`). Every majority that committed the floor has a member other than the candidate, and that member
-either remembers the entry or has read the floor. After a power cut, the shards' elections therefore come after control's. The times below were measured before this rule.
+either remembers the entry or has read the floor. A candidate holds its own log to its floor too, because with `trust-disk` it needs
+only one other vote, from a member that may have read the floor long ago. After a power cut, the shards' elections come after control's. The times below were measured before this rule.
 
 Control has no witness, so `VoteCounter` refuses even a unanimous vote if a majority of the logs is empty. Founders are exempt while no node knows of a cluster.
-`LostDisksTest` plays these cases with real members, and four of its five fail under the earlier rules. The simulation loses only one disk at a time, so it checks only that the rules stop nothing.
+`LostDisksTest` plays these cases with real members, and five of its tests fail under the earlier rules. The simulation loses only one disk at a time, so it checks only that the rules stop nothing.
 
 ## A replica that was discarded for no reason
 
@@ -156,7 +161,7 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - Control elects unanimously when a majority of its disks has gone back, unless all of those are empty. It can then lose entries, and the floors with them.
 - Reading the floor fences nobody. If two disks of a shard go back, and a report of its dead leader reaches control only after both members have restarted and read the floor, that floor is too low.
 - A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
-  A second replacement therefore waits until the first is complete or its node is down.
+  The latter still happens if two target nodes are lost at once, or if the new replica is lost just as the members change.
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed all of that copy's log, though it may have been sound.
 - Links in `aside/` are restored only if the store shares one of the shard's last 1,000 terms that added links. Version 0.1 recorded no terms.

@@ -1,5 +1,6 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
@@ -38,7 +39,7 @@ public final class ReplicaReconciler {
       if (!placement.isAtRest() && hasArrived(metadata, group)) {
         pendingState.revise(metadata.withPlacement(group, placement.arrived()));
       } else if (liveness.leaderOf(metadata, group).isPresent()) {
-        repaired(metadata, group).ifPresent(target -> move(pendingState, group, target));
+        repaired(metadata, group).ifPresent(target -> repair(pendingState, group, target));
       }
     }
     ClusterMetadata metadata = pendingState.metadata();
@@ -54,16 +55,63 @@ public final class ReplicaReconciler {
    * long ago, and the target may be those again.
    */
   private boolean hasArrived(ClusterMetadata metadata, int group) {
-    Set<Integer> target = Set.copyOf(metadata.placement(group).target());
+    List<Integer> target = metadata.placement(group).target();
     return target.stream()
-        .allMatch(
-            node ->
-                liveness
-                    .nodeReport(node)
-                    .filter(nodeReport -> liveness.knowsPlacements(nodeReport, metadata))
-                    .flatMap(nodeReport -> nodeReport.replica(group))
-                    .filter(replica -> replica.complete() && replica.members().equals(target))
-                    .isPresent());
+        .allMatch(node -> confirmedMembers(metadata, group, node).equals(Set.copyOf(target)));
+  }
+
+  /** The committed members that a complete replica reports. Empty if it reports none. */
+  private Set<Integer> confirmedMembers(ClusterMetadata metadata, int group, int node) {
+    return liveness
+        .nodeReport(node)
+        .filter(nodeReport -> liveness.knowsPlacements(nodeReport, metadata))
+        .flatMap(nodeReport -> nodeReport.replica(group))
+        .filter(NodeReport.ReplicaStatus::complete)
+        .map(NodeReport.ReplicaStatus::members)
+        .orElse(Set.of());
+  }
+
+  private void repair(NextControllerState pendingState, int group, List<Integer> target) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ReplicaPlacement placement = metadata.placement(group);
+    Optional<ReplicaPlacement> from =
+        group == ClusterMetadata.CONTROLLER_GROUP || placement.isAtRest()
+            ? Optional.of(placement)
+            : endMove(metadata, group, target);
+    from.ifPresent(it -> move(pendingState, group, it.towards(target)));
+  }
+
+  /**
+   * Ends a shard's move of which one target node is lost, before the next begins. Otherwise the
+   * shard would have five holders, and {@link ShardQuorumRecovery} could not help it. The other two
+   * target nodes are a majority, so no change of members can be committed without one of them.
+   *
+   * @return the placement from which to go on, or empty to wait for the move
+   */
+  private Optional<ReplicaPlacement> endMove(
+      ClusterMetadata metadata, int shard, List<Integer> nextTarget) {
+    ReplicaPlacement placement = metadata.placement(shard);
+    List<Integer> staying = placement.target().stream().filter(nextTarget::contains).toList();
+    if (staying.size() != ClusterMetadata.REPLICAS - 1
+        || !staying.stream().allMatch(liveness::isUp)) {
+      return Optional.of(placement);
+    }
+    List<Set<Integer>> reported =
+        staying.stream().map(node -> confirmedMembers(metadata, shard, node)).toList();
+    if (reported.stream().allMatch(Set.copyOf(placement.target())::equals)) {
+      return Optional.of(placement.arrived());
+    }
+    if (placement.members().size() != ClusterMetadata.REPLICAS) {
+      return Optional.of(placement);
+    }
+    if (!placement.members().containsAll(staying)) {
+      // The new replica is up, so the move can finish without the lost member.
+      return Optional.empty();
+    }
+    // A leader that keeps trying to add the lost replica reports no members.
+    List<Set<Integer>> named = reported.stream().filter(it -> !it.isEmpty()).distinct().toList();
+    return Optional.of(
+        named.equals(List.of(Set.copyOf(placement.members()))) ? placement.cancelled() : placement);
   }
 
   /**
@@ -144,19 +192,21 @@ public final class ReplicaReconciler {
                 move(
                     pendingState,
                     shard,
-                    metadata.placement(shard).target().stream()
-                        .map(node -> node == fullest ? emptiest : node)
-                        .toList()));
+                    metadata
+                        .placement(shard)
+                        .towards(
+                            metadata.placement(shard).target().stream()
+                                .map(node -> node == fullest ? emptiest : node)
+                                .toList())));
   }
 
-  private static void move(NextControllerState pendingState, int group, List<Integer> target) {
-    ReplicaPlacement placement = pendingState.metadata().placement(group);
+  private static void move(NextControllerState pendingState, int group, ReplicaPlacement next) {
     LOG.info(
         "{} moves from nodes {} to {}",
         group == ClusterMetadata.CONTROLLER_GROUP ? "The controller" : "Shard " + group,
-        placement.target(),
-        target);
-    pendingState.revise(pendingState.metadata().withPlacement(group, placement.towards(target)));
+        pendingState.metadata().placement(group).target(),
+        next.target());
+    pendingState.revise(pendingState.metadata().withPlacement(group, next));
   }
 
   private static long load(ClusterMetadata metadata, int node) {

@@ -97,7 +97,66 @@ class ShardQuorumRecoveryTest {
 
     beat(3, new NodeReport.ReplicaStatus(0, true, false, Set.of(1, 2, 3), null));
     reconciler.reconcile(pendingState);
+    assertThat(pendingState.metadata().placement(0)).isEqualTo(moving);
+
+    beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(1, 2, 3), null));
+    reconciler.reconcile(pendingState);
     assertThat(pendingState.metadata().placement(0).target()).containsExactly(3, 1, 4);
+  }
+
+  /** Node 3 is taking over from node 2 when node 0 is lost. */
+  @Test
+  void anEpochCanBeginAfterAMemberWasLostDuringAMove() {
+    moveTo(List.of(0, 1, 3));
+    beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(0, 1, 3), null));
+    beat(3, new NodeReport.ReplicaStatus(0, true, false, Set.of(0, 1, 3), null));
+    beat(4, NodeReport.ReplicaStatus.closed(1));
+
+    assertThat(holdersAfterRepair()).containsExactlyInAnyOrder(0, 1, 3, 4);
+    assertThat(epochAfterRestartOf(1, 3, 4).number()).isEqualTo(1);
+  }
+
+  /** Node 3 is replacing node 0, and is lost before it has become a member. */
+  @Test
+  void anEpochCanBeginAfterTheNewReplicaWasLostDuringAMove() {
+    moveTo(List.of(3, 1, 2));
+    beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(), null));
+    beat(2, new NodeReport.ReplicaStatus(0, true, false, Set.of(0, 1, 2), null));
+    beat(4, NodeReport.ReplicaStatus.closed(1));
+
+    assertThat(holdersAfterRepair()).containsExactlyInAnyOrder(0, 1, 2, 4);
+    assertThat(epochAfterRestartOf(1, 2, 4).number()).isEqualTo(1);
+  }
+
+  @Test
+  void noHolderIsDroppedWhileTheReplicasDisagreeAboutTheMembers() {
+    moveTo(List.of(3, 1, 2));
+    beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(1, 2, 3), null));
+    beat(2, new NodeReport.ReplicaStatus(0, true, false, Set.of(0, 1, 2), null));
+    beat(4, NodeReport.ReplicaStatus.closed(1));
+
+    assertThat(holdersAfterRepair()).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+  }
+
+  /** Afterwards every node has been silent for long enough to be replaced. */
+  private void moveTo(List<Integer> target) {
+    report(ACKNOWLEDGED, 100);
+    var moving = pendingState.metadata().placement(0).towards(target);
+    pendingState.revise(pendingState.metadata().withPlacement(0, moving));
+    nowMillis += 3_000;
+  }
+
+  private List<Integer> holdersAfterRepair() {
+    new ReplicaReconciler(liveness, Duration.ofSeconds(3)).reconcile(pendingState);
+    return pendingState.metadata().placement(0).holders();
+  }
+
+  private ShardEpoch epochAfterRestartOf(int... nodes) {
+    for (int node : nodes) {
+      beat(node, ACKNOWLEDGED);
+    }
+    new ShardQuorumRecovery(liveness).reconcile(pendingState);
+    return pendingState.metadata().placement(0).epoch();
   }
 
   private static NextControllerState pendingState(ControllerState.Ledger ledger) {
