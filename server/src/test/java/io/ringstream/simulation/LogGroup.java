@@ -169,7 +169,7 @@ final class LogGroup {
     for (LogMember<?> voter : open.values()) {
       if (canTalk(candidate, voter.node())
           && !voter.hasLeader()
-          && (voter == candidate || voter.mayVoteFor(last))
+          && voter.mayVoteFor(last)
           && last.isAtLeast(voter.disk().last())) {
         votes.put(voter.node(), voter.memory());
       }
@@ -177,6 +177,7 @@ final class LogGroup {
     List<List<Integer>> electorates = electorates(candidate);
     if (open.get(candidate.node()) == candidate
         && epoch.admits(last)
+        && candidate.mayVoteFor(last)
         && electorates.stream().anyMatch(members -> members.contains(candidate.node()))
         && electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))) {
       elect(candidate);

@@ -105,6 +105,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
                         group,
                         endpoint.peers(),
                         epoch,
+                        floorCheck,
                         rejoinGuard,
                         this::standing,
                         () -> isSound(false))

@@ -48,6 +48,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final int group;
   private final Rpc peers;
   private final RecoveryEpoch epoch;
+  private final FloorCheck floorCheck;
   private final RejoinGuard rejoinGuard;
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
@@ -69,13 +70,14 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       int group,
       Rpc peers,
       RecoveryEpoch epoch,
+      FloorCheck floorCheck,
       RejoinGuard rejoinGuard,
       Supplier<RejoinGuard.TermAndConfig> standing,
       BooleanSupplier snapshotIsSound) {
-
     this.group = group;
     this.peers = peers;
     this.epoch = epoch;
+    this.floorCheck = floorCheck;
     this.rejoinGuard = rejoinGuard;
     this.standing = standing;
     this.snapshotIsSound = snapshotIsSound;
@@ -116,6 +118,11 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     if (!reply.getServerReply().getSuccess()) {
       return reply;
     }
+    // Ratis counts the candidate's own vote unasked, and the voter's floor may be much older.
+    LogEntryId last = idOf(request.getCandidateLastEntry());
+    if (!floorCheck.mayVoteFor(last)) {
+      throw new IOException("this member may lack entries that were acknowledged");
+    }
     boolean free = rejoinGuard.votesFreely(electionTerm(request));
     if (!free || vote.memory() != VoteCounter.Memory.SOUND) {
       List<Set<Integer>> electorates = standing.get().electorates();
@@ -123,11 +130,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
           ParallelMemberRpc.until(
               electorates.stream().flatMap(Set::stream).collect(Collectors.toSet()),
               other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
-              Map.of(
-                  peers.self(),
-                  epoch.memoryOf(free, idOf(request.getCandidateLastEntry())),
-                  voter,
-                  memoryIfGranted(vote)),
+              Map.of(peers.self(), epoch.memoryOf(free, last), voter, memoryIfGranted(vote)),
               votes ->
                   electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
     }

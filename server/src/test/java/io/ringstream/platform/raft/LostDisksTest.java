@@ -49,6 +49,7 @@ class LostDisksTest {
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
   private final AtomicInteger votesAsked = new AtomicInteger();
   private List<Integer> members = List.of(0, 1, 2);
+  private boolean trustDisks;
   private Path folder;
 
   enum Disk {
@@ -93,6 +94,29 @@ class LostDisksTest {
     logs.get(others.getFirst()).close();
     swapDisk(others.getFirst(), folder.resolve("latest"));
     open(others.getFirst(), WITNESSED).learnFloor(floor);
+    awaitText("first acknowledged");
+  }
+
+  /** The other voter read its floor long ago, so only the candidate can know that it is short. */
+  @Test
+  void aTrustedDiskThatLacksTheFloorDoesNotVoteForItself() throws Exception {
+    found();
+    int leader = leader();
+    int laggard = (leader + 1) % 3;
+    int forgetful = (leader + 2) % 3;
+    cutOff.add(laggard);
+    copy(logOf(forgetful), folder.resolve("older"));
+    LogEntryId floor = append("acknowledged");
+    logs.remove(leader).close();
+    logs.get(forgetful).close();
+    swapDisk(forgetful, folder.resolve("older"));
+    cutOff.clear();
+
+    trustDisks = true;
+    open(forgetful, WITNESSED).learnFloor(floor);
+    assertNoLeader();
+
+    open(leader, WITNESSED).learnFloor(floor);
     awaitText("first acknowledged");
   }
 
@@ -170,7 +194,7 @@ class LostDisksTest {
     var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
     logs.put(
         node,
-        new RatisLogFactory(endpoint, false)
+        new RatisLogFactory(endpoint, trustDisks)
             .open(-1, logOf(node), members, epoch, Long.MAX_VALUE, machines.get(node)));
     return logs.get(node);
   }
@@ -196,7 +220,7 @@ class LostDisksTest {
 
   private int leader() throws InterruptedException {
     while (true) {
-      for (int node : members) {
+      for (int node : logs.keySet()) {
         if (!cutOff.contains(node) && logs.get(node).isLeader()) {
           return node;
         }
