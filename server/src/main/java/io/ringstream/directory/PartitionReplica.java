@@ -122,10 +122,15 @@ final class PartitionReplica {
   }
 
   private void startFetch() {
-    if (closed || fetch != null || !mayGrow.getAsBoolean()) {
+    if (closed || fetch != null) {
       return;
     }
     ForestFileId wanted = store.get(partition, PartitionStore::firstMissing);
+    // A file that replaces a damaged one takes the room that the damaged one had.
+    if (!mayGrow.getAsBoolean()
+        && !store.get(partition, files -> files.hasReached(wanted.from()))) {
+      return;
+    }
     List<Source> sources =
         wanted.from() < generation.directory().sealed() ? sources(wanted.from()) : List.of();
     if (!sources.isEmpty()) {

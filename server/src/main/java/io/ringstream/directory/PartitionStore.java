@@ -44,6 +44,7 @@ final class PartitionStore {
   private final TreeMap<Integer, DirectoryRun> runs = new TreeMap<>();
   private final BitSet stageFiles = new BitSet();
   private final Map<ForestFileId, Long> sizes = new LinkedHashMap<>();
+  private int stagesEverHeld;
 
   /**
    * The inputs are named together with the output. A lookup may discard one at any time, and the
@@ -91,6 +92,11 @@ final class PartitionStore {
         : ForestFileId.ofStage(generation, partition, ForestFileId.Kind.STAGE, stage);
   }
 
+  /** Whether this replica has had files of that stage or a later one, since it was opened. */
+  boolean hasReached(int stage) {
+    return stage < stagesEverHeld;
+  }
+
   Optional<ForestFileId> containing(ForestFileId wanted) {
     Optional<ForestFileId> nearest =
         wanted.kind() == ForestFileId.Kind.STAGE
@@ -101,6 +107,7 @@ final class PartitionStore {
 
   /** Adds a finished file, and deletes the runs that it makes redundant. */
   void add(ForestFileId file) {
+    stagesEverHeld = Math.max(stagesEverHeld, file.to());
     Optional<ForestFileId> known = containing(file);
     if (known.isPresent()) {
       if (!known.get().equals(file)) {

@@ -43,7 +43,7 @@ public record NodeReport(
    * The node's replica of a partition of the directory.
    *
    * @param stages it has every file of this many stages, synced
-   * @param paused it fetches nothing because the disk is too full
+   * @param paused it fetches no new stage because the disk is too full
    */
   public record Partition(long generation, int partition, int stages, long bytes, boolean paused) {}
 

@@ -1,0 +1,90 @@
+package io.ringstream.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.ringstream.directory.DirectoryMessages.Pages;
+import io.ringstream.directory.DirectoryMessages.ReadPages;
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.Forest;
+import io.ringstream.forest.SealedStageWriter;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three stages are retired, and node 1 has them all. */
+class PartitionReplicaTest {
+  private static final int STAGES = 3;
+  private static final DirectoryPartitioner ONE_PARTITION = new DirectoryPartitioner(1);
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+  @TempDir private Path folder;
+  private boolean mayGrow = true;
+
+  @Test
+  void aDiskAtItsReserveReplacesADamagedFileButTakesNoNewStage() throws IOException {
+    ClusterMetadata metadata = TestMetadata.laidOut(2, 1);
+    var directory = new DirectoryAssignment(List.of(List.of(0, 1)), STAGES - 1, STAGES - 1);
+    ForestGeneration generation = metadata.serving().with(directory);
+    export(generation.id());
+    var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    var lookups =
+        new LabelLookupClient(
+            new LoopRpc(peers, loop), TestMetadata.metadataCache(folder, metadata), true);
+    var replica =
+        new PartitionReplica(lookups, store, generation, 0, Duration.ofSeconds(1), () -> mayGrow);
+    serveFetches();
+    assertThat(replica.report().stages()).isEqualTo(STAGES - 1);
+
+    mayGrow = false;
+    replica.update(generation.with(directory.withSealed(STAGES).withRetired(STAGES)));
+    Path file = store.get(0, files -> files.path(files.files().getLast()));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[40] ^= 1;
+    Files.write(file, bytes);
+    loop.runFor(2_000);
+    assertThat(replica.report().stages()).isEqualTo(STAGES - 2);
+    serveFetches();
+
+    assertThat(replica.report().stages()).isEqualTo(STAGES - 1);
+    replica.close();
+    store.close();
+  }
+
+  private void export(long generation) throws IOException {
+    try (var forest = new Forest(10)) {
+      Lists.partition(Forest.randomLinks(new SplittableRandom(1), 9_000, 400), 30)
+          .forEach(forest::add);
+      for (int stage = 0; stage < STAGES; stage++) {
+        try (SealedStageWriter export =
+            forest.stage(stage).export(generation, ONE_PARTITION, folder)) {
+          while (!export.step()) {}
+        }
+      }
+    }
+  }
+
+  private void serveFetches() throws IOException {
+    for (loop.runFor(100); !peers.waiting(ReadPages.class).isEmpty(); loop.runFor(100)) {
+      ForestFileId file = peers.waiting(ReadPages.class).getFirst().file();
+      byte[] bytes = Files.readAllBytes(folder.resolve(file.exportName()));
+      peers.reply(
+          ReadPages.class, _ -> true, new Pages(file, bytes.length / PagedFile.PAGE_BYTES, bytes));
+    }
+  }
+}
