@@ -26,6 +26,7 @@ public final class LatencyProbes {
   private static final int SAMPLES = 5;
   private static final int PINGED_PEERS = 3;
   private static final long PING_TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_DELAY_MILLIS = 60_000;
 
   /**
    * What the probes need of the machine.
@@ -107,12 +108,17 @@ public final class LatencyProbes {
     }
     syncing = true;
     syncStartMillis = loop.nowMillis();
-    loop.when(machine.syncDisk().get(), _ -> synced(), _ -> synced());
+    // A failing disk often fails quickly, and must not pass for a fast one. The probe holds no
+    // data, so its failure does not stop the node.
+    loop.when(
+        machine.syncDisk().get(),
+        _ -> syncEnded(loop.nowMillis() - syncStartMillis),
+        _ -> syncEnded(MAX_DELAY_MILLIS));
   }
 
-  private void synced() {
+  private void syncEnded(long millis) {
     syncing = false;
-    disk.add(loop.nowMillis() - syncStartMillis);
+    disk.add(millis);
   }
 
   /** The quickest of a few peers counts, so that a slow or dead peer is not held against us. */
@@ -149,7 +155,7 @@ public final class LatencyProbes {
       next = (next + 1) % SAMPLES;
       long[] sorted = samples.clone();
       Arrays.sort(sorted);
-      value = Math.clamp(sorted[rank], 0, 60_000);
+      value = Math.clamp(sorted[rank], 0, MAX_DELAY_MILLIS);
     }
   }
 }

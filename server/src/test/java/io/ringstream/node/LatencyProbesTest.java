@@ -9,7 +9,9 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LatencyProbesTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
+  private CompletableFuture<?> sync = completedFuture(0);
   private LatencyProbes probes;
 
   @BeforeEach
@@ -25,9 +28,7 @@ class LatencyProbesTest {
     metadataCache.adopt(MetadataUpdate.of(TestMetadata.founding(2), 0));
     probes =
         new LatencyProbes(
-            new LatencyProbes.Machine(loop, () -> 0, () -> completedFuture(0)),
-            peers,
-            metadataCache);
+            new LatencyProbes.Machine(loop, () -> 0, () -> sync), peers, metadataCache);
     loop.runFor(1_000);
   }
 
@@ -38,6 +39,17 @@ class LatencyProbesTest {
 
     answerAfter(310, 300, 320, 330, 340);
     assertThat(probes.delays().networkMs()).isEqualTo(300);
+  }
+
+  @Test
+  void aDiskWhoseSyncsFailAtOnceCountsAsSlowUntilTheySucceed() {
+    sync = CompletableFuture.failedFuture(new IOException("Input/output error"));
+    loop.runFor(5_000);
+    assertThat(probes.delays().diskMs()).isEqualTo(60_000);
+
+    sync = completedFuture(0);
+    loop.runFor(5_000);
+    assertThat(probes.delays().diskMs()).isZero();
   }
 
   private void answerAfter(int... millis) {
