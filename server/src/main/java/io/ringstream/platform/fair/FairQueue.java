@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -71,6 +72,23 @@ public final class FairQueue<T extends FairQueue.Item> {
       for (ClientQueue<T> client : token.clients.all().toList()) {
         while (!client.items.isEmpty() && isDue.test(client.items.getFirst())) {
           due.add(taken(token, client, client.items.removeFirst()));
+        }
+      }
+    }
+    return due;
+  }
+
+  /** Takes every item for which {@code isDue} holds, wherever it is in its line. */
+  public List<T> takeAll(Predicate<T> isDue) {
+    var due = new ArrayList<T>();
+    for (TokenQueue<T> token : tokens.all().toList()) {
+      for (ClientQueue<T> client : token.clients.all().toList()) {
+        for (Iterator<T> items = client.items.iterator(); items.hasNext(); ) {
+          T item = items.next();
+          if (isDue.test(item)) {
+            items.remove();
+            due.add(taken(token, client, item));
+          }
         }
       }
     }

@@ -123,9 +123,10 @@ public final class AppendQueue {
     return links;
   }
 
+  /** A sender's batches may have waited at different gateways, so their deadlines have no order. */
   void expire(long nowMillis, Supplier<RuntimeException> why) {
     queue
-        .takeWhile(batch -> batch.deadlineMillis() - MARGIN_MILLIS < nowMillis)
+        .takeAll(batch -> batch.deadlineMillis() - MARGIN_MILLIS < nowMillis)
         .forEach(batch -> refuse(batch, why.get()));
     List.copyOf(arriving.keySet()).stream()
         .filter(batch -> requireNonNull(arriving.get(batch)).deadlineMillis() < nowMillis)

@@ -156,6 +156,19 @@ class ShardLeaderTest {
   }
 
   @Test
+  void aBatchIsRefusedInTimeThoughAnEarlierOneOfItsSenderMayWaitLonger() {
+    var sender = new ClientKey("t", "client");
+    var patient = save(sender, "a", LARGE, 2 * TIMEOUT_MILLIS);
+    var hurried = save(sender, "b", LARGE, TIMEOUT_MILLIS);
+    grantCredit(0);
+
+    tickAfter(TIMEOUT_MILLIS - 500);
+
+    assertRefused(hurried, Code.BACKPRESSURE);
+    assertThat(patient).isNotDone();
+  }
+
+  @Test
   void aFullDiskRefusesEvenASmallBatchThatHasCredit() {
     var batch = save("a", 2);
     respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true));
@@ -241,13 +254,18 @@ class ShardLeaderTest {
 
   /** Sends the producer's first batch. To call it again is to retry. */
   private CompletableFuture<Saved> save(String producer, int count) {
+    return save(new ClientKey("t", producer), producer, count, TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<Saved> save(
+      ClientKey sender, String producer, int count, long timeoutMillis) {
     List<Link> links =
         IntStream.range(0, count)
             .mapToObj(i -> new Link(producer, "host:" + i, Instant.EPOCH, producer, List.of()))
             .toList();
     var origin = new Batch.Origin(producer, 0, count);
     var fragment = new BatchFragment(++batchesSent, 0, true, origin, List.of(Chunks.pack(links)));
-    var reply = leader.save(new Save(0, new ClientKey("t", producer), fragment, TIMEOUT_MILLIS));
+    var reply = leader.save(new Save(0, sender, fragment, timeoutMillis));
     loop.runFor(PACE_MILLIS);
     return reply;
   }
