@@ -62,9 +62,16 @@ help when the ring needed over a second to answer again.
 The switch is now a compare-and-set. A job takes effect at W + 1 only in a round that finds both generations checked at exactly W,
 for the current revision of the watches. The old generation's check is the ordinary pass. The new one (`NextGenerationCheck`) asks only
 about names that have alerted and have not been seen to match there, which is usually few or none. The watermark is still held, but only so that the
-condition can become true. A hold that runs out is released without a switch, and the next is twice as long, from 2 s to 8 s.
-The longest goes on while the rings gain, because on one-core machines the checker saw a ring lag by over 5 s during a job.
+condition can become true. A hold lasts 2.5 s at most, and one that runs out is released without a switch.
+It begins only when both rings lag by under a second. Until then `IngestCredits` allows less lag than usual, and changes to watches wait while it lasts.
 A new leader needs no state from the last one: either the entry with the switch and the cleared bits is committed, or neither is.
+
+**A wrong turn:** at first each failed hold was followed by one twice as long, up to 8 s, and then by one that lasted until the rings had worked off their lag.
+A reviewer changed a watch in a loop, which voided every check. The 8 s hold then outlasted the batches' deadline, so senders got 503 for links that were saved, and
+those without producer headers stored them twice. A backlog must delay the job, and never the acknowledgements.
+
+**Not built:** holding the two rings at W, with W + 1 reserved, while acknowledgements go on. Only fresh questions would wait. But clients would then see later watermarks
+before the job is decided, so backups, dry runs and a job's own status would all have to wait for that decision too.
 
 One conflict remains. If the old forest is lost on all replicas, its last graph can be checked only by building it again, which would double the time without
 answers. The job goes ahead instead, after a minute, and the audit log says so. If the new generation cannot be checked, the bits

@@ -60,7 +60,8 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcRequest.Done;
-import io.ringstream.watch.GenerationSwitchBarrier.ServingForest;
+import io.ringstream.watch.GenerationSwitchBarrier;
+import io.ringstream.watch.GenerationSwitchBarrier.Forest;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -349,11 +350,15 @@ final class ActiveController implements CommitBatcher.Listener {
   public void afterPendingRequests(NextControllerState pendingState) {
     if (loop.nowMillis() >= nextReconcileMillis) {
       nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
-      watches.switchGuard().noteProgress(pendingState.metadata(), ringProgress);
       jobs.reconcile(
           pendingState,
           job ->
-              watches.switchGuard().prepareSwitch(pendingState, job, servingForest(pendingState)));
+              watches
+                  .switchGuard()
+                  .prepareSwitch(
+                      pendingState,
+                      job,
+                      generation -> stateOf(generation, pendingState.watermark())));
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
@@ -373,6 +378,7 @@ final class ActiveController implements CommitBatcher.Listener {
     jobLogger.committed(state.metadata());
     ringProgress.committed(state);
     watches.committed();
+    throttle.shortenLag(watches.switchGuard().awaitsCatchUp());
     ForestGeneration serving = state.metadata().serving();
     ringProgress
         .progress(serving)
@@ -385,14 +391,15 @@ final class ActiveController implements CommitBatcher.Listener {
     due.forEach(this::release);
   }
 
-  private ServingForest servingForest(NextControllerState pendingState) {
-    ForestGeneration serving = pendingState.metadata().serving();
-    if (rebuilder.isLost(serving)) {
-      return ServingForest.LOST;
+  private Forest stateOf(ForestGeneration generation, long watermark) {
+    if (rebuilder.isLost(generation)) {
+      return Forest.LOST;
+    } else if (ringProgress.progress(generation).isEmpty()) {
+      return Forest.RECOVERING;
     }
-    return ringProgress.progress(serving).isPresent()
-        ? ServingForest.RUNNING
-        : ServingForest.RECOVERING;
+    return ringProgress.lagsAtMost(generation, watermark, GenerationSwitchBarrier.MAX_LAG_MILLIS)
+        ? Forest.CAUGHT_UP
+        : Forest.BEHIND;
   }
 
   private static Consumer<NextControllerState> by(

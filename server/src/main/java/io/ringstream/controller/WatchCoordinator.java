@@ -312,7 +312,8 @@ final class WatchCoordinator implements WatchLog {
     }
     queuedWrites++;
     queuedBytes += bytes;
-    CompletableFuture<R> written = lastWrite.thenCompose(_ -> write.get());
+    CompletableFuture<R> written =
+        lastWrite.thenCompose(_ -> switchGuard.afterHold()).thenCompose(_ -> write.get());
     lastWrite =
         written.handle(
             (_, _) -> {

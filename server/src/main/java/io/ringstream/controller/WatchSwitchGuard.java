@@ -1,20 +1,21 @@
 package io.ringstream.controller;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.controller.state.AuditEntryBuilder;
-import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.watch.GenerationSwitchBarrier;
+import io.ringstream.watch.GenerationSwitchBarrier.Forest;
 import io.ringstream.watch.GenerationSwitchBarrier.Permit;
-import io.ringstream.watch.GenerationSwitchBarrier.ServingForest;
 import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.WatchEvaluator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WatchSwitchGuard {
   private static final Logger LOG = LoggerFactory.getLogger(WatchSwitchGuard.class);
+  private static final long HOLD_POLL_MILLIS = 50;
 
   private final WatchEvaluator evaluator;
   private final GroupLookup lookup;
@@ -42,6 +44,18 @@ final class WatchSwitchGuard {
     return barrier != null && barrier.holdsWatermark();
   }
 
+  /** Whether ingest should be slowed down, so that a hold can begin. */
+  boolean awaitsCatchUp() {
+    return barrier != null && barrier.awaitsCatchUp();
+  }
+
+  /** Completes when no hold is in force. A change to a watch would void the check of a hold. */
+  CompletableFuture<?> afterHold() {
+    return holdsWatermark()
+        ? loop.pause(HOLD_POLL_MILLIS).thenCompose(_ -> afterHold())
+        : completedFuture(true);
+  }
+
   /** A hold ends as soon as its job has taken effect, or has lost its generation. */
   void committed(ClusterMetadata metadata) {
     ForestGeneration building = metadata.building();
@@ -50,25 +64,23 @@ final class WatchSwitchGuard {
     }
   }
 
-  void noteProgress(ClusterMetadata metadata, HeadReportTracker ringProgress) {
-    if (barrier != null) {
-      barrier.ringsHaveFed(
-          metadata.generations().stream()
-              .flatMap(generation -> ringProgress.progress(generation).stream())
-              .mapToLong(RingCheckpoint::fed)
-              .sum());
-    }
-  }
-
   /** After {@code true} the caller must make the job take effect in this round. */
-  boolean prepareSwitch(NextControllerState pendingState, JobRecord job, ServingForest serving) {
+  boolean prepareSwitch(
+      NextControllerState pendingState, JobRecord job, Function<ForestGeneration, Forest> stateOf) {
     ClusterMetadata metadata = pendingState.metadata();
-    long generation = requireNonNull(metadata.building()).id();
+    ForestGeneration building = requireNonNull(metadata.building());
+    long generation = building.id();
     if (barrier == null || barrier.generation() != generation) {
       barrier = new GenerationSwitchBarrier(generation, metadata.key(), evaluator, lookup, loop);
     }
     Permit permit =
-        barrier.trySwitch(pendingState.watches(), pendingState.watermark(), serving).orElse(null);
+        barrier
+            .trySwitch(
+                pendingState.watches(),
+                pendingState.watermark(),
+                stateOf.apply(metadata.serving()),
+                stateOf.apply(building))
+            .orElse(null);
     if (permit == null) {
       return false;
     }

@@ -14,16 +14,25 @@ import java.util.Optional;
  *
  * <p>The clock only serves progress. The condition cannot become true while the watermark moves, so
  * the barrier holds the watermark: batches are still saved and questions answered, and only
- * acknowledgements wait. A hold that runs out is released without a switch, and a longer one is
- * tried later. If the checks keep failing, the job goes ahead without them and says so, because a
- * forest that cannot answer must not stop a cut, which may be the remedy.
+ * acknowledgements wait. A hold begins only when both rings have caught up, and it ends well within
+ * a batch's deadline. One that runs out is released without a switch, and is tried again later. If
+ * the checks keep failing, the job goes ahead without them and says so, because a forest that
+ * cannot answer must not stop a cut, which may be the remedy.
  */
 public final class GenerationSwitchBarrier {
-  static final long FIRST_HOLD_MILLIS = 2_000;
-  static final long MAX_HOLD_MILLIS = 8_000;
+  /** A ring that lags by more than this would leave too little of a hold for the check. */
+  public static final long MAX_LAG_MILLIS = 1_000;
 
-  /** After a hold that ran out, senders get this many times its length without one. */
-  static final int PAUSE_FACTOR = 4;
+  static final long HOLD_MILLIS = 2_500;
+
+  /** How long one attempt may slow the senders down, so that the rings catch up. */
+  static final long CATCH_UP_MILLIS = 10_000;
+
+  /** How long senders are left alone after an attempt that failed. */
+  static final long REST_MILLIS = 10_000;
+
+  /** This much time in which running rings lag does not count towards the limits below. */
+  static final long BACKLOG_WAIT_MILLIS = 600_000;
 
   /** How long a job waits for a serving forest of which a part is lost. */
   static final long LOST_FOREST_WAIT_MILLIS = 60_000;
@@ -43,14 +52,15 @@ public final class GenerationSwitchBarrier {
   private final EventLoop loop;
   private long lastCallMillis;
   private long waitedMillis;
-  private long holdMillis;
-  private long mostLinksFed;
+  private long backlogMillis;
+  private long catchUpUntilMillis = Long.MIN_VALUE;
   private long holdUntilMillis = Long.MIN_VALUE;
-  private long nextHoldMillis = Long.MIN_VALUE;
+  private long nextAttemptMillis = Long.MIN_VALUE;
 
-  /** The state of the serving forest. Holding the watermark helps only if it is running. */
-  public enum ServingForest {
-    RUNNING,
+  /** The state of a generation's forest. Holding the watermark helps only if it has caught up. */
+  public enum Forest {
+    CAUGHT_UP,
+    BEHIND,
     RECOVERING,
     LOST
   }
@@ -82,23 +92,16 @@ public final class GenerationSwitchBarrier {
     return loop.nowMillis() < holdUntilMillis;
   }
 
-  /**
-   * Takes the number of links that both rings have applied. A hold of the greatest length goes on
-   * while they work off their lag, or rings that lag by more than that would never be checked. The
-   * watermark stands still, so this comes to an end.
-   */
-  public void ringsHaveFed(long links) {
-    if (links > mostLinksFed && holdMillis == MAX_HOLD_MILLIS && holdsWatermark()) {
-      holdUntil(Math.max(holdUntilMillis, loop.nowMillis() + MAX_HOLD_MILLIS / 2));
-    }
-    mostLinksFed = Math.max(mostLinksFed, links);
+  /** Whether ingest should be slowed down until the rings lag less. */
+  public boolean awaitsCatchUp() {
+    return loop.nowMillis() < catchUpUntilMillis;
   }
 
   /** Called again and again while the job is ready, with the state of the round being decided. */
-  public Optional<Permit> trySwitch(WatchState state, long watermark, ServingForest serving) {
-    long now = loop.nowMillis();
-    waitedMillis += Math.min(MAX_STEP_MILLIS, now - lastCallMillis);
-    lastCallMillis = now;
+  public Optional<Permit> trySwitch(
+      WatchState state, long watermark, Forest serving, Forest building) {
+    countTime(
+        serving == Forest.BEHIND || (serving == Forest.CAUGHT_UP && building == Forest.BEHIND));
     boolean oldChecked = evaluator.hasChecked(state, watermark);
     boolean newChecked = next.isExactAt(state, watermark);
     boolean waitsForOld = !oldChecked && !givesUpOnOldGeneration(serving);
@@ -106,10 +109,7 @@ public final class GenerationSwitchBarrier {
     if (!waitsForOld && !waitsForNew) {
       return Optional.of(new Permit(next.ended(state), oldChecked, newChecked));
     }
-    if (now >= nextHoldMillis && (!waitsForOld || serving == ServingForest.RUNNING)) {
-      holdMillis = Math.clamp(2 * holdMillis, FIRST_HOLD_MILLIS, MAX_HOLD_MILLIS);
-      holdUntil(now + holdMillis);
-    }
+    attempt(waitsForOld && serving != Forest.CAUGHT_UP ? serving : building);
     if (holdsWatermark()) {
       evaluator.hurry(watermark);
     }
@@ -119,13 +119,31 @@ public final class GenerationSwitchBarrier {
     return Optional.empty();
   }
 
-  private void holdUntil(long millis) {
-    holdUntilMillis = millis;
-    nextHoldMillis = millis + PAUSE_FACTOR * holdMillis;
+  /** An attempt first has the rings catch up, if they must, and then holds the watermark once. */
+  private void attempt(Forest worst) {
+    long now = loop.nowMillis();
+    if (worst == Forest.CAUGHT_UP && (now >= nextAttemptMillis || awaitsCatchUp())) {
+      catchUpUntilMillis = now;
+      holdUntilMillis = now + HOLD_MILLIS;
+      nextAttemptMillis = holdUntilMillis + REST_MILLIS;
+    } else if (worst == Forest.BEHIND && now >= nextAttemptMillis) {
+      catchUpUntilMillis = now + CATCH_UP_MILLIS;
+      nextAttemptMillis = catchUpUntilMillis + REST_MILLIS;
+    }
   }
 
-  private boolean givesUpOnOldGeneration(ServingForest serving) {
+  private void countTime(boolean isBacklog) {
+    long stepMillis = Math.min(MAX_STEP_MILLIS, loop.nowMillis() - lastCallMillis);
+    lastCallMillis = loop.nowMillis();
+    if (isBacklog && backlogMillis < BACKLOG_WAIT_MILLIS) {
+      backlogMillis += stepMillis;
+    } else {
+      waitedMillis += stepMillis;
+    }
+  }
+
+  private boolean givesUpOnOldGeneration(Forest serving) {
     return waitedMillis >= OLD_GENERATION_WAIT_MILLIS
-        || (serving == ServingForest.LOST && evaluator.stalledMillis() >= LOST_FOREST_WAIT_MILLIS);
+        || (serving == Forest.LOST && evaluator.stalledMillis() >= LOST_FOREST_WAIT_MILLIS);
   }
 }

@@ -1,14 +1,15 @@
 package io.ringstream.watch;
 
-import static io.ringstream.watch.GenerationSwitchBarrier.FIRST_HOLD_MILLIS;
+import static io.ringstream.watch.GenerationSwitchBarrier.BACKLOG_WAIT_MILLIS;
+import static io.ringstream.watch.GenerationSwitchBarrier.CATCH_UP_MILLIS;
+import static io.ringstream.watch.GenerationSwitchBarrier.HOLD_MILLIS;
 import static io.ringstream.watch.GenerationSwitchBarrier.LOST_FOREST_WAIT_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.MAX_HOLD_MILLIS;
 import static io.ringstream.watch.GenerationSwitchBarrier.NEW_GENERATION_WAIT_MILLIS;
 import static io.ringstream.watch.GenerationSwitchBarrier.OLD_GENERATION_WAIT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.watch.GenerationSwitchBarrier.Forest;
 import io.ringstream.watch.GenerationSwitchBarrier.Permit;
-import io.ringstream.watch.GenerationSwitchBarrier.ServingForest;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -20,9 +21,8 @@ class GenerationSwitchBarrierTest {
   private final GenerationSwitchBarrier barrier =
       new GenerationSwitchBarrier(
           control.generation + 1, FakeControl.KEY, control.evaluator, control, control.loop);
-  private ServingForest serving = ServingForest.RUNNING;
-  private boolean ringsGain;
-  private long linksFed;
+  private Forest serving = Forest.CAUGHT_UP;
+  private Forest building = Forest.CAUGHT_UP;
   private long heldMillis;
   private long longestHoldMillis;
 
@@ -40,7 +40,7 @@ class GenerationSwitchBarrierTest {
 
     assertThat(trySwitch()).isEmpty();
     assertThat(barrier.holdsWatermark()).isTrue();
-    Permit permit = runRounds(FIRST_HOLD_MILLIS).orElseThrow();
+    Permit permit = runRounds(HOLD_MILLIS).orElseThrow();
 
     assertThat(control.alertedNames()).containsExactly("a");
     assertThat(permit.ended().names()).containsOnlyKeys("w");
@@ -53,7 +53,7 @@ class GenerationSwitchBarrierTest {
     control.joinInBoth("b", "kept");
     control.join("b", "ended");
 
-    switchWith(runRounds(FIRST_HOLD_MILLIS).orElseThrow());
+    switchWith(runRounds(HOLD_MILLIS).orElseThrow());
     control.join("b", "ended");
     control.loop.runFor(1_000);
 
@@ -64,28 +64,29 @@ class GenerationSwitchBarrierTest {
   void aCheckIsVoidOnceTheWatermarkHasMovedOrAWatchHasChanged() {
     control.put("w", List.of("a"), List.of("b"));
     control.join("a", "b");
-    assertThat(runRounds(FIRST_HOLD_MILLIS).orElseThrow().ended().names()).isNotEmpty();
+    assertThat(runRounds(HOLD_MILLIS).orElseThrow().ended().names()).isNotEmpty();
 
     control.joinInBoth("a", "b");
     control.loop.runFor(1_000);
     assertThat(trySwitch()).isEmpty();
-    assertThat(runRounds(FIRST_HOLD_MILLIS).orElseThrow().ended().names()).isEmpty();
+    assertThat(runRounds(HOLD_MILLIS).orElseThrow().ended().names()).isEmpty();
 
     control.put("w", List.of("0", "a"), List.of("b"));
     control.loop.runFor(1_000);
     assertThat(trySwitch()).isEmpty();
-    assertThat(runRounds(FIRST_HOLD_MILLIS).orElseThrow().ended().names()).isEmpty();
+    assertThat(runRounds(HOLD_MILLIS).orElseThrow().ended().names()).isEmpty();
   }
 
   @Test
   void aHoldThatRunsOutReleasesTheSendersAndDoesNotSwitch() {
     control.put("w", List.of("a"), List.of("b"));
     control.loop.runFor(1_000);
-    control.lookupMillis = FIRST_HOLD_MILLIS + 500;
+    control.lookupMillis = HOLD_MILLIS + 500;
     control.join("a", "b");
 
-    assertThat(runRoundsUnderLoad(FIRST_HOLD_MILLIS + 1_000)).isEmpty();
+    assertThat(runRoundsUnderLoad(HOLD_MILLIS + 1_000)).isEmpty();
     assertThat(barrier.holdsWatermark()).isFalse();
+    control.lookupMillis = 10;
     Permit permit = runRoundsUnderLoad(OLD_GENERATION_WAIT_MILLIS / 2).orElseThrow();
 
     assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
@@ -93,17 +94,33 @@ class GenerationSwitchBarrierTest {
   }
 
   @Test
-  void theLongestHoldGoesOnWhileTheRingsWorkOffTheirLag() {
+  void aBacklogDelaysTheJobAndSlowsTheSendersButHoldsNoWatermark() {
     control.put("w", List.of("a"), List.of("b"));
-    control.loop.runFor(1_000);
-    control.lookupMillis = 2 * MAX_HOLD_MILLIS;
-    ringsGain = true;
     control.join("a", "b");
+    serving = Forest.BEHIND;
+    assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS / 2)).isEmpty();
+    assertThat(barrier.awaitsCatchUp()).isTrue();
+    assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS)).isEmpty();
+    assertThat(barrier.awaitsCatchUp()).as("senders get a rest").isFalse();
+    serving = Forest.CAUGHT_UP;
+    building = Forest.BEHIND;
+    assertThat(runRoundsUnderLoad(2 * NEW_GENERATION_WAIT_MILLIS)).isEmpty();
+    assertThat(heldMillis).isZero();
 
-    Permit permit = runRoundsUnderLoad(OLD_GENERATION_WAIT_MILLIS).orElseThrow();
+    building = Forest.CAUGHT_UP;
+    Permit permit = runRoundsUnderLoad(2 * CATCH_UP_MILLIS).orElseThrow();
 
     assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
-    assertThat(control.alertedNames()).containsExactly("a");
+    assertThat(barrier.awaitsCatchUp()).isFalse();
+  }
+
+  @Test
+  void aBacklogThatNeverEndsDoesNotStopAJob() {
+    control.put("w", List.of("a"), null);
+    serving = Forest.BEHIND;
+
+    assertThat(runRoundsUnderLoad(BACKLOG_WAIT_MILLIS + NEW_GENERATION_WAIT_MILLIS)).isPresent();
+    assertThat(heldMillis).isZero();
   }
 
   @Test
@@ -120,13 +137,13 @@ class GenerationSwitchBarrierTest {
 
     assertThat(permit.oldChecked() || permit.newChecked()).isFalse();
     assertThat(permit.ended().names()).as("a repeat is better than a loss").containsOnlyKeys("w");
-    assertThat(longestHoldMillis).isLessThanOrEqualTo(MAX_HOLD_MILLIS);
+    assertThat(longestHoldMillis).isLessThanOrEqualTo(HOLD_MILLIS);
     assertThat(heldMillis).isLessThan(NEW_GENERATION_WAIT_MILLIS / 4);
   }
 
   @Test
-  void aServingForestThatIsNotRunningHoldsUpNoSender() {
-    serving = ServingForest.RECOVERING;
+  void aForestThatIsNotRunningHoldsUpNoSender() {
+    serving = Forest.RECOVERING;
     control.silent = true;
     control.put("w", List.of("a"), null);
 
@@ -139,7 +156,7 @@ class GenerationSwitchBarrierTest {
   void theTimeThatALostForestHasBeenSilentCountsTowardsTheWaitButAnIdleTimeDoesNot() {
     control.put("w", List.of("a"), null);
     control.loop.runFor(10 * NEW_GENERATION_WAIT_MILLIS);
-    serving = ServingForest.LOST;
+    serving = Forest.LOST;
     control.silent = true;
     control.join("a");
     control.loop.runFor(LOST_FOREST_WAIT_MILLIS - 1);
@@ -163,7 +180,7 @@ class GenerationSwitchBarrierTest {
   }
 
   private Optional<Permit> trySwitch() {
-    return barrier.trySwitch(control.state, control.watermark, serving);
+    return barrier.trySwitch(control.state, control.watermark, serving, building);
   }
 
   private void switchWith(Permit permit) {
@@ -186,8 +203,6 @@ class GenerationSwitchBarrierTest {
       if (!barrier.holdsWatermark()) {
         unlessHeld.run();
       }
-      linksFed += ringsGain ? 1 : 0;
-      barrier.ringsHaveFed(linksFed);
       Optional<Permit> permit = trySwitch();
       if (permit.isPresent()) {
         return permit;

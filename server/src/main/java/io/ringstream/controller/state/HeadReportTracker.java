@@ -107,11 +107,16 @@ public final class HeadReportTracker {
    * moment ago.
    */
   public boolean hasCaughtUp(ForestGeneration generation, long newest) {
+    return lagsAtMost(generation, newest, CAUGHT_UP_MILLIS);
+  }
+
+  /** Whether the generation is known to be at a watermark that was the newest that long ago. */
+  public boolean lagsAtMost(ForestGeneration generation, long newest, long millis) {
     long reached = stoodAt(generation);
     Map.Entry<Long, Long> next = millisByWatermark.higherEntry(reached);
     boolean recent =
         millisByWatermark.floorKey(reached) != null
-            && (next == null || clock.getAsLong() - next.getValue() < CAUGHT_UP_MILLIS);
+            && (next == null || clock.getAsLong() - next.getValue() < millis);
     return progress(generation).isPresent() && (reached == newest || recent);
   }
 
