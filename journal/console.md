@@ -20,27 +20,43 @@ the answers. That is why the address can hold an investigation, and why undo is 
 
 **Which neighbours to draw.** The first rule was the ten newest contacts. On the demo, a scan of 250 hosts
 then hid the phishing domain. Now hosts, domains and accounts take turns, after the neighbours that two
-expanded entities share.
+expanded entities share. The neighbour with most links comes first of all: in the real logs, the domain behind
+7,290 of one host's 9,226 links was folded away.
 
-**2,000 entities.** Moving the drawing is smooth, but changing it is not. These are rough figures in milliseconds, from
-headless Chromium without a GPU on a busy machine, in one run each. The first number is from before the canvas compared
-each element with the last drawing and drew edges across the tree as straight lines, and the second from after.
+## 2,000 entities
 
-| | One hub, 2,000 edges | Ten hosts that share their domains, 4,000 edges |
+The target is that the canvas stays smooth. **Panning and zooming meet it, and changes to the drawing miss it:** the page
+no longer freezes, but a change has single frames of 0.1 to 0.3 s, and unfolding 2,000 leaves takes over a second to finish.
+
+These are rough figures in milliseconds, from headless Chromium without a GPU on a busy machine. Each is the median of three
+runs of the benchmark's script, taken alternately before and after the two changes below.
+
+| Before, after | One hub with 2,000 leaves | Ten hosts that share 2,000 domains |
 |---|--:|--:|
 | Median frame while panning or zooming | 17, 17 | 17, 17 |
-| 95th percentile, panning with all in view | 40, 60 | 22, 26 |
-| 95th percentile, panning at reading size | 21, 20 | 22, 20 |
-| Pick an entity | 153, 159 | 350, 174 |
-| Pin | 320, 137 | 569, 134 |
-| Hide | 297, 477 | 810, 416 |
-| Undo | 279, 269 | 765, 267 |
-| Unfold (2,000 leaves; about 400) | 1,634, 1,527 | 1,272, 793 |
+| 95th percentile, panning with all in view | 59, 30 | 21, 27 |
+| Longest frame: unfold (2,000 leaves; about 400) | 1,497, 121 | 830, 179 |
+| Longest frame: pick an entity | 105, 91 | 112, 87 |
+| Longest frame: pin | 91, 53 | 122, 102 |
+| Longest frame: hide | 187, 125 | 248, 201 |
+| Longest frame: undo that | 219, 86 | 219, 126 |
+| Longest frame: fold again | 150, 144 | 444, 184 |
+| Until the unfolding is complete | 1,626, 1,192 | 975, 940 |
+| Until the folding is complete | 265, 367 | 556, 1,280 |
 
-The page does not respond during those steps. Most of the time goes into Cytoscape, which styles, measures and
-paints each label. Hiding did not improve for the hub, probably because every later leaf moves up a row.
-Above 300 entities, a picture of the canvas moves in its place. Without that, panning took 17 to 54 ms a frame, and
-86 to 120 ms at the 95th percentile.
+1. **A large change is spread over frames,** a hundred new elements in each. The view is worked out from the layout
+   beforehand, and a later step takes over from whatever has been drawn.
+2. **A block of leaves has one edge.** I expected the first change to be enough. In one run it cut the longest frame from 1,006 to
+   210 ms, but the unfolding then took 3.1 s in place of 1.1 s, because every frame painted the fan of edges again. The fan also
+   covered the names. A leaf's own edge is now drawn only while the leaf is picked or pinned.
+
+The cause of the miss is Cytoscape's cost for each element. In a profile of the hub's unfolding, styling and measuring took
+330 ms and painting 300 ms, and each change repaints all that is in view. The ten hosts keep 2,000 faint edges between their blocks.
+Meeting the target probably needs a canvas that holds only the elements in view.
+
+Two earlier changes still stand. The canvas touches only the elements that differ from the last drawing, which cut a pin
+from 320 to 137 ms. Above 300 entities, a picture of the canvas moves in its place; without that, the 95th percentile
+of panning was 86 to 120 ms.
 
 ## What real logs showed
 
@@ -57,10 +73,22 @@ Some 50,000 links from Zeek and Suricata were dropped on an empty cluster's page
 
 One click on `udp/16464` showed that `192.168.33.10` had called 202 hosts on that port, about one a second.
 
-These remain:
+A second investigation, with indicators written as feeds write them, found a worse fault: **"not seen" for entities that were there.**
+An address with a port, a URL without a scheme, a row of CSV, two addresses on a line and a network all got that answer.
+The first four are now parsed, and a network is reported as not checked. A search that finds nothing is
+tried again in lower case, and as a parent domain.
+
+## What remains
 
 - NTLM logs hold passwords that users typed into the field for their name. They become entities, which every viewer can find.
-- The histogram is computed in the browser from at most 10,000 links. An exact one needs a question of its own.
+- A pasted domain is "not seen" if only its subdomains were. The table says that it compares whole names.
+- The form for a watch takes names as they are typed, and warns of missing prefixes only afterwards. **Watch these…** adds them.
+- An alert opens the path in the graph as it is now. After a cut or a mute, there may be none.
+- The histogram is computed in the browser from at most 10,000 links, of the chosen range if there is one. An exact one needs a question of its own.
+- A drawing that is more than about six entities deep does not fit a window of 1,440 pixels at a legible size, and must be panned.
+- A PNG has only what is drawn. The CSV and the GraphML also have the folded neighbours, but not the kinds of the links.
+- Only an empty cluster's page takes a dropped file.
+- The console is tested only in Chromium. No test follows the walkthrough in a browser; `DemoIT` checks the tour in the terminal.
 - A leaf does not show whether expanding it would lead anywhere, since a list of neighbours has no degrees.
 - An edge on the canvas has no direction. Its stored links have.
 - A path shows any one of the links between two entities, which may be an old, harmless one.

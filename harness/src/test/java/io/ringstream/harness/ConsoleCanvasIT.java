@@ -280,6 +280,23 @@ class ConsoleCanvasIT extends ConsoleFixture {
     assertThat(client.connected(LAPTOP, SERVER)).isTrue();
   }
 
+  /** No graph this small makes the search give up, so the page is given such a reply directly. */
+  @Test
+  void aPathSaysWhenItMayNotBeTheShortest() {
+    open("#/look?a=" + LAPTOP + "&b=" + SERVER);
+    browser.await(".note .badge", found -> found.equals(List.of("shortest")));
+    browser.run(
+        """
+        const realFetch = window.fetch;
+        window.fetch = async (url, options) =>
+          Response.json({ ...(await (await realFetch(url, options)).json()), shortest: false });
+        """);
+
+    browser.press("r");
+
+    browser.await(".note .badge", "may not be the shortest");
+  }
+
   @Test
   void aHubsLeavesFoldIntoATableAndAreAllExported() throws Exception {
     lookAt(HUB);

@@ -79,9 +79,9 @@ export function looks() {
       label: "",
       "curve-style": "haystack",
       "haystack-radius": 0,
-      "line-opacity": 0.25,
+      "line-opacity": 0.4,
     },
-    "edge.emphasised": { ...stroke(1.25, "--accent"), "line-opacity": 0.4 },
+    "edge.emphasised, edge.spoke": { ...stroke(1.25, "--accent"), "line-opacity": 0.6 },
     "edge.across, edge.spoke": {
       "curve-style": "unbundled-bezier",
       "control-point-distances": 36,

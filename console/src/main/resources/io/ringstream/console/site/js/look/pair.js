@@ -101,7 +101,8 @@ function apart(a, b, chain, isFiltered, freshness) {
               figure("Entity", entity(end)),
               figure("Group", count(found.size, "member"), name(found.group)),
             );
-      return panel(found.group === null ? "Unknown entity" : "Group", stamp(found), body);
+      const title = isFiltered ? "Group, without your filter" : "Group";
+      return panel(found.group === null ? "Unknown entity" : title, stamp(found), body);
     });
   const unless =
     chain.mutes.length > 0 && `, leaving aside the links muted by ${chain.mutes.join(", ")}`;
