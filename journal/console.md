@@ -87,6 +87,7 @@ tried again in lower case, and as a parent domain.
 - The histogram is computed in the browser from at most 10,000 links, of the chosen range if there is one. An exact one needs a question of its own.
 - A drawing that is more than about six entities deep does not fit a window of 1,440 pixels at a legible size, and must be panned.
 - A PNG has only what is drawn. The CSV and the GraphML also have the folded neighbours, but not the kinds of the links.
+- "Links ever saved" on the ring's page counts positions, and a batch without links takes one. It showed 50,585 for 50,583 links.
 - Only an empty cluster's page takes a dropped file.
 - The console is tested only in Chromium. No test follows the walkthrough in a browser; `DemoIT` checks the tour in the terminal.
 - A leaf does not show whether expanding it would lead anywhere, since a list of neighbours has no degrees.
