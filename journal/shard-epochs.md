@@ -100,13 +100,27 @@ A narrower case remained: a snapshot just beyond the floor, and a leader that ha
 | Keep a discarded replica's links up to the acknowledged position | This was our plan, and it does not cure the case. The leader's snapshot lies beyond the floor too, so its gap reaches beyond that position, and the ring would stop there. |
 | A replica with a gap may not lead | It may have the longest log, and then Raft elects nobody else. |
 | Snapshots hold only acknowledged entries | That removes the problem, but not from folders that exist, and a purge could no longer erase the log at once. |
-| **The leader names the oldest entry that it can compare** | Chosen. If the replica's own log has that entry, its snapshot precedes it, and nothing is discarded. If not, Raft would have replaced that log anyway. |
+| **The leader names the oldest entry that it can compare** | Chosen. If the replica's own log has that entry, its snapshot precedes it, and nothing is discarded. |
 | **A replica fills its gaps from `aside/`, as far as the terms agree** | Chosen too. It needs nothing from the controller, and also serves after a damaged log. |
 
 Both are needed, because the links after a replica's snapshot are only in its log. For the second, each store and each snapshot lists the position at which
 every term began to add links (`shard.store.TermHistory`), as Kafka's leader epoch cache does. One leader wrote all links of a term, so two stores agree up to the
 earlier end of the last term that they share. When no other replica can fill a gap, `shard.ReplicaMaintenance` reads `aside/` up to that point and
 applies all cuts again. The leader then fetches the links as usual. `DiscardedReplicaTest` checks what comes back, and what must not.
+
+### Entries that a snapshot replaces
+
+A review of that change found an older way to lose links with one lost disk. A member that restarts does not know which of its entries were committed, so it applies
+none until a leader says so. If the leader has trimmed them, it sends a snapshot, and Raft drops the entries. That is safe when a snapshot holds the data, and ours holds no links.
+If the leader still had a gap there and the third disk was lost, those entries were the last copy. `RecoveryEpochTest` reproduces it with three real members.
+
+| Option | Verdict |
+|---|---|
+| Store the commit index | It doubles the syncs, and still lags behind the last acknowledged entry. |
+| Apply the entries as far as the leader's snapshot confirms their terms | The state machine would run ahead of Ratis, and a member whose snapshot has diverged has no such snapshot. |
+| **Replay the entries into a second store, and set that aside** | Chosen (`shard.state.ShardStateMachine`, `salvage`). The term history decides later which of those links count. |
+
+It costs one replay of the log since the member's last snapshot, about 16 MiB at most, and a second deduplication table meanwhile. We have not timed it.
 
 ## Would a mistake be noticed?
 
@@ -149,6 +163,7 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
   every copy would find itself ahead and discard itself. A copy is now given up only on the word of a leader.
 - That a voter with an empty log could be the one that has forgotten. A lost machine that came back with a new disk then
   completed a quorum which its absence would have denied, and one old disk beside it lost an entry of control. A review found this.
+- That a log may be dropped because Raft would replace it anyway. Raft assumes that a snapshot holds the data.
 - That a member without a leader says so. Ratis never times out a new member that is still catching up, so a restart during
   the replacement of a lost copy kept the epoch from beginning. The simulation's logs do not behave so; `RecoveryEpochTest` has the case.
 - That Ratis refuses the votes of empty logs. It does so only if the candidate knows of a commit, which after a restart takes a snapshot. So a young control

@@ -2,7 +2,6 @@ package io.ringstream.shard;
 
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -41,7 +40,6 @@ final class ReplicaMaintenance {
   private static final long REINDEX_LINKS_PER_MILLI = 100;
 
   private final int shard;
-  private final Path folder;
   private final LoopRpc maintenance;
   private final MetadataCache metadataCache;
   private final ReplicatedLog<?> log;
@@ -78,7 +76,6 @@ final class ReplicaMaintenance {
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken,
       Duration scrubEvery) {
     this.shard = shard;
-    this.folder = folder;
     this.maintenance = maintenance;
     this.metadataCache = metadataCache;
     this.log = taken.log();
@@ -221,9 +218,7 @@ final class ReplicaMaintenance {
       rest();
     } else {
       // Only a cut is a reason to delete what may be the last of the shard's links.
-      if (now.rules.cutsEnd() > 0) {
-        DurableFiles.deleteTree(folder.resolve(RaftReplicaHandle.ASIDE));
-      }
+      deleteAsideIf(() -> now.rules.cutsEnd() > 0);
       machine.notePurged(now.through);
       purge = null;
       rest();
@@ -299,9 +294,13 @@ final class ReplicaMaintenance {
   private void discardAside(ClusterMetadata metadata) {
     if (log.isCaughtUp()
         && store.end() > 0
-        && store.gaps().isEmpty()
         && store.end() >= metadata.serving().base().positions()[shard]) {
-      DurableFiles.deleteTree(folder.resolve(RaftReplicaHandle.ASIDE));
+      deleteAsideIf(() -> store.gaps().isEmpty());
     }
+  }
+
+  private void deleteAsideIf(BooleanSupplier isNeedless) {
+    machine.deleteAsideIf(isNeedless);
+    setAside.forget();
   }
 }

@@ -17,6 +17,7 @@ import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.platform.raft.ReplicatedStateMachine.LoggedEntry;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
@@ -122,16 +123,53 @@ class DiscardedReplicaTest {
     assertThat(stored()).containsExactly("a");
   }
 
+  @Test
+  void entriesThatASnapshotReplacesKeepTheirLinksAsFarAsTheyWereCommitted() {
+    apply(replica, 1, "a");
+    byte[] own = replica.snapshot();
+    apply(leader, 1, "a", "b");
+    apply(leader, 2, "c");
+    apply(leader, 3, "d");
+
+    replica.salvage(own, List.of(entry(1, "b"), entry(2, "c"), entry(2, "lost")).iterator());
+    assertThat(replica.store().end()).isEqualTo(1);
+    replica.deleteAsideIf(() -> true);
+    replica.jumpTo(leader.snapshot());
+    reopenAndRepair(leader.snapshot());
+
+    assertThat(stored()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void salvagedLinksOutlastACrashBeforeTheSnapshotIsLoaded() {
+    apply(leader, 1, "a", "b");
+    replica.salvage(null, List.of(entry(1, "a"), entry(1, "b")).iterator());
+
+    reopenAndRepair(leader.snapshot());
+
+    assertThat(stored()).containsExactly("a", "b");
+  }
+
   private void discardAndRepair() {
+    replica.open(null);
+    replica.jumpTo(leader.snapshot());
+    repair();
+  }
+
+  private void reopenAndRepair(byte[] snapshot) {
+    replica.open(snapshot);
+    repair();
+  }
+
+  private void repair() {
     var loop = new ManualEventLoop();
     var peers = new ManualRpc();
     Path own = folder.resolve("replica");
     var handle =
         new RaftReplicaHandle<>(
-            0, own, Long.MAX_VALUE, DiscardedReplicaTest::emptyLog, loop, () -> replica);
+            0, own, Long.MAX_VALUE, DiscardedReplicaTest::idleLog, loop, () -> replica);
     handle.take(List.of(0, 1, 2), RecoveryEpoch.FIRST);
     loop.runFor(0);
-    replica.jumpTo(leader.snapshot());
     new ReplicaMaintenance(
         0,
         own,
@@ -148,26 +186,30 @@ class DiscardedReplicaTest {
     }
   }
 
-  private static <R> ReplicatedLog<R> emptyLog(
+  private static <R> ReplicatedLog<R> idleLog(
       int group,
       Path folder,
       List<Integer> members,
       RecoveryEpoch epoch,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
-    machine.open(null);
     return new ManualLog<>(machine);
   }
 
   /** Applies one entry of one link for each name. */
   private static void apply(ShardStateMachine machine, long term, String... names) {
     for (String name : names) {
-      var link = new Link(name, "host:1", Instant.EPOCH, "sensor", List.of());
-      var batch = new BatchFragment(0, 0, true, null, List.of(Chunks.pack(List.of(link))));
       machine.noteTerm(term);
-      machine.apply(
-          CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(batch))));
+      machine.apply(entry(term, name).data());
     }
+  }
+
+  private static LoggedEntry entry(long term, String name) {
+    var link = new Link(name, "host:1", Instant.EPOCH, "sensor", List.of());
+    var batch = new BatchFragment(0, 0, true, null, List.of(Chunks.pack(List.of(link))));
+    return new LoggedEntry(
+        term,
+        CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(batch))));
   }
 
   /** The links before the first gap. */

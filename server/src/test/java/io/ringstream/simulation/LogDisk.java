@@ -1,7 +1,9 @@
 package io.ringstream.simulation;
 
 import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.ReplicatedStateMachine.LoggedEntry;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** What one member's disk holds of a group's log. Entries are counted from 1. */
@@ -43,6 +45,13 @@ final class LogDisk {
   /** The first entry that can still be compared. */
   LogEntryId oldest() {
     return idOf(Math.min(trimmed + 1, snapshotAt));
+  }
+
+  Iterator<LoggedEntry> dataAfterSnapshot() {
+    return entries.subList(snapshotAt, held()).stream()
+        .filter(entry -> entry.data() != null)
+        .map(entry -> new LoggedEntry(entry.term(), entry.data()))
+        .iterator();
   }
 
   /** How many of its first entries are also that log's. */

@@ -277,6 +277,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     } catch (IOException diverged) {
       world.happened(Event.COPY_DISCARDED, "at node " + node());
       close();
+      machine.salvage(disk.snapshot, disk.dataAfterSnapshot());
       DurableFiles.deleteTree(folder);
       return false;
     }
@@ -337,6 +338,9 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   void install(LogDisk leaders) {
+    if (applied < disk.held()) {
+      machine.salvage(disk.snapshot, disk.dataAfterSnapshot());
+    }
     disk.snapshot = leaders.snapshot;
     disk.snapshotAt = leaders.snapshotAt;
     disk.trimmed = leaders.snapshotAt;

@@ -53,6 +53,10 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
         .build();
   }
 
+  boolean hasUnappliedEntries() {
+    return member.getRaftLog().getNextIndex() - 1 > member.getInfo().getLastAppliedIndex();
+  }
+
   InstallSnapshotRequestProto forRatis() {
     return part.toBuilder().setLastRaftConfigurationLogEntryProto(members()).build();
   }

@@ -1,5 +1,7 @@
 package io.ringstream.platform.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
 import java.io.IOException;
@@ -54,13 +56,19 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
    * would be the only data left.
    */
   public static void setAside(Path damaged) {
-    Path aside = damaged.resolveSibling(ASIDE);
+    setAside(damaged, requireNonNull(damaged.getParent()));
+  }
+
+  /** Durably moves a folder from anywhere within a replica's folder to its {@link #ASIDE}. */
+  public static void setAside(Path damaged, Path replica) {
+    Path aside = replica.resolve(ASIDE);
     DurableFiles.createDirectories(aside);
     try (Stream<Path> earlier = Files.list(aside)) {
       Files.move(damaged, aside.resolve(earlier.count() + "-" + damaged.getFileName()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    DurableFiles.syncDirectory(aside);
   }
 
   public Optional<Open<R, M>> taken() {

@@ -279,6 +279,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   @Override
   public void close() {
+    boolean diverged = snapshotCheck.hasDiverged();
+    if (diverged) {
+      machine.salvage(division().getRaftLog());
+    }
     try {
       server.close();
     } catch (IOException | RuntimeException failure) {
@@ -289,7 +293,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
     }
     machine.releaseFolder();
-    if (snapshotCheck.hasDiverged()) {
+    if (diverged) {
       LOG.warn(
           "The replica of group {} may hold entries that were never acknowledged and that the others went on without, so it will be copied from them",
           group);

@@ -140,7 +140,11 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   /** Ratis has accepted the last part of the leader's snapshot, and puts it in place next. */
   @Override
   public void pause() {
-    requireNonNull(incoming).makeWay();
+    // A member that has restarted does not know which of its entries were committed.
+    if (requireNonNull(incoming).hasUnappliedEntries()) {
+      salvage(incoming.member().getRaftLog());
+    }
+    incoming.makeWay();
     incoming = null;
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
@@ -183,6 +187,29 @@ final class RatisStateMachine<R> extends BaseStateMachine {
       requireNonNull(folderSync).syncIfChanged();
     } catch (IOException | UncheckedIOException failure) {
       throw FatalExit.because("the log's folder could not be synced", failure);
+    }
+  }
+
+  /**
+   * Gives the state machine all that follows the snapshot, as far as it can be read. The folder is
+   * not released meanwhile.
+   */
+  synchronized void salvage(RaftLog log) {
+    if (folderIsReleased) {
+      throw RpcException.unknown("the log is closed");
+    }
+    SingleFileSnapshotInfo own = storage.getLatestSnapshot();
+    byte[] snapshot;
+    try {
+      snapshot = own == null ? null : RaftLogVerifier.readSnapshot(own.getFile().getPath());
+    } catch (IOException | UncheckedIOException damage) {
+      LOG.warn("The entries after a damaged snapshot cannot be kept: {}", damage.getMessage());
+      return;
+    }
+    try {
+      machine.salvage(snapshot, new DataEntryIterator(log, own == null ? 0 : own.getIndex() + 1));
+    } catch (RuntimeException failure) {
+      throw FatalExit.because("the entries of a log that is dropped could not be kept", failure);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.platform.raft;
 
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * a time calls it.
  */
 public interface ReplicatedStateMachine<R> {
+  /** An entry of a member's own log, which may never have been committed. */
+  record LoggedEntry(long term, byte[] data) {}
+
   /** Names the Raft term of the entry that is applied next. */
   default void noteTerm(long term) {}
 
@@ -27,6 +31,15 @@ public interface ReplicatedStateMachine<R> {
    * method.
    */
   void open(byte @Nullable [] snapshot);
+
+  /**
+   * The log is about to be dropped, with entries that may have been acknowledged. A machine whose
+   * snapshot does not hold all its data must keep theirs, and must not change its state. The next
+   * call is {@link #jumpTo}, or {@link #open} on the machine's successor.
+   *
+   * @param snapshot this member's own, which the entries follow
+   */
+  default void salvage(byte @Nullable [] snapshot, Iterator<LoggedEntry> entries) {}
 
   /** Installs the leader's snapshot. */
   void jumpTo(byte[] snapshot);

@@ -12,6 +12,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.shard.index.LinkIndex;
@@ -31,7 +32,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +51,12 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   private static final String LINKS = "links";
 
+  /** Holds salvaged links until the snapshot that replaces their entries is in place. */
+  private static final String SALVAGED = "salvaged";
+
   private final Path folder;
+  private final int shards;
+  private final Object asideLock = new Object();
   private final ProducerDedupTable producers;
   private @Nullable LinkStore store;
   private @Nullable LinkIndex index;
@@ -75,6 +83,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   public ShardStateMachine(Path folder, int shards) {
     this.folder = folder;
+    this.shards = shards;
     this.producers = new ProducerDedupTable(shards);
   }
 
@@ -167,10 +176,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   @Override
   public synchronized byte[] snapshot() {
-    if (!history.equals(savedHistory)) {
-      saveHistory();
-    }
-    store().closeSegment();
+    closeSegment();
     var bytes = new ByteArrayOutputStream();
     try (var out =
         new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(bytes, 1), 1 << 16))) {
@@ -192,6 +198,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     if (snapshot == null && Files.exists(links)) {
       RaftReplicaHandle.setAside(links);
     }
+    setSalvagedAside();
     // Without a snapshot the log starts again from nothing, and may bring back what was purged.
     if (snapshot == null && Files.exists(folder.resolve("purged"))) {
       notePurged(0);
@@ -207,7 +214,41 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     abandon();
     long end = read(snapshot);
     saveHistory();
-    store().jumpTo(end);
+    synchronized (asideLock) {
+      store().jumpTo(end);
+      setSalvagedAside();
+    }
+  }
+
+  /**
+   * Replays the entries into a second store. Its term history later shows which of its links the
+   * shard has kept, so it does not matter here which entries were committed.
+   */
+  @Override
+  public void salvage(byte @Nullable [] snapshot, Iterator<LoggedEntry> entries) {
+    if (!entries.hasNext()) {
+      return;
+    }
+    setSalvagedAside();
+    var second = new ShardStateMachine(folder.resolve(SALVAGED), shards);
+    second.open(snapshot);
+    entries.forEachRemaining(
+        entry -> {
+          second.noteTerm(entry.term());
+          second.apply(entry.data());
+        });
+    second.abandon();
+    second.closeSegment();
+    second.close();
+  }
+
+  /** Deletes all that was set aside. The condition is tested while no snapshot can open a gap. */
+  public void deleteAsideIf(BooleanSupplier isNeedless) {
+    synchronized (asideLock) {
+      if (isNeedless.getAsBoolean()) {
+        DurableFiles.deleteTree(folder.resolve(RaftReplicaHandle.ASIDE));
+      }
+    }
   }
 
   @Override
@@ -282,6 +323,23 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       store().commit();
     }
     return outcomes;
+  }
+
+  private void closeSegment() {
+    if (!history.equals(savedHistory)) {
+      saveHistory();
+    }
+    store().closeSegment();
+  }
+
+  private void setSalvagedAside() {
+    Path salvaged = folder.resolve(SALVAGED);
+    synchronized (asideLock) {
+      if (Files.exists(salvaged.resolve(LINKS))) {
+        RaftReplicaHandle.setAside(salvaged.resolve(LINKS), folder);
+      }
+      DurableFiles.deleteTree(salvaged);
+    }
   }
 
   private void saveHistory() {

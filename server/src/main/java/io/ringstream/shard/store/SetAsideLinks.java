@@ -47,6 +47,11 @@ public final class SetAsideLinks {
     return List.of();
   }
 
+  /** Must be called after the stores have been deleted, since their names will be used again. */
+  public void forget() {
+    opened.clear();
+  }
+
   private static SegmentSet open(Path store) {
     var directory = new SegmentDirectory(store);
     return new SegmentSet(directory, directory.recover(Long.MAX_VALUE));
@@ -54,7 +59,6 @@ public final class SetAsideLinks {
 
   private List<Path> stores() {
     if (!Files.exists(aside)) {
-      opened.clear();
       return List.of();
     }
     try (Stream<Path> folders = Files.list(aside)) {

@@ -184,6 +184,67 @@ class RecoveryEpochTest {
     assertThat(machines.get(complete).hasJumped()).isFalse();
   }
 
+  /** A shard's snapshot holds no links, so only a member that stored an entry has its links. */
+  @Test
+  void aRestartedMemberSalvagesItsAcknowledgedEntriesBeforeASnapshotReplacesThem()
+      throws Exception {
+    int restarted = absent;
+    int complete = survivors.getFirst();
+    int skipped = survivors.getLast();
+    machines.get(restarted).canSnapshot = false;
+    cutOff.add(skipped);
+    append("second ");
+    logs.get(complete).erase().join();
+    cutOff.add(restarted);
+    logs.get(restarted).close();
+    cutOff.remove(skipped);
+    awaitText(survivors, "first second ");
+    append("third ");
+    awaitText(survivors, "first second third ");
+    logs.get(skipped).erase().join();
+    LogEntryId floor = append("fourth ");
+    awaitText(survivors, "first second third fourth ");
+    assertThat(machines.get(skipped).stored).doesNotContain("second ");
+
+    // The only disk that is lost.
+    cutOff.add(complete);
+    logs.get(skipped).close();
+    cutOff.remove(restarted);
+    List<Integer> left = List.of(skipped, restarted);
+    left.forEach(
+        node -> open(node, new RecoveryEpoch(1, floor, true, RecoveryEpoch.Kind.WITNESSED)));
+    awaitText(left, "first second third fourth ");
+
+    assertThat(machines.get(restarted).stored)
+        .as("the last member whose disk had the acknowledged entry")
+        .contains("second ");
+  }
+
+  @Test
+  void aMemberThatGivesUpItsLogSalvagesTheEntriesAfterItsSnapshot() throws Exception {
+    int ahead = absent;
+    for (int node : survivors) {
+      copy(logOf(node), folder.resolve("older-" + node));
+    }
+    append("second ");
+    logs.get(ahead).erase().join();
+    append("third ");
+    stop();
+    var epoch = new RecoveryEpoch(1, onAllThree, true, RecoveryEpoch.Kind.WITNESSED);
+    for (int node : survivors) {
+      DurableFiles.deleteTree(logOf(node));
+      copy(folder.resolve("older-" + node), logOf(node));
+      open(node, epoch);
+    }
+    await(() -> isLed(survivors));
+
+    open(ahead, epoch.unvouched());
+    await(() -> !logs.get(ahead).isAlive());
+    logs.remove(ahead).close();
+
+    assertThat(machines.get(ahead).stored).containsExactly("third ");
+  }
+
   private void open(int node, RecoveryEpoch epoch) {
     machines.put(node, new Text());
     var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));

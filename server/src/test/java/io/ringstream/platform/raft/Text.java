@@ -2,7 +2,10 @@ package io.ringstream.platform.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Joins its entries. */
 final class Text implements ReplicatedStateMachine<String> {
@@ -14,6 +17,9 @@ final class Text implements ReplicatedStateMachine<String> {
 
   volatile boolean canSnapshot = true;
 
+  /** The entries whose data a shard would have on its disk. */
+  final List<String> stored = new CopyOnWriteArrayList<>();
+
   String text() {
     return text;
   }
@@ -24,6 +30,7 @@ final class Text implements ReplicatedStateMachine<String> {
 
   @Override
   public String apply(byte[] entry) {
+    stored.add(new String(entry, UTF_8));
     gate.join();
     String longer = text + new String(entry, UTF_8);
     text = longer;
@@ -43,6 +50,11 @@ final class Text implements ReplicatedStateMachine<String> {
   @Override
   public void open(byte[] snapshot) {
     text = snapshot == null ? "" : new String(snapshot, UTF_8);
+  }
+
+  @Override
+  public void salvage(byte[] snapshot, Iterator<LoggedEntry> entries) {
+    entries.forEachRemaining(entry -> stored.add(new String(entry.data(), UTF_8)));
   }
 
   @Override
