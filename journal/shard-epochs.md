@@ -61,7 +61,10 @@ three processes are then vouched for, and two lists of members cannot each find 
 
 A node that was lost during a move used to break that bound: its replacement became a fifth holder, and a restart then waited for the lost node. So
 `controller.reconcile.ReplicaReconciler` now ends the first move before it begins the next. If the lost node is an old member, the move can finish without it, and the
-replica that moved away is dropped once both other target nodes report the new members. If it is the new replica, and the others still report the old members, the move is cancelled.
+replica that moved away is dropped once both other target nodes report the new members.
+
+If the lost node is the new replica, and is not yet a member, the fifth holder remains. We first cancelled such a move, and 1,500 seeds passed. A varied simulation then
+showed the flaw: the leader made the node a member just after the cancellation, and after a power cut the shard needed a vote from a node that had deleted its replica.
 
 ## When more than one disk has gone back
 
@@ -176,7 +179,7 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - Control elects unanimously when a majority of its disks has gone back, unless all of those are empty. It can then lose entries, and the floors with them.
 - Reading the floor fences nobody. If two disks of a shard go back, and a report of its dead leader reaches control only after both members have restarted and read the floor, that floor is too low.
 - A shard with two members away waits for one of them, and so does one whose copies are moving to two new nodes at once.
-  The latter still happens if two target nodes are lost at once, or if the new replica is lost just as the members change.
+  The latter still happens if two target nodes are lost at once, or if the new replica is lost before it has become a member.
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed all of that copy's log, though it may have been sound.
 - Links in `aside/` are restored only if the store shares one of the shard's last 1,000 terms that added links. Version 0.1 recorded no terms.

@@ -40,11 +40,6 @@ public record ReplicaPlacement(List<Integer> members, List<Integer> target, Shar
     return new ReplicaPlacement(target, target, epoch.withoutVouching());
   }
 
-  /** Gives up a move whose new replica never became a member. */
-  public ReplicaPlacement cancelled() {
-    return new ReplicaPlacement(members, members, epoch.withoutVouching());
-  }
-
   public ReplicaPlacement in(ShardEpoch next) {
     return new ReplicaPlacement(members, target, next);
   }

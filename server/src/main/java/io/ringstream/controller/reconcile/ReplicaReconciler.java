@@ -96,22 +96,16 @@ public final class ReplicaReconciler {
         || !staying.stream().allMatch(liveness::isUp)) {
       return Optional.of(placement);
     }
-    List<Set<Integer>> reported =
-        staying.stream().map(node -> confirmedMembers(metadata, shard, node)).toList();
-    if (reported.stream().allMatch(Set.copyOf(placement.target())::equals)) {
+    Set<Integer> target = Set.copyOf(placement.target());
+    if (staying.stream().allMatch(node -> confirmedMembers(metadata, shard, node).equals(target))) {
       return Optional.of(placement.arrived());
     }
-    if (placement.members().size() != ClusterMetadata.REPLICAS) {
-      return Optional.of(placement);
-    }
-    if (!placement.members().containsAll(staying)) {
-      // The new replica is up, so the move can finish without the lost member.
-      return Optional.empty();
-    }
-    // A leader that keeps trying to add the lost replica reports no members.
-    List<Set<Integer>> named = reported.stream().filter(it -> !it.isEmpty()).distinct().toList();
-    return Optional.of(
-        named.equals(List.of(Set.copyOf(placement.members()))) ? placement.cancelled() : placement);
+    // A move can finish without a lost old member. A lost new replica must stay a holder, because
+    // the leader may yet make it a member.
+    boolean canFinish =
+        placement.members().size() == ClusterMetadata.REPLICAS
+            && !placement.members().containsAll(staying);
+    return canFinish ? Optional.empty() : Optional.of(placement);
   }
 
   /**

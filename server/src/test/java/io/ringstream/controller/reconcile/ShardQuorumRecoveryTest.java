@@ -116,16 +116,15 @@ class ShardQuorumRecoveryTest {
     assertThat(epochAfterRestartOf(1, 3, 4).number()).isEqualTo(1);
   }
 
-  /** Node 3 is replacing node 0, and is lost before it has become a member. */
+  /** Node 3 is replacing node 0, and falls silent while the leader is adding it. */
   @Test
-  void anEpochCanBeginAfterTheNewReplicaWasLostDuringAMove() {
+  void aLostNewReplicaStaysAHolderBecauseItMayYetBecomeAMember() {
     moveTo(List.of(3, 1, 2));
     beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(), null));
     beat(2, new NodeReport.ReplicaStatus(0, true, false, Set.of(0, 1, 2), null));
     beat(4, NodeReport.ReplicaStatus.closed(1));
 
-    assertThat(holdersAfterRepair()).containsExactlyInAnyOrder(0, 1, 2, 4);
-    assertThat(epochAfterRestartOf(1, 2, 4).number()).isEqualTo(1);
+    assertThat(holdersAfterRepair()).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
   }
 
   @Test
