@@ -125,6 +125,8 @@ If the leader still had a gap there and the third disk was lost, those entries w
 
 It costs one replay of the log since the member's last snapshot, about 16 MiB at most, and a second deduplication table meanwhile. We have not timed it.
 
+In the simulation another replica nearly always has the links. So we once made replicas try `aside/` first: 600 seeds then restored links 274 times, and every answer was right.
+
 ## Would a mistake be noticed?
 
 The simulation's logs now have their own entries on each disk, and elect by the product's `VoteCounter` and `RecoveryEpoch`. A new fault lets a leader commit
