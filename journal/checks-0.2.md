@@ -2,15 +2,58 @@
 
 - **Decision:** an [independent checker](../checker/README.md), written from the documents alone, stays in the repository and is run after the last fixes.
 - **Stands:** yes.
-- **Evidence:** measured, in eight recorded runs under faults, and with 42 planted mistakes that the checker must catch.
+- **Evidence:** measured, in the recorded runs below, and with 58 planted mistakes that the checker must catch.
 - **Repeat it:** `python3 checker local --dir /tmp/check --upgrade-from OLD/bin/ringstream`, and `python3 checker self-test`.
 
 The harness's oracle was written by the server's authors, so both could share a misreading of a promise. The independent
 checkers of 0.1 were thrown away, so nobody could repeat their checks. This one is kept. Its README lists what it does not check.
 
-## The runs
+## Giving it real load
 
-These are all the runs that were made. Each node had 4 MiB for the forest, and over 98% of the entities were on disk at the end.
+The first runs, [further down](#the-first-runs), sent a few thousand links a second, because the model keeps every link in Python.
+A second reader, who had not read the server either, listed the promises again and extended the checker.
+
+- **Load.** Each batch now carries its links in 20 or 40 disjoint, equal copies, and the model holds one. Every kind of question is still checked, about every copy.
+  A separate bulk stream with known groups would have needed a second model for cuts, holds and mutes, and its own checks of paths and listings.
+- **Three more promises:** a name alerts again (`ALERTS_AGAIN`), ingest goes on during a cut (`INGEST`), and `purged` waits for an absent member (`PURGED`).
+- **Probes** send a link to each node and ask about it. A time of over 120 s in which none succeeds fails the run.
+- **Faults** are aimed at the moment when a job takes effect, and one strikes during a repair. Sequences go out of order, and very old ones are sent again.
+
+## The runs under load
+
+These are all the runs that were made. Over 97% of the entities were on disk at the end of each. The runs on one machine shared it with other work.
+An upgrade is from `2b18123`, under load, and counts as a fault. No run lost or doubled a link, or gave a wrong answer.
+
+| Commit | Cluster, and forest memory | Faults | Links | A second | Cuts done | Answers | Second alerts | Verdict |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| `51c7dd1` | One machine, 4m, upgrade | 13 | 13.1M | 41,000 | 7 | 18,368 | 970 | Kept |
+| `51c7dd1` | One machine, 4m | 11 | 1.1M | 4,300 | 20 | 16,384 | 2,212 | Kept |
+| `51c7dd1` | Machines of one core, 4m | 10 | 17.0M | 27,000 | 2 | 3,427 | 9 | Kept |
+| `51c7dd1` | Machines of two cores, 16m | 10 | 35.7M | 58,000 | 5 | 8,504 | 342 | **Two alerts missed** |
+| `89bc07e` | One machine, 4m, faults at switches | 14 | 0.6M | 1,900 | 23 | 14,864 | 1,991 | Kept |
+| `89bc07e` | One machine, 16m, one away past `replace-after` | 3 | 7.7M | 30,000 | 16 | 11,039 | 1,897 | Kept |
+| `89bc07e` | Machines of one core, 4m | 10 | 16.7M | 27,000 | 2 | 2,623 | 0 | **142 s without a fresh answer** |
+| `89bc07e` | Machines of two cores, 16m | 10 | 39.9M | 64,000 | 7 | 11,539 | 657 | Kept |
+| `89bc07e` | Machines of one core, 4m | 10 | 2.0M | 3,300 | 11 | 8,412 | 1,649 | Kept |
+| `2badc22` | One machine, three nodes, 64m, upgrade | 10 | 7.8M | 38,000 | 12 | 10,058 | 1,316 | Kept |
+
+Each run on separate machines had five nodes with TLS, and ten minutes of load with these faults: a killed builder, a burst of five times the rate, power lost
+on one node, a partition, a disk of 20 operations a second, power lost on all, a head killed at a switch if one came within 30 s, 150 ms of delay with 3% of loss, a one-way
+partition, and power lost on all while one machine was destroyed. An empty machine took its place one to three minutes later.
+
+### What they found
+
+1. **Two first alerts were missed with no fault at all.** The ring was about 1.5 s behind. Two names matched from watermark 275, and a mute took effect at 284.
+   [The switch of generations](watches.md#the-switch-of-generations) was changed afterwards, and no later run missed an alert.
+2. **An overloaded ring refused every fresh question, instead of slowing the senders.** Senders were throttled at a lag of about 250,000 links. On one-core nodes with 4 MiB
+   for the forest, and with a job under way, that is ten seconds, or twice a question's time. After a power cut this lasted 84 s in one run and 142 s in the next.
+3. **On those nodes a job hardly gains on 30,000 links a second.** One cut and one mute ended only when the load did.
+4. **A one-core node can be marked slow just after its restart,** for round trips of 118 to 151 ms. This happened twice, and once it kept a really slow node from being named.
+   A burst alone marked no node.
+
+## The first runs
+
+Each node had 4 MiB for the forest, and over 98% of the entities were on disk at the end.
 The runs on one machine shared it with other work. An upgrade is from `2b18123`, under load, and counts as a fault.
 
 | Commit | Cluster | Faults | Links | Cuts done | Answers | Lost, doubled or wrong | Alerts missed |
@@ -27,7 +70,7 @@ The runs on one machine shared it with other work. An upgrade is from `2b18123`,
 On separate machines, power failed on one node, on all, and on all while one lost its disk. Two nodes were cut off, twice. One node's
 packets to the others were dropped, one had 150 ms of delay and 3% of loss, and one was stopped for 400 ms of every 500.
 
-## What they found
+### What they found
 
 The two runs that missed alerts failed. The checker was not loosened, so a later run may fail in the same ways.
 
@@ -39,7 +82,7 @@ The two runs that missed alerts failed. The checker was not loosened, so a later
    Service is promised only without one node.
 4. **A lost node together with a restart of all** left clients without a fresh answer for 14 to 19 s. The cluster needed no operator.
 
-## What they do not show
+### What they did not show
 
 - Only 11 answers in all were marked stale, so stale answers have hardly been checked.
 - The load was light, at some thousands of links a second, and no run had more than 1.5 million links or lasted over seven minutes.
