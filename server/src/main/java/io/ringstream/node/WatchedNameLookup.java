@@ -1,36 +1,81 @@
 package io.ringstream.node;
 
+import com.google.common.collect.Lists;
 import io.ringstream.api.Freshness;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.Label;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.query.groups.StageClient;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
+import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.watch.GroupLookup;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Looks up watched names at the head of a ring, as questions are looked up. */
+/** Looks up watched names at the head of a ring, and in its stages. */
 record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implements GroupLookup {
   private static final long TIMEOUT_MILLIS = 4_000;
 
   /** The head gives up sooner than the caller, so that no label waits there for nobody. */
   private static final long HEAD_TIMEOUT_MILLIS = 3_600;
 
+  private static final int LABELS_PER_SEARCH = 25_000;
+
   @Override
   public CompletableFuture<Groups> find(long generation, List<Label> entities) {
+    return askHead(generation, entities)
+        .thenApply(seen -> new Groups(seen.readView().watermark(), seen.entityLookups()));
+  }
+
+  /**
+   * An empty question first proves that the stages hold every link up to a fresh watermark. Within
+   * a ring epoch a stage only grows, so whatever they lack afterwards was no entity then.
+   */
+  @Override
+  public CompletableFuture<Sightings> search(
+      long generation, List<Label> names, SearchedStages earlier) {
+    return askHead(generation, List.of()).thenCompose(fresh -> searchStages(fresh, names, earlier));
+  }
+
+  private CompletableFuture<Sightings> searchStages(
+      LookupResponse fresh, List<Label> names, SearchedStages earlier) {
+    RingEpochId ringEpoch = fresh.readView().ringEpoch();
+    var stages = new StageClient(endpoint, metadataCache, ringEpoch);
+    var range = StageLookupRange.newestIn(earlier.nextIn(ringEpoch.ringEpoch()), fresh.endStage());
+    var searches = new ArrayList<CompletableFuture<LabelLookupResults>>();
+    for (List<Label> some : Lists.partition(names, LABELS_PER_SEARCH)) {
+      searches.add(stages.lookUp(Label.flatten(some), range));
+    }
+    return Futures.all(searches)
+        .thenApply(
+            results -> {
+              var found = new BitSet();
+              for (int i = 0; i < names.size(); i++) {
+                found.set(i, results.get(i / LABELS_PER_SEARCH).isFound(i % LABELS_PER_SEARCH));
+              }
+              // The last stage may still be the builder.
+              var searched = new SearchedStages(ringEpoch.ringEpoch(), fresh.endStage() - 1);
+              return new Sightings(fresh.readView().watermark(), found, searched);
+            });
+  }
+
+  private CompletableFuture<LookupResponse> askHead(long generation, List<Label> entities) {
     List<EntityLookup> entityLookups = entities.stream().map(EntityLookup::of).toList();
     var ask =
         new LookUpInGeneration(
             generation,
             new LookupRequest(entityLookups, false, Freshness.FRESH, HEAD_TIMEOUT_MILLIS));
-    return endpoint
-        .loop()
-        .submit(() -> endpoint.call(headOf(generation), ask, TIMEOUT_MILLIS))
-        .thenApply(seen -> new Groups(seen.readView().watermark(), seen.entityLookups()));
+    return endpoint.loop().submit(() -> endpoint.call(headOf(generation), ask, TIMEOUT_MILLIS));
   }
 
   private int headOf(long generation) {

@@ -73,7 +73,7 @@ final class NextGenerationCheck {
     exactAt = -1;
     running = true;
     loop.when(
-        pass.run(lookup),
+        pass.run(lookup, GroupLookup.SearchedStages.NONE),
         _ -> {
           matchers.values().forEach(matcher -> matcher.read(pass, new BitSet()));
           exactAt = pass.isAtOneWatermark() ? pass.lowestWatermark() : -1;

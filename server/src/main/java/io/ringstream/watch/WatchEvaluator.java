@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.watch.GroupLookup.SearchedStages;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +20,13 @@ import java.util.concurrent.CompletableFuture;
 public final class WatchEvaluator {
   private static final long MIN_INTERVAL_MILLIS = 100;
 
-  /** Bounds what watches cost the ring: 100,000 labels are looked up every 800 ms at most. */
-  private static final int LABELS_PER_MILLI = 125;
+  /** Bounds what watches cost the ring: 100,000 groups are looked up every 800 ms at most. */
+  private static final int GROUPS_PER_MILLI = 125;
+
+  /**
+   * The same for names that have never been seen: 100,000 are searched for every 500 ms at most.
+   */
+  private static final int UNKNOWN_NAMES_PER_MILLI = 200;
 
   /** Keeps a log entry small, and the time that every member takes to apply it. */
   private static final int NAMES_PER_ENTRY = 4_000;
@@ -31,6 +37,10 @@ public final class WatchEvaluator {
   private final InstantSource calendar;
   private Map<String, WatchMatcher> matchers = Map.of();
   private Checked checked = new Checked(-1, -1, false);
+
+  /** No name that the matchers have as unknown is in these stages. */
+  private SearchedStages searched = SearchedStages.NONE;
+
   private long currentAtMillis;
   private long nextPassMillis = Long.MIN_VALUE;
   private long hurryThrough = -1;
@@ -110,16 +120,18 @@ public final class WatchEvaluator {
       WatchMatcher matcher = matchers.get(watch.id());
       if (matcher == null || !matcher.isFor(watch, view.generation())) {
         matcher = new WatchMatcher(watch, view.key(), view.generation());
+        searched = SearchedStages.NONE;
       }
       matcher.ask(pass);
       next.put(watch.id(), matcher);
     }
     matchers = next;
     running = true;
-    nextPassMillis =
-        loop.nowMillis() + Math.max(MIN_INTERVAL_MILLIS, pass.size() / LABELS_PER_MILLI);
+    int costMillis =
+        pass.groups() / GROUPS_PER_MILLI + pass.unknownNames() / UNKNOWN_NAMES_PER_MILLI;
+    nextPassMillis = loop.nowMillis() + Math.max(MIN_INTERVAL_MILLIS, costMillis);
     loop.when(
-        pass.run(lookup),
+        pass.run(lookup, searched),
         _ -> loop.when(commit(view, pass), _ -> finish(view, pass), _ -> retry()),
         _ -> retry());
   }
@@ -157,6 +169,7 @@ public final class WatchEvaluator {
 
   private void finish(WatchLog.View view, WatchLookupPass pass) {
     checked = new Checked(view.state().revision(), pass.lowestWatermark(), pass.isAtOneWatermark());
+    searched = pass.searched();
     currentAtMillis = loop.nowMillis();
     running = false;
     wake();

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.model.Label;
 import io.ringstream.platform.rpc.Futures;
+import io.ringstream.watch.GroupLookup.SearchedStages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +17,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lookup of every label that the watches need, in batches. All batches are answered by one
- * generation, but each at its own watermark. One loop uses it.
+ * One lookup of every label that the watches need. Most watched names are never seen, so it first
+ * searches the newest stages for those, and sends only the ones that it finds round the ring, with
+ * the known groups. All answers come from one generation, but each batch has its own watermark. One
+ * loop uses it.
  */
 final class WatchLookupPass {
   private static final int BATCH_LABELS = 10_000;
@@ -29,7 +33,11 @@ final class WatchLookupPass {
   private final List<Label> labels = new ArrayList<>();
   private final Map<Label, Integer> slotsOfGroups = new HashMap<>();
   private final BitSet known = new BitSet();
-  private int asked;
+
+  /** The slots that have yet to be sent round the ring. */
+  private final BitSet forRing = new BitSet();
+
+  private SearchedStages searched = SearchedStages.NONE;
   private long lowest = Long.MAX_VALUE;
   private long highest;
 
@@ -47,19 +55,34 @@ final class WatchLookupPass {
 
   /** Adds a group's last label. All watched names in that group share the slot. */
   int addGroup(Label label) {
-    return slotsOfGroups.computeIfAbsent(label, this::addUnknown);
+    int slot = slotsOfGroups.computeIfAbsent(label, this::addUnknown);
+    forRing.set(slot);
+    return slot;
   }
 
-  int size() {
-    return labels.size();
+  int groups() {
+    return slotsOfGroups.size();
   }
 
-  CompletableFuture<?> run(GroupLookup lookup) {
+  int unknownNames() {
+    return labels.size() - groups();
+  }
+
+  /** None of the unknown names may be in the stages of {@code earlier}. */
+  CompletableFuture<?> run(GroupLookup lookup, SearchedStages earlier) {
     if (labels.isEmpty()) {
       noteWatermark(startWatermark);
     }
-    return Futures.all(
-        IntStream.range(0, BATCHES_IN_FLIGHT).mapToObj(_ -> askNext(lookup)).toList());
+    return searchForUnknown(lookup, earlier)
+        .thenCompose(
+            _ ->
+                Futures.all(
+                    IntStream.range(0, BATCHES_IN_FLIGHT).mapToObj(_ -> askNext(lookup)).toList()));
+  }
+
+  /** The stages that have none of the names that are still unknown after this pass. */
+  SearchedStages searched() {
+    return searched;
   }
 
   /** The label of that slot's group, or null if the slot names no entity. */
@@ -80,27 +103,47 @@ final class WatchLookupPass {
     return lowest == highest;
   }
 
-  private CompletableFuture<Boolean> askNext(GroupLookup lookup) {
-    int from = asked;
-    asked = Math.min(labels.size(), from + BATCH_LABELS);
-    return from == asked
-        ? completedFuture(true)
-        : lookup
-            .find(generation, List.copyOf(labels.subList(from, asked)))
-            .thenCompose(
-                answer -> {
-                  accept(from, answer);
-                  return askNext(lookup);
-                });
+  private CompletableFuture<?> searchForUnknown(GroupLookup lookup, SearchedStages earlier) {
+    int[] slots = IntStream.range(0, labels.size()).filter(slot -> !forRing.get(slot)).toArray();
+    if (slots.length == 0) {
+      return completedFuture(true);
+    }
+    return lookup
+        .search(generation, labelsOf(slots), earlier)
+        .thenAccept(
+            sightings -> {
+              noteWatermark(sightings.watermark());
+              searched = sightings.searched();
+              sightings.found().stream().forEach(i -> forRing.set(slots[i]));
+            });
   }
 
-  private void accept(int from, GroupLookup.Groups answer) {
+  private CompletableFuture<Boolean> askNext(GroupLookup lookup) {
+    int[] slots = forRing.stream().limit(BATCH_LABELS).toArray();
+    if (slots.length == 0) {
+      return completedFuture(true);
+    }
+    forRing.clear(0, slots[slots.length - 1] + 1);
+    return lookup
+        .find(generation, labelsOf(slots))
+        .thenCompose(
+            answer -> {
+              accept(slots, answer);
+              return askNext(lookup);
+            });
+  }
+
+  private List<Label> labelsOf(int[] slots) {
+    return Arrays.stream(slots).mapToObj(labels::get).toList();
+  }
+
+  private void accept(int[] slots, GroupLookup.Groups answer) {
     noteWatermark(answer.watermark());
-    for (int i = 0; i < answer.groups().size(); i++) {
+    for (int i = 0; i < slots.length; i++) {
       EntityLookup group = answer.groups().get(i);
       if (group.isKnown()) {
-        known.set(from + i);
-        labels.set(from + i, group.label());
+        known.set(slots[i]);
+        labels.set(slots[i], group.label());
       }
     }
   }

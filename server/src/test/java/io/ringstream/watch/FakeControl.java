@@ -9,6 +9,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ final class FakeControl implements WatchLog, GroupLookup {
   WatchState state = WatchState.EMPTY;
   long watermark;
   long labelsAsked;
+  long namesSearchedFor;
+  int searchesFromTheStart;
   long lookupMillis = 10;
   boolean silent;
   boolean nextIsSilent;
@@ -45,6 +48,11 @@ final class FakeControl implements WatchLog, GroupLookup {
   /** Merges the groups of these names, under the label of the first. */
   void join(String... names) {
     merge(groups, names);
+  }
+
+  /** Makes each name an entity in a group of its own. */
+  void addAlone(List<String> names) {
+    names.forEach(name -> groups.put(label(name), label(name)));
   }
 
   /** Like {@link #join}, with links that the next job keeps. */
@@ -107,6 +115,23 @@ final class FakeControl implements WatchLog, GroupLookup {
                   }
                   return answer(forest, entities);
                 });
+  }
+
+  @Override
+  public CompletableFuture<Sightings> search(
+      long asked, List<Label> names, SearchedStages earlier) {
+    namesSearchedFor += names.size();
+    searchesFromTheStart += earlier.stages() == 0 ? 1 : 0;
+    Map<Label, Label> forest = asked == generation ? groups : nextGroups;
+    return find(asked, List.of())
+        .thenApply(
+            fresh -> {
+              var found = new BitSet();
+              for (int i = 0; i < names.size(); i++) {
+                found.set(i, forest.containsKey(names.get(i)));
+              }
+              return new Sightings(fresh.watermark(), found, new SearchedStages(1, 1));
+            });
   }
 
   private Groups answer(Map<Label, Label> forest, List<Label> entities) {

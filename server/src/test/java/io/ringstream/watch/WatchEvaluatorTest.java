@@ -19,6 +19,7 @@ class WatchEvaluatorTest {
     control.loop.runFor(1_000);
 
     control.cutAll();
+    control.addAlone(names(15_000));
     control.join("zed", "vault");
     control.afterEachBatch = () -> control.join("newcomer-" + control.watermark, "vault");
     control.loop.runFor(2_000);
@@ -37,6 +38,7 @@ class WatchEvaluatorTest {
     control.afterEachBatch = () -> control.join("elsewhere");
 
     control.cutAll();
+    control.addAlone(names(15_000));
     control.join("zed");
     control.join("vault");
     control.loop.runFor(1_000);
@@ -51,15 +53,40 @@ class WatchEvaluatorTest {
     control.put("w", names(100), List.of("vault"));
     control.join(names(100).toArray(String[]::new));
     control.loop.runFor(1_000);
-    assertThat(control.labelsAsked).isEqualTo(101);
+    assertThat(control.labelsAsked).isEqualTo(100);
 
     control.join("vault", "name-7");
     control.loop.runFor(1_000);
     control.join("elsewhere");
     control.loop.runFor(1_000);
 
-    assertThat(control.labelsAsked).isEqualTo(101 + 2);
+    assertThat(control.labelsAsked).isEqualTo(100 + 2);
+    assertThat(control.namesSearchedFor).isEqualTo(101 + 1);
     assertThat(control.alertedNames()).containsExactlyInAnyOrderElementsOf(names(100));
+  }
+
+  @Test
+  void unseenNamesStayOutOfTheRingAndOnlyANewListIsSearchedForInOldStages() {
+    control.put("w", names(100), null);
+    control.loop.runFor(1_000);
+    control.join("name-7");
+    control.loop.runFor(1_000);
+    assertThat(control.labelsAsked).isEqualTo(1);
+    assertThat(control.searchesFromTheStart).isEqualTo(1);
+
+    control.put("other", List.of("older"), null);
+    control.loop.runFor(1_000);
+
+    assertThat(control.searchesFromTheStart).isEqualTo(2);
+    assertThat(control.alertedNames()).containsExactly("name-7");
+  }
+
+  @Test
+  void aNewRingEpochIsSearchedFromItsFirstStage() {
+    var searched = new GroupLookup.SearchedStages(3, 7);
+
+    assertThat(searched.nextIn(3)).isEqualTo(7);
+    assertThat(searched.nextIn(4)).isZero();
   }
 
   @Test

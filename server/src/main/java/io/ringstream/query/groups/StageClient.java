@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * Reads the stages of the forest that gave one answer, wherever they are by now. A stage may retire
  * in the middle of a question, so each read goes by the newest metadata.
  */
-record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpochId ringEpoch) {
+public record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpochId ringEpoch) {
   private static final long TIMEOUT_MILLIS = 3_000;
 
   /** A replica that is silent leaves time to ask another. */
@@ -44,7 +44,7 @@ record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpochId ri
    * Looks labels up in a range of stages, on disk and in memory at once. What a builder says of a
    * label's set may be newer than the answer's watermark; the label's block never changes.
    */
-  CompletableFuture<LabelLookupResults> lookUp(long[] labels, StageLookupRange range) {
+  public CompletableFuture<LabelLookupResults> lookUp(long[] labels, StageLookupRange range) {
     ForestGeneration generation = generation();
     int retired = generation.directory().retired();
     List<CompletableFuture<LookedUp>> inMemory =

@@ -246,7 +246,8 @@ public final class RingHead {
               question.ask.wantsShape()
                   ? new Shape(
                       GroupSizeHistogram.of(totals, requireNonNull(moment)), point.positions())
-                  : null));
+                  : null,
+              point.endStage()));
       from = to;
     }
   }

@@ -113,7 +113,11 @@ public final class RingMessages {
   public record LookUpInGeneration(long generation, LookupRequest lookup)
       implements RpcRequest<LookupResponse> {}
 
-  /** The answer to any question, and where to find the evidence for it. */
+  /**
+   * The answer to any question, and where to find the evidence for it.
+   *
+   * @param endStage every link of the answer's graph has reached a stage before this one
+   */
   public record LookupResponse(
       ReadView readView,
       @EntityLookupCodec List<EntityLookup> entityLookups,
@@ -121,7 +125,8 @@ public final class RingMessages {
       long entities,
       long groups,
       long largest,
-      @Nullable Shape shape) {}
+      @Nullable Shape shape,
+      int endStage) {}
 
   /** The whole graph at an answer's watermark: its groups, and how far each shard's links reach. */
   public record Shape(GroupSizeHistogram histogram, long[] positions) {}
@@ -165,7 +170,14 @@ public final class RingMessages {
   public record FoundSets(@Nullable StageSetPage candidates) {}
 
   /** Asks a stage in memory what the directory will say once the stage is retired. */
-  public record LookUpInStage(StageRef stage, long[] labels) implements RpcRequest<LookedUp> {}
+  public record LookUpInStage(StageRef stage, long[] labels) implements RpcRequest<LookedUp> {
+    private static final int BULK_LABELS = 4_096;
+
+    @Override
+    public boolean bulk() {
+      return labels.length > 2 * BULK_LABELS;
+    }
+  }
 
   /** Sent by a follower to the host, to fetch the frames after {@code from}. */
   public record FetchJournal(RingEpochId ringEpoch, int stage, JournalOffset from)
