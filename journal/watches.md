@@ -73,7 +73,8 @@ those without producer headers stored them twice. A backlog must delay the job, 
 **Not built:** holding the two rings at W, with W + 1 reserved, while acknowledgements go on. Only fresh questions would wait. But clients would then see later watermarks
 before the job is decided, so backups, dry runs and a job's own status would all have to wait for that decision too.
 
-One conflict remains. If the old forest is lost on all replicas, its last graph can be checked only by building it again, which would double the time without
+Two conflicts remain. On a slow network the lag is latency, which no throttle removes, and no check fits into a hold. A cut then waited for twelve minutes,
+so after three failed attempts it now settles for checks that are a few seconds old. And if the old forest is lost on all replicas, its last graph can be checked only by building it again, which would double the time without
 answers. The job goes ahead instead, after a minute, and the audit log says so. If the new generation cannot be checked, the bits
 of all names in doubt are cleared, because a repeated alert does less harm than a lost one.
 

@@ -28,8 +28,20 @@ public final class GenerationSwitchBarrier {
   /** How long one attempt may slow the senders down, so that the rings catch up. */
   static final long CATCH_UP_MILLIS = 10_000;
 
-  /** How long senders are left alone after an attempt that failed. */
+  /**
+   * How long senders are left alone after a hold that ran out, and half as long after a failed
+   * catch-up.
+   */
   static final long REST_MILLIS = 10_000;
+
+  /**
+   * If that many attempts in a row fail while both rings answer, the network is too slow for a
+   * check to fit into a hold. The job then settles for checks that are a few seconds old.
+   */
+  static final int MAX_ATTEMPTS = 3;
+
+  /** If no pass ends for this long, the rings count as not answering. */
+  private static final long MAX_SILENCE_MILLIS = 20_000;
 
   /** This much time in which running rings lag does not count towards the limits below. */
   static final long BACKLOG_WAIT_MILLIS = 600_000;
@@ -56,13 +68,22 @@ public final class GenerationSwitchBarrier {
   private long catchUpUntilMillis = Long.MIN_VALUE;
   private long holdUntilMillis = Long.MIN_VALUE;
   private long nextAttemptMillis = Long.MIN_VALUE;
+  private int attempts;
+
+  // When both checks have passed this watermark, it moves on to the newest one.
+  private long recentWatermark;
+  private long answeredMillis;
 
   /** The state of a generation's forest. Holding the watermark helps only if it has caught up. */
   public enum Forest {
     CAUGHT_UP,
     BEHIND,
     RECOVERING,
-    LOST
+    LOST;
+
+    boolean isRunning() {
+      return this == CAUGHT_UP || this == BEHIND;
+    }
   }
 
   /**
@@ -81,6 +102,7 @@ public final class GenerationSwitchBarrier {
     this.next = new NextGenerationCheck(generation, key, lookup, loop);
     this.loop = loop;
     this.lastCallMillis = loop.nowMillis();
+    this.answeredMillis = lastCallMillis;
   }
 
   public long generation() {
@@ -106,12 +128,26 @@ public final class GenerationSwitchBarrier {
     boolean newChecked = next.isExactAt(state, watermark);
     boolean waitsForOld = !oldChecked && !givesUpOnOldGeneration(serving);
     boolean waitsForNew = !newChecked && waitedMillis < NEW_GENERATION_WAIT_MILLIS;
-    if (!waitsForOld && !waitsForNew) {
+    boolean checksAreRecent =
+        (oldChecked || evaluator.hasPassed(recentWatermark))
+            && (newChecked || next.hasPassed(recentWatermark));
+    if (checksAreRecent) {
+      recentWatermark = watermark;
+      answeredMillis = loop.nowMillis();
+    }
+    if (loop.nowMillis() - answeredMillis > MAX_SILENCE_MILLIS
+        || !serving.isRunning()
+        || !building.isRunning()) {
+      attempts = 0;
+    }
+    boolean settles = attempts > MAX_ATTEMPTS || (attempts == MAX_ATTEMPTS && !isAttempting());
+    if ((!waitsForOld && !waitsForNew) || (settles && checksAreRecent)) {
       return Optional.of(new Permit(next.ended(state), oldChecked, newChecked));
     }
     attempt(waitsForOld && serving != Forest.CAUGHT_UP ? serving : building);
     if (holdsWatermark()) {
       evaluator.hurry(watermark);
+      next.hurry(watermark);
     }
     if (waitsForNew) {
       next.refresh(state, watermark);
@@ -123,13 +159,19 @@ public final class GenerationSwitchBarrier {
   private void attempt(Forest worst) {
     long now = loop.nowMillis();
     if (worst == Forest.CAUGHT_UP && (now >= nextAttemptMillis || awaitsCatchUp())) {
+      attempts += awaitsCatchUp() ? 0 : 1;
       catchUpUntilMillis = now;
       holdUntilMillis = now + HOLD_MILLIS;
       nextAttemptMillis = holdUntilMillis + REST_MILLIS;
     } else if (worst == Forest.BEHIND && now >= nextAttemptMillis) {
+      attempts++;
       catchUpUntilMillis = now + CATCH_UP_MILLIS;
-      nextAttemptMillis = catchUpUntilMillis + REST_MILLIS;
+      nextAttemptMillis = catchUpUntilMillis + REST_MILLIS / 2;
     }
+  }
+
+  private boolean isAttempting() {
+    return holdsWatermark() || awaitsCatchUp();
   }
 
   private void countTime(boolean isBacklog) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which of the names that have alerted still match in the generation that a job is
@@ -21,7 +22,10 @@ final class NextGenerationCheck {
   /** The one watermark of all answers of the last pass, or -1 if there is no such watermark. */
   private long exactAt = -1;
 
-  private boolean running;
+  /** The lowest watermark among the answers of the last pass that succeeded. */
+  private long passed = -1;
+
+  private @Nullable WatchLookupPass running;
 
   NextGenerationCheck(long generation, Label key, GroupLookup lookup, EventLoop loop) {
     this.generation = generation;
@@ -55,9 +59,24 @@ final class NextGenerationCheck {
     return new WatchLogRecord.EndedByJob(ended);
   }
 
+  /**
+   * Whether every name in {@link #ended} was found not to match at that watermark or a later one.
+   */
+  boolean hasPassed(long watermark) {
+    return passed >= watermark;
+  }
+
+  /** Gives up a running pass that cannot be exact at that watermark. */
+  void hurry(long watermark) {
+    if (running != null && running.beganBefore(watermark)) {
+      running.abandon();
+      running = null;
+    }
+  }
+
   /** Looks those names up again, unless a pass is running. A failed pass changes nothing. */
   void refresh(WatchState state, long watermark) {
-    if (running) {
+    if (running != null) {
       return;
     }
     var pass = new WatchLookupPass(generation, watermark);
@@ -71,15 +90,24 @@ final class NextGenerationCheck {
     }
     matchers = next;
     exactAt = -1;
-    running = true;
+    running = pass;
+    pass.hurry();
     loop.when(
         pass.run(lookup, GroupLookup.SearchedStages.NONE),
-        _ -> {
-          matchers.values().forEach(matcher -> matcher.read(pass, new BitSet()));
-          exactAt = pass.isAtOneWatermark() ? pass.lowestWatermark() : -1;
-          running = false;
-        },
-        _ -> running = false);
+        _ -> lookedUp(pass, true),
+        _ -> lookedUp(pass, false));
+  }
+
+  private void lookedUp(WatchLookupPass pass, boolean succeeded) {
+    if (pass.isAbandoned()) {
+      return;
+    }
+    running = null;
+    if (succeeded) {
+      matchers.values().forEach(matcher -> matcher.read(pass, new BitSet()));
+      passed = pass.lowestWatermark();
+      exactAt = pass.isAtOneWatermark() ? passed : -1;
+    }
   }
 
   private BitSet notSeenToMatch(StoredWatch watch) {

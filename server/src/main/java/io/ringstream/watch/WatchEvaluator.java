@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks all watches against the forest, one pass at a time, and commits what it finds. It runs a
@@ -45,6 +46,10 @@ public final class WatchEvaluator {
   private long nextPassMillis = Long.MIN_VALUE;
   private long hurryThrough = -1;
   private boolean running;
+
+  /** The running pass, until its lookups have ended. */
+  private @Nullable WatchLookupPass lookingUp;
+
   private boolean idle;
   private boolean timerIsSet;
 
@@ -73,6 +78,11 @@ public final class WatchEvaluator {
             && checked.watermark() >= watermark);
   }
 
+  /** Whether every name that matched at that watermark has a committed alert. */
+  boolean hasPassed(long watermark) {
+    return checked.watermark() >= watermark;
+  }
+
   /** How long there has been something to check without any pass being completed. */
   public long stalledMillis() {
     return idle || isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
@@ -86,10 +96,17 @@ public final class WatchEvaluator {
 
   /** Starts a pass if one is due. Call it after every commit. */
   public void wake() {
+    WatchLog.View view = log.view();
+    if (lookingUp != null
+        && lookingUp.beganBefore(hurryThrough)
+        && view.watermark() >= hurryThrough) {
+      lookingUp.abandon();
+      lookingUp = null;
+      running = false;
+    }
     if (running || log.hasEnded()) {
       return;
     }
-    WatchLog.View view = log.view();
     if (idle) {
       currentAtMillis = loop.nowMillis();
     }
@@ -130,10 +147,26 @@ public final class WatchEvaluator {
     int costMillis =
         pass.groups() / GROUPS_PER_MILLI + pass.unknownNames() / UNKNOWN_NAMES_PER_MILLI;
     nextPassMillis = loop.nowMillis() + Math.max(MIN_INTERVAL_MILLIS, costMillis);
+    if (checked.watermark() < hurryThrough) {
+      pass.hurry();
+    }
+    lookingUp = pass;
     loop.when(
         pass.run(lookup, searched),
-        _ -> loop.when(commit(view, pass), _ -> finish(view, pass), _ -> retry()),
-        _ -> retry());
+        _ -> lookedUp(view, pass, true),
+        _ -> lookedUp(view, pass, false));
+  }
+
+  private void lookedUp(WatchLog.View view, WatchLookupPass pass, boolean succeeded) {
+    if (pass.isAbandoned()) {
+      return;
+    }
+    lookingUp = null;
+    if (succeeded) {
+      loop.when(commit(view, pass), _ -> finish(view, pass), _ -> retry());
+    } else {
+      retry();
+    }
   }
 
   private CompletableFuture<?> commit(WatchLog.View view, WatchLookupPass pass) {

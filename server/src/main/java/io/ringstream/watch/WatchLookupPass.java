@@ -40,6 +40,7 @@ final class WatchLookupPass {
   private SearchedStages searched = SearchedStages.NONE;
   private long lowest = Long.MAX_VALUE;
   private long highest;
+  private boolean abandoned;
 
   /** A pass that has nothing to ask counts as answered at {@code startWatermark}. */
   WatchLookupPass(long generation, long startWatermark) {
@@ -70,6 +71,7 @@ final class WatchLookupPass {
 
   /** None of the unknown names may be in the stages of {@code earlier}. */
   CompletableFuture<?> run(GroupLookup lookup, SearchedStages earlier) {
+    searched = earlier;
     if (labels.isEmpty()) {
       noteWatermark(startWatermark);
     }
@@ -78,6 +80,27 @@ final class WatchLookupPass {
             _ ->
                 Futures.all(
                     IntStream.range(0, BATCHES_IN_FLIGHT).mapToObj(_ -> askNext(lookup)).toList()));
+  }
+
+  /** Skips the search if that saves time, because all labels fit into the first batches. */
+  void hurry() {
+    if (labels.size() <= BATCHES_IN_FLIGHT * BATCH_LABELS) {
+      forRing.set(0, labels.size());
+    }
+  }
+
+  /** Whether it began too early for all its answers to have that watermark. */
+  boolean beganBefore(long watermark) {
+    return startWatermark < watermark;
+  }
+
+  /** Sends no further batch. Its answers must then not be read. */
+  void abandon() {
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   /** The stages that have none of the names that are still unknown after this pass. */
@@ -120,7 +143,7 @@ final class WatchLookupPass {
 
   private CompletableFuture<Boolean> askNext(GroupLookup lookup) {
     int[] slots = forRing.stream().limit(BATCH_LABELS).toArray();
-    if (slots.length == 0) {
+    if (slots.length == 0 || abandoned) {
       return completedFuture(true);
     }
     forRing.clear(0, slots[slots.length - 1] + 1);

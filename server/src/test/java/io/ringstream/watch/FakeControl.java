@@ -29,6 +29,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   int searchesFromTheStart;
   long lookupMillis = 10;
   boolean silent;
+  boolean failing;
   boolean nextIsSilent;
   Runnable afterEachBatch = () -> {};
   long generation = 1;
@@ -110,8 +111,8 @@ final class FakeControl implements WatchLog, GroupLookup {
         : loop.pause(lookupMillis)
             .thenApply(
                 _ -> {
-                  if (asked < generation) {
-                    throw RpcException.declined("that generation is gone");
+                  if (asked < generation || failing) {
+                    throw RpcException.declined("that generation does not answer");
                   }
                   return answer(forest, entities);
                 });

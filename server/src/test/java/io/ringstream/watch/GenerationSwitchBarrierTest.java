@@ -94,19 +94,34 @@ class GenerationSwitchBarrierTest {
   }
 
   @Test
+  void aPassThatIsRunningWhenAHoldBeginsDoesNotUseItUp() {
+    control.put("w", List.of("a"), List.of("b"));
+    control.loop.runFor(1_000);
+    control.lookupMillis = HOLD_MILLIS * 3 / 4;
+    control.join("elsewhere");
+    control.loop.runFor(ROUND_MILLIS);
+    control.joinInBoth("traffic");
+
+    assertThat(runRounds(HOLD_MILLIS).orElseThrow().oldChecked()).isTrue();
+  }
+
+  @Test
   void aBacklogDelaysTheJobAndSlowsTheSendersButHoldsNoWatermark() {
     control.put("w", List.of("a"), List.of("b"));
+    control.loop.runFor(1_000);
+    control.failing = true;
     control.join("a", "b");
     serving = Forest.BEHIND;
     assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS / 2)).isEmpty();
     assertThat(barrier.awaitsCatchUp()).isTrue();
-    assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS)).isEmpty();
+    assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS * 3 / 4)).isEmpty();
     assertThat(barrier.awaitsCatchUp()).as("senders get a rest").isFalse();
     serving = Forest.CAUGHT_UP;
     building = Forest.BEHIND;
     assertThat(runRoundsUnderLoad(2 * NEW_GENERATION_WAIT_MILLIS)).isEmpty();
     assertThat(heldMillis).isZero();
 
+    control.failing = false;
     building = Forest.CAUGHT_UP;
     Permit permit = runRoundsUnderLoad(2 * CATCH_UP_MILLIS).orElseThrow();
 
@@ -116,11 +131,29 @@ class GenerationSwitchBarrierTest {
 
   @Test
   void aBacklogThatNeverEndsDoesNotStopAJob() {
+    control.failing = true;
     control.put("w", List.of("a"), null);
     serving = Forest.BEHIND;
 
     assertThat(runRoundsUnderLoad(BACKLOG_WAIT_MILLIS + NEW_GENERATION_WAIT_MILLIS)).isPresent();
     assertThat(heldMillis).isZero();
+  }
+
+  @Test
+  void onASlowNetworkAJobSettlesForRecentChecksWithinAMinute() {
+    control.lookupMillis = 1_500;
+    serving = Forest.BEHIND;
+    control.put("w", List.of("ended", "kept"), List.of("b"));
+    control.joinInBoth("b", "kept");
+    assertThat(runRoundsUnderLoad(30_000)).isEmpty();
+    control.join("b", "ended");
+
+    switchWith(runRoundsUnderLoad(30_000).orElseThrow());
+    control.join("b", "ended");
+    control.loop.runFor(20_000);
+
+    assertThat(heldMillis).isZero();
+    assertThat(control.alertedNames()).containsExactly("kept", "ended", "ended");
   }
 
   @Test

@@ -115,6 +115,15 @@ class BadNetworkIT {
     }
   }
 
+  @Test
+  void aCutFinishesOnANetworkThatIsTooSlowForAnExactCheckOfTheWatches() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      drill.network.degrade(Duration.ofMillis(170), 0.01);
+      drill.awaitProgress(List.of());
+      drill.cut();
+    }
+  }
+
   private static int builder(Status status) {
     return Ring.serving(status).stages().getLast().host();
   }
