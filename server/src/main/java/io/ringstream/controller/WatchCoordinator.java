@@ -102,6 +102,7 @@ final class WatchCoordinator implements WatchLog {
         state.watches(),
         state.metadata().key(),
         state.metadata().serving().id(),
+        state.metadata().serving().ringEpoch(),
         state.ledger().watermark());
   }
 

@@ -24,10 +24,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Looks up watched names at the head of a ring, and in its stages. */
 record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implements GroupLookup {
-  private static final long TIMEOUT_MILLIS = 4_000;
+  /** Far longer than a client's deadline, so that a ring that lags still raises alerts. */
+  private static final long TIMEOUT_MILLIS = 16_000;
 
   /** The head gives up sooner than the caller, so that no label waits there for nobody. */
-  private static final long HEAD_TIMEOUT_MILLIS = 3_600;
+  private static final long HEAD_TIMEOUT_MILLIS = 15_000;
 
   private static final int LABELS_PER_SEARCH = 25_000;
 

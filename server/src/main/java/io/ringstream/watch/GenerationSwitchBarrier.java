@@ -41,7 +41,7 @@ public final class GenerationSwitchBarrier {
   static final int MAX_ATTEMPTS = 3;
 
   /** If no pass ends for this long, the rings count as not answering. */
-  private static final long MAX_SILENCE_MILLIS = 20_000;
+  private static final long MAX_SILENCE_MILLIS = 30_000;
 
   /** This much time in which running rings lag does not count towards the limits below. */
   static final long BACKLOG_WAIT_MILLIS = 600_000;

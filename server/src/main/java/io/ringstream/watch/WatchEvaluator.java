@@ -29,6 +29,9 @@ public final class WatchEvaluator {
    */
   private static final int UNKNOWN_NAMES_PER_MILLI = 200;
 
+  /** After a slower pass, a short list skips the search, which costs two more round trips. */
+  private static final long SLOW_PASS_MILLIS = 1_000;
+
   /** Keeps a log entry small, and the time that every member takes to apply it. */
   private static final int NAMES_PER_ENTRY = 4_000;
 
@@ -48,8 +51,10 @@ public final class WatchEvaluator {
   private boolean running;
 
   /** The running pass, until its lookups have ended. */
-  private @Nullable WatchLookupPass lookingUp;
+  private @Nullable Started lookingUp;
 
+  private long startedMillis;
+  private boolean ringIsSlow;
   private boolean idle;
   private boolean timerIsSet;
 
@@ -61,6 +66,8 @@ public final class WatchEvaluator {
    * @param exact all its answers had that watermark, so it missed nothing
    */
   private record Checked(long revision, long watermark, boolean exact) {}
+
+  private record Started(WatchLog.View view, WatchLookupPass pass) {}
 
   public WatchEvaluator(WatchLog log, GroupLookup lookup, EventLoop loop, InstantSource calendar) {
     this.log = log;
@@ -97,10 +104,8 @@ public final class WatchEvaluator {
   /** Starts a pass if one is due. Call it after every commit. */
   public void wake() {
     WatchLog.View view = log.view();
-    if (lookingUp != null
-        && lookingUp.beganBefore(hurryThrough)
-        && view.watermark() >= hurryThrough) {
-      lookingUp.abandon();
+    if (lookingUp != null && isOutdated(lookingUp, view)) {
+      lookingUp.pass().abandon();
       lookingUp = null;
       running = false;
     }
@@ -126,6 +131,13 @@ public final class WatchEvaluator {
     }
   }
 
+  /** Its ring's head may be a silent machine, or a hold needs a pass at a newer watermark. */
+  private boolean isOutdated(Started started, WatchLog.View now) {
+    return started.view().generation() != now.generation()
+        || started.view().ringEpoch() != now.ringEpoch()
+        || (started.pass().beganBefore(hurryThrough) && now.watermark() >= hurryThrough);
+  }
+
   private boolean isCurrent(WatchLog.View view) {
     return hasChecked(view.state(), view.watermark());
   }
@@ -147,10 +159,11 @@ public final class WatchEvaluator {
     int costMillis =
         pass.groups() / GROUPS_PER_MILLI + pass.unknownNames() / UNKNOWN_NAMES_PER_MILLI;
     nextPassMillis = loop.nowMillis() + Math.max(MIN_INTERVAL_MILLIS, costMillis);
-    if (checked.watermark() < hurryThrough) {
+    if (ringIsSlow || checked.watermark() < hurryThrough) {
       pass.hurry();
     }
-    lookingUp = pass;
+    lookingUp = new Started(view, pass);
+    startedMillis = loop.nowMillis();
     loop.when(
         pass.run(lookup, searched),
         _ -> lookedUp(view, pass, true),
@@ -162,6 +175,7 @@ public final class WatchEvaluator {
       return;
     }
     lookingUp = null;
+    ringIsSlow = !succeeded || loop.nowMillis() - startedMillis > SLOW_PASS_MILLIS;
     if (succeeded) {
       loop.when(commit(view, pass), _ -> finish(view, pass), _ -> retry());
     } else {

@@ -11,8 +11,9 @@ public interface WatchLog {
    *
    * @param key the secret under which names are fingerprinted
    * @param generation the one that serves
+   * @param ringEpoch that generation's
    */
-  record View(WatchState state, Label key, long generation, long watermark) {}
+  record View(WatchState state, Label key, long generation, long ringEpoch, long watermark) {}
 
   View view();
 

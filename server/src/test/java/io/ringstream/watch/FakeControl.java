@@ -33,6 +33,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   boolean nextIsSilent;
   Runnable afterEachBatch = () -> {};
   long generation = 1;
+  long ringEpoch = 1;
   private Map<Label, Label> groups = new HashMap<>();
 
   /** The groups of the generation that a job builds. */
@@ -87,7 +88,7 @@ final class FakeControl implements WatchLog, GroupLookup {
 
   @Override
   public View view() {
-    return new View(state, KEY, generation, watermark);
+    return new View(state, KEY, generation, ringEpoch, watermark);
   }
 
   @Override

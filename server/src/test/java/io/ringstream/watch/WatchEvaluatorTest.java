@@ -90,6 +90,20 @@ class WatchEvaluatorTest {
   }
 
   @Test
+  void aPassThatWaitsForASilentHeadEndsWithItsRingEpoch() {
+    control.silent = true;
+    control.put("w", List.of("a"), null);
+    control.loop.runFor(1_000);
+
+    control.silent = false;
+    control.ringEpoch++;
+    control.join("a");
+    control.loop.runFor(1_000);
+
+    assertThat(control.alertedNames()).containsExactly("a");
+  }
+
+  @Test
   void aReplacedListAlertsOnlyAboutItsNewNames() {
     control.join("a", "b", "c", "d");
     control.put("w", List.of("b", "d"), null);
