@@ -77,7 +77,7 @@ The two runs that missed alerts failed. The checker was not loosened, so a later
 1. **A second alert can be missed.** All nodes were killed just after a cut had disconnected three watched names. New links connected
    them again, for good, and they raised no second alert. A first fix was only partial. [The switch of generations](watches.md#the-switch-of-generations) now excludes it.
 2. **A brief connection can raise no alert.** Two names matched for at most four watermarks before a mute took effect, while the active controller
-   was stopped for 400 ms of every 500. They alerted only when they matched again. This fits a limit that was already documented.
+   was stopped for 400 ms of every 500. They alerted only when they matched again. The same change excludes this.
 3. **With two of five nodes cut off, the other three gave no fresh answer** until the network healed, 14 to 15 s later. This happened both times.
    Service is promised only without one node.
 4. **A lost node together with a restart of all** left clients without a fresh answer for 14 to 19 s. The cluster needed no operator.

@@ -20,8 +20,9 @@ The desk had to poll `connected` to learn that an indicator had reached a server
 
 Polling is cheaper than it sounds, because groups only merge within a generation. A name that matches is
 never asked about again, all watched names in one group are asked about as one label, and an idle graph is
-not asked at all. What remains is the names that have never been seen, which is most of a threat feed. So the
-rate is bounded at 125,000 labels a second, and a longer list is checked less often.
+not asked at all. What remains is the names that have never been seen, which is most of a threat feed. Those do not go round the ring.
+A sealed stage never gains a name, so a pass asks only the stages that were still open at the last pass, directly and with plain arrays. An empty fresh question
+before that gives the watermark at which a miss is exact. The rate is bounded at 200,000 such names a second, and a longer list is checked less often.
 
 ## Where to keep the alerts
 
