@@ -7,16 +7,13 @@ import static java.util.function.Predicate.not;
 import com.google.common.collect.Sets;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.forest.DirectoryPartitioner;
-import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.model.Label;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -50,41 +47,12 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
     return new Lookup(generation, labels, range, found).ask(all, Set.of()).thenApply(_ -> found);
   }
 
-  /** Resolves entity lookups through the first {@code retired} stages. */
-  public CompletableFuture<List<EntityLookup>> resolve(
-      long generation, List<EntityLookup> entityLookups, int retired) {
-    int[] all = IntStream.range(0, entityLookups.size()).toArray();
-    return follow(generation, new ArrayList<>(entityLookups), all, retired);
-  }
-
   /** The replicas of a partition, in the order in which to ask them. */
   public List<Integer> replicas(ForestGeneration generation, int partition) {
     Set<Integer> ready = metadataCache.ready();
     return metadataCache.metadata().slowLast(generation.directory().replicas(partition)).stream()
         .sorted(Comparator.comparing(node -> !ready.contains(node)))
         .toList();
-  }
-
-  private CompletableFuture<List<EntityLookup>> follow(
-      long generation, List<EntityLookup> entityLookups, int[] open, int retired) {
-    if (open.length == 0) {
-      return completedFuture(entityLookups);
-    }
-    List<Label> labels = IntStream.of(open).mapToObj(i -> entityLookups.get(i).label()).toList();
-    return lookUp(generation, Label.flatten(labels), StageLookupRange.newestBefore(retired))
-        .thenCompose(
-            found -> {
-              IntStream.Builder joined = IntStream.builder();
-              for (int i = 0; i < open.length; i++) {
-                if (found.isFound(i) && found.isRoot(i)) {
-                  entityLookups.set(open[i], EntityLookup.ofRoot(labels.get(i), found, i));
-                } else if (found.isFound(i)) {
-                  entityLookups.set(open[i], EntityLookup.of(found.parent(i)));
-                  joined.add(open[i]);
-                }
-              }
-              return follow(generation, entityLookups, joined.build().toArray(), retired);
-            });
   }
 
   /** One call of {@link #lookUp}. */

@@ -4,8 +4,10 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.directory.EntityResolver;
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
@@ -27,8 +29,8 @@ public final class PendingQueries {
   private static final int MAX_ENTITY_LOOKUPS = 50_000;
   private static final int MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE = 10_000;
 
-  private final LabelLookupClient directory;
-  private final long generation;
+  private final EventLoop loop;
+  private final EntityResolver resolver;
   private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
 
@@ -74,8 +76,8 @@ public final class PendingQueries {
   }
 
   PendingQueries(LabelLookupClient directory, long generation, Runnable onResolved) {
-    this.directory = directory;
-    this.generation = generation;
+    this.loop = directory.endpoint().loop();
+    this.resolver = new EntityResolver(directory, generation);
     this.onResolved = onResolved;
   }
 
@@ -199,16 +201,13 @@ public final class PendingQueries {
       return;
     }
     question.resolving = retired;
-    directory
-        .endpoint()
-        .loop()
-        .when(
-            directory.resolve(generation, question.entityLookups(), retired),
-            found -> {
-              question.resolving = Question.IDLE;
-              question.resolved = new Resolved(found, retired);
-              onResolved.run();
-            },
-            _ -> question.resolving = Question.IDLE);
+    loop.when(
+        resolver.resolve(question.entityLookups(), retired),
+        found -> {
+          question.resolving = Question.IDLE;
+          question.resolved = new Resolved(found, retired);
+          onResolved.run();
+        },
+        _ -> question.resolving = Question.IDLE);
   }
 }
