@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
  */
 final class IngestCredits {
   static final long UNLIMITED = Long.MAX_VALUE;
-  private static final long MIN_LAG_LINKS = 250_000;
 
   /** A shard reads this many links for one request. With fewer, each costs more messages. */
   private static final long RUN_LINKS = 32_000;
@@ -35,6 +34,7 @@ final class IngestCredits {
   private static final long LEAST_CLAIM_LINKS = 4_096;
 
   private final long[] claims;
+  private final BurstLimit burst = new BurstLimit();
   private long lastFed = -1;
   private long lastSaved;
   private long lastMillis;
@@ -72,6 +72,7 @@ final class IngestCredits {
 
   void ringStands() {
     lastFed = -1;
+    burst.ringStands();
     credit = UNLIMITED;
   }
 
@@ -81,11 +82,12 @@ final class IngestCredits {
     recentLinks =
         recentLinks * Math.exp(-(double) Math.max(0, nowMillis - lastMillis) / LAG_MILLIS)
             + progress;
+    burst.ringMoves(fed, saved, nowMillis);
     long runs = Math.min(RUN_LINKS * claims.length, (long) (MAX_RUN_SECONDS * recentLinks));
     long limit =
         lagIsShortened
             ? Math.max(MIN_SHORT_LAG_LINKS, (long) (SHORT_LAG_SECONDS * recentLinks))
-            : Math.max(MIN_LAG_LINKS, Math.max(runs, (long) recentLinks));
+            : Math.max(burst.links(), Math.max(runs, (long) recentLinks));
     long headroom = limit - (saved - fed);
     allowance =
         headroom > 0

@@ -26,9 +26,28 @@ class IngestCreditsTest {
   }
 
   @Test
+  void aVerySlowRingFallsOnlyTwoSecondsBehindAndStaysBusy() {
+    run(60, 100_000, 25_000);
+
+    assertThat(saved - fed).isBetween(25_000L, 55_000L);
+    assertThat(fed).isEqualTo(60 * 25_000);
+  }
+
+  @Test
+  void aRingThatWasSlowTakesABurstOnceItIsFastAgain() {
+    run(60, 100_000, 25_000);
+    run(60, 1_000, 1_000_000);
+    long savedBefore = saved;
+
+    run(10, 900_000, 1_000_000);
+
+    assertThat(saved - savedBefore).isEqualTo(9_000_000);
+  }
+
+  @Test
   void whileAJobWaitsForItASlowRingCatchesUpAndStaysBusy() {
     run(60, 5_000_000, 40_000);
-    assertThat(saved - fed).isGreaterThan(200_000);
+    assertThat(saved - fed).isGreaterThan(70_000);
     long fedBefore = fed;
 
     throttle.shortenLag(true);
