@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /** The node's process. Its one argument is the configuration file. */
 public final class Main {
-  /** What one request of a head may take of a shard's heap: about five megabytes. */
-  private static final int FEED_LABELS = 1 << 16;
+  /** What one request of a head may take of a shard's heap: about ten megabytes. */
+  private static final int FEED_LABELS = 1 << 17;
 
   private Main() {}
 

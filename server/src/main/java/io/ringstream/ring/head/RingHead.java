@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RingHead {
   // The most bytes that may be in flight. More shards are asked at once in a larger cluster.
-  private static final long WINDOW_BYTES = 12 << 20;
+  private static final long WINDOW_BYTES = 24 << 20;
   private static final long WINDOW_BYTES_A_SHARD = 1 << 18;
   private static final long MAX_WINDOW_BYTES = 44 << 20;
   private static final int WINDOW_RING_MESSAGES = 256;
