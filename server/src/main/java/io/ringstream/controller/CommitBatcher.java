@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class CommitBatcher {
   private static final long IDLE_MILLIS = 100;
 
+  /** Every fresh question waits for a confirmation, which costs far less than a round. */
+  private static final long CONFIRM_EVERY_MILLIS = 10;
+
   private final ReplicatedLog<Boolean> log;
   private final ControllerStateMachine machine;
   private final EventLoop loop;
@@ -208,7 +211,8 @@ final class CommitBatcher {
   private void scheduleConfirmation() {
     if (confirmation == Phase.IDLE && !reads.isEmpty()) {
       confirmation = Phase.SCHEDULED;
-      loop.after(Math.max(0, lastConfirmMillis + paceMillis - loop.nowMillis()), this::confirm);
+      loop.after(
+          Math.max(0, lastConfirmMillis + CONFIRM_EVERY_MILLIS - loop.nowMillis()), this::confirm);
     }
   }
 
