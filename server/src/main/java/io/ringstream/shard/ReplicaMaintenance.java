@@ -216,9 +216,11 @@ final class ReplicaMaintenance {
       // A damaged file may hold dropped links, and also the last copy of others. So it stays, and
       // the cut is not purged, until another replica has replaced it or an operator has removed it.
       rest();
+    } else if (now.rules.cutsEnd() > 0 && !deleteAsideIf(() -> !hasGapToFill(metadata))) {
+      // Only a cut is a reason to delete what may be the last of the shard's links, and it waits
+      // if a snapshot has just opened a gap.
+      rest();
     } else {
-      // Only a cut is a reason to delete what may be the last of the shard's links.
-      deleteAsideIf(() -> now.rules.cutsEnd() > 0);
       machine.notePurged(now.through);
       purge = null;
       rest();
@@ -299,8 +301,12 @@ final class ReplicaMaintenance {
     }
   }
 
-  private void deleteAsideIf(BooleanSupplier isNeedless) {
-    machine.deleteAsideIf(isNeedless);
+  private boolean hasGapToFill(ClusterMetadata metadata) {
+    return !store.gaps().isEmpty() && metadata.placement(shard).holders().size() > 1;
+  }
+
+  private boolean deleteAsideIf(BooleanSupplier isNeedless) {
     setAside.forget();
+    return machine.deleteAsideIf(isNeedless);
   }
 }

@@ -10,6 +10,7 @@ import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.loop.LoopRpc;
@@ -49,14 +50,15 @@ class ReplicaMaintenanceTest {
   @TempDir private Path folder;
   private RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
   private ShardStateMachine machine;
+  private List<Integer> holders = List.of(0);
+  private Runnable afterGapCheck = () -> {};
 
   @BeforeEach
   void startWithoutASnapshot() throws IOException {
     Files.createFile(Files.createDirectory(folder.resolve("links")).resolve("the-last-copy"));
     machine = new ShardStateMachine(folder, 1);
     replicaHandle =
-        new RaftReplicaHandle<>(
-            0, folder, Long.MAX_VALUE, ReplicaMaintenanceTest::open, loop, () -> machine);
+        new RaftReplicaHandle<>(0, folder, Long.MAX_VALUE, this::open, loop, () -> machine);
     replicaHandle.take(List.of(0), RecoveryEpoch.FIRST);
     loop.runFor(0);
   }
@@ -85,6 +87,25 @@ class ReplicaMaintenanceTest {
     purgeAfter(Job.Kind.CUT, 1);
 
     assertThat(folder.resolve(RaftReplicaHandle.ASIDE)).doesNotExist();
+  }
+
+  @Test
+  void whatWasSetAsideOutlastsACutIfASnapshotOpensAGapDuringThePurge() {
+    holders = List.of(0, 1, 2);
+    machine.store().skip();
+    machine.store().commit();
+    afterGapCheck =
+        () -> {
+          if (machine.store().closedEnd() == 1) {
+            machine.store().jumpTo(5);
+          }
+        };
+
+    careAfter(Job.Kind.CUT, 1);
+
+    assertThat(machine.store().gaps()).isNotEmpty();
+    assertThat(folder.resolve(RaftReplicaHandle.ASIDE)).isNotEmptyDirectory();
+    assertThat(machine.purgedThrough()).isZero();
   }
 
   @Test
@@ -127,6 +148,7 @@ class ReplicaMaintenanceTest {
             List.of());
     ClusterMetadata metadata =
         founding
+            .withPlacement(0, ReplicaPlacement.at(holders))
             .with(founding.serving().restartedFrom(fed))
             .with(new JobRecord(1, spec, 1, new long[] {scopeEnd}, done));
     MetadataCache metadataCache = TestMetadata.metadataCache(folder, metadata);
@@ -143,7 +165,7 @@ class ReplicaMaintenanceTest {
     loop.runFor(1_000);
   }
 
-  private static <R> ReplicatedLog<R> open(
+  private <R> ReplicatedLog<R> open(
       int group,
       Path folder,
       List<Integer> members,
@@ -151,11 +173,12 @@ class ReplicaMaintenanceTest {
       long snapshotBytes,
       ReplicatedStateMachine<R> machine) {
     machine.open(null);
-    return new LoneLog<>(machine);
+    return new LoneLog<>(machine, () -> afterGapCheck.run());
   }
 
   /** The log of a group of one, which keeps nothing. */
-  private record LoneLog<R>(ReplicatedStateMachine<R> machine) implements ReplicatedLog<R> {
+  private record LoneLog<R>(ReplicatedStateMachine<R> machine, Runnable whenAsked)
+      implements ReplicatedLog<R> {
     @Override
     public CompletableFuture<R> append(byte[] entry) {
       return completedFuture(machine.apply(entry));
@@ -199,6 +222,7 @@ class ReplicaMaintenanceTest {
 
     @Override
     public boolean isCaughtUp() {
+      whenAsked.run();
       return true;
     }
 

@@ -243,11 +243,13 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   }
 
   /** Deletes all that was set aside. The condition is tested while no snapshot can open a gap. */
-  public void deleteAsideIf(BooleanSupplier isNeedless) {
+  public boolean deleteAsideIf(BooleanSupplier isNeedless) {
     synchronized (asideLock) {
-      if (isNeedless.getAsBoolean()) {
+      boolean deletes = isNeedless.getAsBoolean();
+      if (deletes) {
         DurableFiles.deleteTree(folder.resolve(RaftReplicaHandle.ASIDE));
       }
+      return deletes;
     }
   }
 
