@@ -5,19 +5,22 @@ package io.ringstream.controller;
  *
  * <p>An idle ring's recent rate says nothing about its speed, so the limit starts high and a burst
  * is admitted at once. But a slow ring would then stay so far behind that every question timed out.
- * So this class times one backlog after another, and a backlog that came near the limit sets the
- * limit to what the ring takes in two seconds.
+ * So this class times one backlog after another. If one that came near the limit takes about as
+ * long as a question may wait, the limit becomes what the ring takes in two seconds.
  */
 final class BurstLimit {
   private static final long MAX_LINKS = 250_000;
   private static final long MIN_LINKS = 32_000;
   private static final long TARGET_MILLIS = 2_000;
+  private static final long TOO_LATE_MILLIS = 3_500;
   private static final long NOT_TIMING = -1;
 
   private long links = MAX_LINKS;
   private long backlogEnd = NOT_TIMING;
   private long backlogLinks;
   private long backlogSinceMillis;
+  private long lastTookMillis;
+  private boolean hasJustShrunk;
 
   long links() {
     return links;
@@ -33,11 +36,29 @@ final class BurstLimit {
       return;
     }
     if (backlogEnd != NOT_TIMING && backlogLinks >= links / 2) {
-      long tookMillis = Math.max(1, nowMillis - backlogSinceMillis);
-      links = Math.clamp(backlogLinks * TARGET_MILLIS / tookMillis, MIN_LINKS, MAX_LINKS);
+      adjust(Math.max(1, nowMillis - backlogSinceMillis));
     }
     backlogEnd = saved;
     backlogLinks = saved - fed;
     backlogSinceMillis = nowMillis;
+  }
+
+  private void adjust(long tookMillis) {
+    long inTime = Math.clamp(backlogLinks * TARGET_MILLIS / tookMillis, MIN_LINKS, MAX_LINKS);
+    long before = links;
+    if (tookMillis < TOO_LATE_MILLIS) {
+      links = Math.max(links, inTime);
+    } else if (backlogLinks > links * 3 / 2) {
+      // This backlog dates from a higher limit, or from a time when the ring was down.
+      links = Math.min(links, inTime);
+      return;
+    } else if (hasJustShrunk && tookMillis > lastTookMillis * 4 / 5) {
+      // The delay does not come from the backlog, so a low limit would only cost throughput.
+      links = MAX_LINKS;
+    } else {
+      links = inTime;
+    }
+    hasJustShrunk = links < before;
+    lastTookMillis = tookMillis;
   }
 }

@@ -2,7 +2,10 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IngestCreditsTest {
   private static final long ROUND_MILLIS = 20;
@@ -34,14 +37,29 @@ class IngestCreditsTest {
   }
 
   @Test
-  void aRingThatWasSlowTakesABurstOnceItIsFastAgain() {
+  void aRingThatWasSlowIsTrustedAgainOnceItHasProvedFast() {
     run(60, 100_000, 25_000);
     run(60, 1_000, 1_000_000);
-    long savedBefore = saved;
+    assertThat(throttle.credit()).isLessThan(150_000);
 
-    run(10, 900_000, 1_000_000);
+    run(1, 5_000_000, 1_000_000);
+    run(60, 1_000, 1_000_000);
 
-    assertThat(saved - savedBefore).isEqualTo(9_000_000);
+    assertThat(throttle.credit()).isEqualTo(250_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 5_000})
+  void aDelayThatDoesNotComeFromTheBacklogKeepsMostOfTheThroughput(long delayMillis) {
+    var savedEarlier = new ArrayDeque<Long>();
+    for (; nowMillis < 300_000; nowMillis += ROUND_MILLIS) {
+      saved += Math.min(throttle.credit(), 100_000 * ROUND_MILLIS / 1_000);
+      savedEarlier.add(saved);
+      fed = nowMillis < delayMillis ? 0 : savedEarlier.remove();
+      throttle.ringMoves(fed, saved, nowMillis);
+    }
+
+    assertThat(saved).isGreaterThan(250_000 * nowMillis / delayMillis * 6 / 10);
   }
 
   @Test
