@@ -25,6 +25,7 @@ public record EventLoops(
     EventLoop query,
     EventLoop index,
     EventLoop compiler) {
+  static final String RING = "ring";
   static final String SCAN = "scan";
   static final String QUERY = "query";
   static final String INDEX = "index";
@@ -33,7 +34,7 @@ public record EventLoops(
   public static EventLoops named(Function<String, EventLoop> newLoop) {
     return new EventLoops(
         newLoop.apply("main"),
-        newLoop.apply("ring"),
+        newLoop.apply(RING),
         newLoop.apply("feed"),
         newLoop.apply(SCAN),
         newLoop.apply("directory"),

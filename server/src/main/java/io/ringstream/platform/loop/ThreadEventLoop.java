@@ -21,7 +21,7 @@ public final class ThreadEventLoop implements EventLoop {
 
   /**
    * Creates a node's loops. Those that read history have a lower priority, so that live work comes
-   * first.
+   * first. The ring's has a higher one, because the whole cluster waits for each of its stages.
    */
   public static EventLoops forNode() {
     return EventLoops.named(
@@ -29,12 +29,19 @@ public final class ThreadEventLoop implements EventLoop {
             switch (name) {
               case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER -> deferring(name);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
+              case EventLoops.RING -> preferred(name);
               default -> new ThreadEventLoop(name);
             });
   }
 
   private static ThreadEventLoop deferring(String name) {
     return new ThreadEventLoop(name, ThreadPriorities.threads(Thread.ofPlatform().name(name)));
+  }
+
+  private static ThreadEventLoop preferred(String name) {
+    var loop = new ThreadEventLoop(name);
+    loop.execute(loop::goFirst);
+    return loop;
   }
 
   @Override

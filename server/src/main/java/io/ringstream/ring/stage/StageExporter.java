@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageExporter {
   /**
-   * A step takes as long as a few ring messages, so this many waiting messages are handled for each
-   * step.
+   * This many waiting messages are handled for each step. A host that cannot keep up always has
+   * some waiting, and only the end of its export relieves it, so the export must not starve.
    */
-  private static final int RING_MESSAGES_PER_STEP = 8;
+  private static final int RING_MESSAGES_PER_STEP = 2;
 
   private final EventLoop loop;
   private final long generation;

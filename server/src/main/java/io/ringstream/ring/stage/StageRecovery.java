@@ -112,11 +112,7 @@ final class StageRecovery {
   }
 
   private void replay(StageJournal.Frames frames, boolean local) {
-    // No question is answered until the stage is loaded.
-    Runnable stepBack = context.loop().goFirst();
-    boolean fitted = stage.replay(frames);
-    stepBack.run();
-    if (!fitted) {
+    if (!stage.replay(frames)) {
       throw new IllegalStateException("a journal has more blocks than its checkpoint");
     }
     reached = frames.end();
