@@ -2,7 +2,7 @@
 
 - **Decision:** control's leader polls the forest for the watched names, and control's log holds the watches and the alerts.
 - **Stands:** yes.
-- **Evidence:** reasoned; the cost and the delay were measured with and without a watch.
+- **Evidence:** reasoned; the cost and the delay were measured with and without a watch, and before and after the search of the newest stages.
 - **Repeat it:** `bin/bench --nodes 11 --pin 0 --rate 900k --warm-up 35 --duration 30 --analysts 20 --watch 100k`, and the same without `--watch`.
 
 ## The problem
@@ -91,7 +91,30 @@ receivers can use a library.
 ## What it costs
 
 The target was an alert within 2 s, with 100,000 names at 900,000 links/s, for under 5% of the fresh rate.
-**It is met on `office`, as far as CPU time shows the cost, and missed on `scan`.** The fresh rate itself was not searched for.
+**It is met on `office`, as far as CPU time shows the cost. On `scan` the delay is missed, and the cost is now 2% of the saturated rate.** The fresh rate itself was not searched for.
+
+### Searching the newest stages
+
+At first every unseen name went round the ring in every pass. These runs compare that with the search of the newest stages, on `scan` with 100,000 names.
+Each row is one run of 40 s, after 50 s of warm-up from a cold start. There were 16 nodes with one core each, on four virtual machines, and a fifth machine sent the load.
+All rates include the backlog of the cold start, which no run had worked off when the measurement began.
+
+| Offered | Unseen names | Links/s | Send-to-answer p50, p99 (s) | Alert p50, p99 (s) |
+|--:|---|--:|--:|--:|
+| 900,000 | no watch | 964,000 | 5.3, 23.0 | |
+| 900,000 | round the ring | 874,000 | 8.0, 24.3 | 10.7, 29.1 |
+| 900,000 | searched for | 943,000 | 5.7, 23.3 | 7.7, 26.3 |
+| 550,000 | round the ring | 619,000 | 1.1, 13.6 | 2.0, 16.1 |
+| 550,000 | searched for | 709,000 | 1.4, 13.5 | 3.0, 16.4 |
+
+**The 26 s are the senders' backlog.** Acknowledgements had a p99 of 24 s without any watch. The evaluator adds 2 to 3 s to the time of a fresh answer,
+because a pass waits twice for a ring that backpressure keeps over a second behind. So 2 s is out of reach whenever the ring is saturated.
+
+The watch took 9% of the saturated rate before, and 2% now. These are single runs on machines whose speed varies, so that is only an indication. At 550,000 links/s
+the search did not shorten the delay, and its median was worse; that cluster was also working off a larger backlog. With no backlog, at 20,000 links/s
+on six nodes of a busy machine, the p99 fell from 970 to 788 ms, mostly because passes now come every 500 ms and not every 800. `office` was not measured again.
+
+### The first measurements
 
 Each row is one run at `ec0c668`. Two clusters of 11 pinned nodes ran side by side on one machine of 32 cores, one with the
 watch and one without, and were offered 900,000 links/s. An alert's delay counts from when its batch was due, and includes
