@@ -63,6 +63,9 @@ could have freed only one ring's worth of stages in that time. The head now reso
 **The plan now changes several times a second in a scan.** A purge and the move of a shard both waited for every node to be
 on the newest plan at once, which might never have happened. They now wait for the plan in which the placements last changed.
 
+**A stage could retire with one copy.** Retiring did not wait for replicas that were down, and in a simulated run the only replica that had a stage then got an old disk.
+Now a stage needs two copies, unless the ring is at its greatest length and would stop.
+
 **The head's stall timer was needless.** It took a stage that loaded for over 20 s for a lost parcel, and started again for
 ever. Every message round the ring is acknowledged on arrival, so its sender already notices a loss. The timer is deleted.
 

@@ -91,19 +91,23 @@ public final class DirectoryReconciler {
 
   /**
    * How many stages the partition may count as retired. It waits for the replicas that keep up, and
-   * not for one that is down, slow or still copying old stages, unless there is no other. It waits
-   * for one that is out of room until the ring can grow no longer: a stage that stays in the ring
-   * keeps its three journals, and a full disk soon stops the links that would need another stage.
+   * not for one that is down, slow or still copying old stages, unless there is no other.
+   *
+   * <p>A stage that stays in the ring keeps its three journals. So until the ring can grow no
+   * longer, it also waits for a replica that is out of room, and for a second copy of each stage.
    */
   private int storedStages(ClusterMetadata metadata, ForestGeneration generation, int partition) {
     int retired = generation.directory().retired();
     boolean ringMayGrow = generation.ring().stages().size() < metadata.maxStages();
+    List<Integer> replicas = generation.directory().replicas(partition);
     int slowest = Integer.MAX_VALUE;
     int fastest = retired;
-    for (int node : generation.directory().replicas(partition)) {
+    int secondFastest = retired;
+    for (int node : replicas) {
       NodeReport.Partition replica =
           liveness.partition(node, generation.id(), partition).orElse(null);
       if (replica != null && replica.stages() >= retired) {
+        secondFastest = Math.clamp(replica.stages(), secondFastest, fastest);
         fastest = Math.max(fastest, replica.stages());
         if ((ringMayGrow || !replica.paused()) && !metadata.isSlow(node)) {
           slowest = Math.min(slowest, replica.stages());
@@ -113,7 +117,7 @@ public final class DirectoryReconciler {
         slowest = 0;
       }
     }
-    return Math.min(slowest, fastest);
+    return Math.min(slowest, ringMayGrow && replicas.size() > 1 ? secondFastest : fastest);
   }
 
   /** Changes at most one replica. One that must go stays until the others have everything. */

@@ -38,9 +38,27 @@ class DirectoryReconcilerTest {
   }
 
   @Test
-  void retiringWaitsNeitherForAWipedReplicaNorForASlowOne() {
+  void retiringDoesNotWaitForAWipedReplica() {
+    report(5, 5, 0);
+
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void retiringDoesNotWaitForASlowReplica() {
     metadata = metadata.withSlow(List.of(new SlowNode(1, SlowNode.Cause.DISK)));
-    report(5, 2, 0);
+    report(5, 2, 5);
+
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void aStageRetiresWithOnlyOneCopyOnlyIfTheRingCanGrowNoLonger() {
+    metadata = metadata.withSlow(List.of(new SlowNode(1, SlowNode.Cause.DISK)));
+    report(5, 3, 0);
+    assertThat(reconcile().retired()).isEqualTo(3);
+
+    growTheRingToItsLimit();
 
     assertThat(reconcile().retired()).isEqualTo(5);
   }
@@ -51,10 +69,7 @@ class DirectoryReconcilerTest {
     report(5, 2, 5);
     assertThat(reconcile().retired()).isEqualTo(2);
 
-    StageAssignment assignment = metadata.serving().ring().assignment(0);
-    var longest =
-        new RingAssignment(assignment, 0, Collections.nCopies(metadata.maxStages(), assignment));
-    metadata = metadata.with(metadata.serving().with(longest));
+    growTheRingToItsLimit();
 
     assertThat(reconcile().retired()).isEqualTo(5);
   }
@@ -82,6 +97,7 @@ class DirectoryReconcilerTest {
 
   @Test
   void aLeavingReplicaStaysWhileItAloneHasTheStagesThatRetire() {
+    growTheRingToItsLimit();
     directory = directory.withReplicas(0, List.of(0, 1, 2, 3));
     metadata =
         metadata.withSlow(
@@ -112,5 +128,12 @@ class DirectoryReconcilerTest {
                 1, 1, disk, 4, 0, List.of(), List.of(), List.of(replica), Status.Delays.NONE));
       }
     }
+  }
+
+  private void growTheRingToItsLimit() {
+    StageAssignment assignment = metadata.serving().ring().assignment(0);
+    var longest =
+        new RingAssignment(assignment, 0, Collections.nCopies(metadata.maxStages(), assignment));
+    metadata = metadata.with(metadata.serving().with(longest));
   }
 }
