@@ -130,6 +130,22 @@ class GenerationSwitchBarrierTest {
   }
 
   @Test
+  void ringsThatLagButAnswerGetAnExactCheckIfTheyCatchUpWithinThreeAttempts() {
+    control.put("w", List.of("a"), List.of("b"));
+    control.join("a", "b");
+    control.lookupMillis = 1_500;
+    serving = Forest.BEHIND;
+    assertThat(runRoundsUnderLoad(35_000)).isEmpty();
+    assertThat(heldMillis).isZero();
+
+    control.lookupMillis = 10;
+    serving = Forest.CAUGHT_UP;
+    Permit permit = runRoundsUnderLoad(HOLD_MILLIS).orElseThrow();
+
+    assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
+  }
+
+  @Test
   void aBacklogThatNeverEndsDoesNotStopAJob() {
     control.failing = true;
     control.put("w", List.of("a"), null);

@@ -1,10 +1,16 @@
 package io.ringstream.harness.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Await;
+import io.ringstream.harness.oracle.Oracle;
+import io.ringstream.harness.oracle.Promise;
+import io.ringstream.harness.oracle.Verdict;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -121,6 +127,17 @@ class BadNetworkIT {
       drill.network.degrade(Duration.ofMillis(170), 0.01);
       drill.awaitProgress(List.of());
       drill.cut();
+      drill.network.heal();
+      drill.awaitHealthy();
+      drill.recorder.stopSending();
+      drill.recorder.audit(Freshness.FRESH);
+      Verdict verdict = Oracle.judge(drill.recorder.workload(), drill.recorder.finish());
+
+      // These two are the documented price of a switch without an exact check.
+      assertThat(verdict.broken())
+          .as("%s", verdict.examples())
+          .isSubsetOf(Promise.ALERTS_ARE_NOT_LOST, Promise.ALERTS_ARE_NOT_REPEATED);
+      assertThat(verdict.answersChecked()).isPositive();
     }
   }
 
