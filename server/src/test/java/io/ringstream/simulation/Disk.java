@@ -2,6 +2,11 @@ package io.ringstream.simulation;
 
 import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.shard.store.LinkStore;
@@ -14,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -79,6 +85,20 @@ final class Disk {
 
   static boolean isForestFile(Path file) {
     return file.toString().matches(".*/(forest|stages)/.*\\.(run|stage)");
+  }
+
+  /** The metadata that the node has stored, unless it is missing or damaged. */
+  Optional<ClusterMetadata> metadata() {
+    Path file = data.resolve("plan");
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try {
+      byte[] bytes = ChecksummedFile.read(file, MetadataCache.MAGIC);
+      return Optional.of(CborCodec.decodeStored(bytes, ClusterMetadata.class));
+    } catch (CorruptFileException _) {
+      return Optional.empty();
+    }
   }
 
   /** The generations that have files here. */

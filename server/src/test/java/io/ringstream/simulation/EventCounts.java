@@ -52,6 +52,7 @@ final class EventCounts {
     DEEP_LOOKUP,
     PATH_ON_DISK,
     STAGE_LOST,
+    RETIRED_FILE_LOST,
     FOREST_REPLACED,
     BATCH_SAVED,
     BATCH_IN_FRAGMENTS,
@@ -84,6 +85,10 @@ final class EventCounts {
 
   void add(EventCounts other) {
     Arrays.setAll(counts, event -> counts[event] + other.counts[event]);
+  }
+
+  boolean hasAnyOf(List<Event> events) {
+    return events.stream().anyMatch(event -> counts[event.ordinal()] > 0);
   }
 
   List<Event> neverSeen() {

@@ -73,6 +73,7 @@ final class Simulation {
     world.note(0, () -> fleet.shape().toString());
     fleet.hosts().forEach(host -> world.after(world.around(100 * MILLI), host::start));
     new Storm(world, fleet, sensors).start();
+    new ForestInspector(world, fleet).start();
     sensors.start();
     analysts.start();
     investigators.start();

@@ -9,6 +9,7 @@ import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Watch;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 final class Watchers {
   /** Without one of these, a job has no reason to give up waiting for the watches. */
   private static final List<Event> FOREST_LOSSES =
-      List.of(Event.STAGE_LOST, Event.DAMAGED_FOREST_FILE);
+      List.of(Event.STAGE_LOST, Event.RETIRED_FILE_LOST);
 
   private final World world;
   private final Fleet fleet;
@@ -105,31 +106,53 @@ final class Watchers {
   private void judgeSwitches(List<AuditEntry> auditLog) {
     var inForce = new TreeSet<String>();
     Iterator<Long> switches = oracle.jobWatermarks().iterator();
-    boolean wasChecked = true;
+    boolean oldWasChecked = true;
     for (AuditEntry entry : auditLog) {
       if (entry.action().equals("watch.set")) {
         inForce.add(entry.subject());
       } else if (entry.action().equals("watches.unchecked")) {
         world.happened(Event.SWITCH_WITHOUT_WATCH_CHECK, entry);
-        assertThat(world.histogram().neverSeen().containsAll(FOREST_LOSSES))
+        assertThat(world.histogram().hasAnyOf(FOREST_LOSSES))
             .as("no part of a forest was ever lost, and yet %s", entry)
-            .isFalse();
-        wasChecked = false;
+            .isTrue();
+        // Without the check after the job, an alert may be repeated, but none may be lost.
+        oldWasChecked &= !entry.detail().contains("could not be checked before it");
       } else if (entry.action().endsWith(".done")) {
         long watermark = switches.next();
         assertThat(entry.detail() + ",").startsWith("at watermark " + watermark + ",");
-        if (wasChecked) {
-          inForce.forEach(id -> requireAlertsBefore(id, watermark));
+        for (String id : inForce) {
+          long checked = oldWasChecked ? watermark - 1 : lastKnownCheck(id, watermark);
+          requireAlertsBefore(id, watermark, checked);
         }
-        wasChecked = true;
+        oldWasChecked = true;
       }
     }
   }
 
-  private void requireAlertsBefore(String id, long switchWatermark) {
+  /**
+   * A watermark at which the alerts themselves prove that the watch was checked, or 0. An alert has
+   * the highest watermark of its pass, so only the next pass has all its answers there or later.
+   */
+  private long lastKnownCheck(String id, long switchWatermark) {
+    return alerts.values().stream()
+        .filter(alert -> alert.watch().equals(id) && alert.watermark() < switchWatermark)
+        .map(Alert::watermark)
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /** Only a match that began after {@code checkedWatermark} may end without an alert. */
+  private void requireAlertsBefore(String id, long switchWatermark, long checkedWatermark) {
     Watch.Definition watch = watches.get(id);
     for (String name : watch.a()) {
-      if (matches(watch, name, switchWatermark - 1) && !matches(watch, name, switchWatermark)) {
+      if (matches(watch, name, checkedWatermark)
+          && oracle.jobWatermarks().stream()
+              .filter(at -> at > checkedWatermark && at < switchWatermark)
+              .allMatch(at -> matches(watch, name, at))
+          && !matches(watch, name, switchWatermark)) {
         world.happened(Event.MATCH_ENDED_BY_JOB, name);
         assertThat(hasAlertForItsMatch(id, name, switchWatermark - 1))
             .as("%s has alerted in %s before a job ends its match at %d", name, id, switchWatermark)

@@ -143,6 +143,7 @@ class GenerationSwitchBarrierTest {
     Permit permit = runRoundsUnderLoad(HOLD_MILLIS).orElseThrow();
 
     assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
+    assertThat(control.alertedNames()).containsExactly("a");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Job;
 import io.ringstream.api.Status;
@@ -18,6 +19,7 @@ import io.ringstream.harness.history.Question;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
@@ -64,6 +66,8 @@ final class Drill implements AutoCloseable {
   final Recorder recorder;
   final Routine routine = new Routine();
   private final LocalCluster cluster;
+
+  private record AuditPage(List<AuditEntry> entries) {}
 
   /** Nothing is sent or asked yet. */
   Drill(Clusters clusters, ClusterSpec spec, Workload workload) {
@@ -215,6 +219,11 @@ final class Drill implements AutoCloseable {
   /** A purge has every copy close its open segment and take a snapshot. */
   void closeSegments() {
     awaitPurged(cut());
+  }
+
+  /** The first 500 entries, which is more than a drill makes. */
+  List<AuditEntry> auditLog() {
+    return client().send(Request.get("/v1/audit")).as(AuditPage.class).entries();
   }
 
   Client client() {

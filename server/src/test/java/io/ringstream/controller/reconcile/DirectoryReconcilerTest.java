@@ -64,6 +64,13 @@ class DirectoryReconcilerTest {
   }
 
   @Test
+  void nothingRetiresWhileOnlyOneReplicaReports() {
+    report(5, -1, -1);
+
+    assertThat(reconcile().retired()).isEqualTo(2);
+  }
+
+  @Test
   void retiringWaitsForAReplicaThatIsOutOfRoomUntilTheRingCanGrowNoLonger() {
     nodeOutOfRoom = 1;
     report(5, 2, 5);
