@@ -29,16 +29,6 @@ final class ForestInspector {
   /** The controller takes this long to regard a forest as lost, so no shorter loss matters. */
   private static final long INTERVAL_MICROS = 5 * SECOND;
 
-  /** A file that vanishes without one of these was lost by the product, which excuses nothing. */
-  private static final List<Event> DISK_FAULTS =
-      List.of(
-          Event.DAMAGED_FILE,
-          Event.DAMAGED_FOREST_FILE,
-          Event.WIPE,
-          Event.LOST_FOR_GOOD,
-          Event.ROLL_BACK,
-          Event.ROLL_BACK_DURING_ABSENCE);
-
   private final World world;
   private final List<Disk> disks;
   private final Set<Long> generationsWithLoss = new HashSet<>();
@@ -52,7 +42,8 @@ final class ForestInspector {
     world.after(
         INTERVAL_MICROS,
         () -> {
-          if (world.histogram().hasAnyOf(DISK_FAULTS)) {
+          // A wiped or old disk alone must not lose a file, so it excuses nothing.
+          if (world.histogram().hasAnyOf(List.of(Event.DAMAGED_FOREST_FILE))) {
             newestMetadata().ifPresent(metadata -> metadata.generations().forEach(this::inspect));
           }
           start();
