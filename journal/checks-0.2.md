@@ -21,7 +21,7 @@ A second reader, who had not read the server either, listed the promises again a
 
 ## The runs under load
 
-These are all the runs that were made. Over 97% of the entities were on disk at the end of each. The runs on one machine shared it with other work.
+These are all the runs that were made. Over 96% of the entities were on disk at the end of each. The runs on one machine shared it with other work.
 An upgrade is from `2b18123`, under load, and counts as a fault. No run lost or doubled a link, or gave a wrong answer.
 
 | Commit | Cluster, and forest memory | Faults | Links | A second | Cuts done | Answers | Second alerts | Verdict |
@@ -36,6 +36,16 @@ An upgrade is from `2b18123`, under load, and counts as a fault. No run lost or 
 | `89bc07e` | Machines of two cores, 16m | 10 | 39.9M | 64,000 | 7 | 11,539 | 657 | Kept |
 | `89bc07e` | Machines of one core, 4m | 10 | 2.0M | 3,300 | 11 | 8,412 | 1,649 | Kept |
 | `2badc22` | One machine, three nodes, 64m, upgrade | 10 | 7.8M | 38,000 | 12 | 10,058 | 1,316 | Kept |
+| **`7c37dcc`** | Machines of one core, 4m | 10 | 18.2M | 29,000 | 2 | 5,285 | 8 | Kept |
+| **`7c37dcc`** | Machines of two cores, 16m | 10 | 42.4M | 68,000 | 7 | 12,362 | 772 | Kept |
+| **`7c37dcc`** | Machines of one core, 4m | 10 | 2.2M | 3,600 | 15 | 14,030 | 2,239 | Kept |
+| **`7c37dcc`** | One machine, 4m, upgrade | 13 | 13.8M | 37,000 | 7 | 16,056 | 862 | Kept |
+| **`7c37dcc`** | One machine, 4m | 12 | 1.1M | 4,100 | 20 | 16,663 | 2,255 | Kept |
+| **`7c37dcc`** | One machine, 4m, faults at switches | 15 | 0.4M | 1,500 | 26 | 18,824 | 2,131 | Kept |
+| **`7c37dcc`** | One machine, 16m, one away past `replace-after` | 3 | 7.3M | 28,000 | 18 | 17,327 | 2,282 | Kept |
+| **`7c37dcc`** | One machine, three nodes, 64m, upgrade | 9 | 7.8M | 40,000 | 12 | 10,076 | 1,229 | Kept |
+
+The eight runs at `7c37dcc` came after the last fix. They had new seeds and struck other nodes, with the same workloads, kinds of fault and limits.
 
 Each run on separate machines had five nodes with TLS, and ten minutes of load with these faults: a killed builder, a burst of five times the rate, power lost
 on one node, a partition, a disk of 20 operations a second, power lost on all, a head killed at a switch if one came within 30 s, 150 ms of delay with 3% of loss, a one-way
@@ -47,9 +57,30 @@ partition, and power lost on all while one machine was destroyed. An empty machi
    [The switch of generations](watches.md#the-switch-of-generations) was changed afterwards, and no later run missed an alert.
 2. **An overloaded ring refused every fresh question, instead of slowing the senders.** Senders were throttled at a lag of about 250,000 links. On one-core nodes with 4 MiB
    for the forest, and with a job under way, that is ten seconds, or twice a question's time. After a power cut this lasted 84 s in one run and 142 s in the next.
-3. **On those nodes a job hardly gains on 30,000 links a second.** One cut and one mute ended only when the load did.
+   The allowed lag now shrinks with the ring's rate. The longest outage was then 39 s, but those nodes still had five more of 11 to 29 s that no power cut caused.
+3. **On those nodes a job hardly gains on 30,000 links a second.** In each such run, the last one too, a cut or a mute ended only when the load did, after eight to eleven minutes.
 4. **A one-core node can be marked slow just after its restart,** for round trips of 118 to 151 ms. This happened twice, and once it kept a really slow node from being named.
-   A burst alone marked no node.
+   A burst alone marked no node, and no healthy node was marked at `7c37dcc`.
+
+### Recovery times at `7c37dcc`
+
+Each is the longest time around the fault in which no node took a link and answered about it. The separate machines give one sample each,
+and their nodes started 2 to 3 s after a power cut. The machines differ in speed by up to a factor of two.
+
+| Fault | Two cores, 60,000 links/s | One core, 4,000 | One core, 30,000 | One machine, killed processes |
+|---|--:|--:|--:|--:|
+| The builder is killed | Under 2 s | Under 2 s | Already in an outage | Under 2 s |
+| Power fails on all | 13 s | 20 s | 39 s | 6 to 10 s |
+| The same, and one is lost | 20 s | 25 s | 24 s | 15 s |
+
+A slow disk was named after 8 to 12 s, and a slow network after 10 s.
+
+### What they do not show
+
+- No group was larger than one copy, which has under a million entities, and no run sent more than 240,000 links a second or had more than five nodes.
+- On separate machines at 30,000 links a second, no hold was set, because the jobs before it took too long. The other runs set holds.
+- The upgrade ran only on one machine. With 4 MiB, the ring of 0.1 was full some seconds before it, and refused fresh questions and one mute.
+- Only about 500 answers at `7c37dcc` were marked stale. [The checker's README](../checker/README.md#the-promises) lists the promises that it does not check.
 
 ## The first runs
 
