@@ -96,5 +96,6 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Outsiders read the code for bugs](reading.md) | Yes | Tests |
 | [The benchmark times each batch and each producer](measuring.md) | Yes | Measured |
 | [An independent checker is kept, and checked version 0.2](checks-0.2.md) | Yes | Measured |
+| [The measurements of version 0.2](performance-0.2.md) | Yes | Before and after |
 | [The checks of version 0.1](checks-0.1.md) | History | Tests |
 | [The measurements of version 0.1](performance-0.1.md) | History | Before and after |

@@ -47,6 +47,12 @@ An upgrade is from `2b18123`, under load, and counts as a fault. No run lost or 
 
 The eight runs at `7c37dcc` came after the last fix. They had new seeds and struck other nodes, with the same workloads, kinds of fault and limits.
 
+The run that had failed was also repeated once at `7c37dcc`, with its own seed and plan. It passed, with 18.3 million links and a longest outage of 40 s. Its two kills by role met other nodes.
+
+**One limit is looser than in the first runs.** The last cut of a run had 120 s, and now gets another second for every 50,000 links that were offered. That was set before any run under load, because
+a cut reads every link. Three of the eight runs needed it: their last cuts took 121, 168 and 241 s. A second reader checked the other changes to the checker, and found them as strict.
+But `PURGED` had nothing to check in five runs, and `INGEST` allows a pause of 5 s where the documents promise 2.5.
+
 Each run on separate machines had five nodes with TLS, and ten minutes of load with these faults: a killed builder, a burst of five times the rate, power lost
 on one node, a partition, a disk of 20 operations a second, power lost on all, a head killed at a switch if one came within 30 s, 150 ms of delay with 3% of loss, a one-way
 partition, and power lost on all while one machine was destroyed. An empty machine took its place one to three minutes later.
@@ -81,6 +87,19 @@ A slow disk was named after 8 to 12 s, and a slow network after 10 s.
 - On separate machines at 30,000 links a second, no hold was set, because the jobs before it took too long. The other runs set holds.
 - The upgrade ran only on one machine. With 4 MiB, the ring of 0.1 was full some seconds before it, and refused fresh questions and one mute.
 - Only about 500 answers at `7c37dcc` were marked stale. [The checker's README](../checker/README.md#the-promises) lists the promises that it does not check.
+
+## The hour of faults
+
+**`bin/soak 3600 905` failed at `7c37dcc`, and that blocks the release.** It ran once, on a machine of eight cores, through 359 faults and 56 cuts. Every promise was kept, in 277,712 exchanges.
+But the test also demands that nothing grows on the two nodes that are never restarted, and the live heap of one did.
+
+| | Early, node 0 | Late, node 0 | Allowed | Early, node 1 | Late, node 1 |
+|---|--:|--:|--:|--:|--:|
+| Live heap, KiB | 45,171 | **52,438** | 51,525 | 46,159 | 48,404 |
+| Resident memory, KiB | 634,024 | 635,204 | 698,493 | 626,302 | 628,054 |
+
+Threads, open files and disk were level. Node 0's heap was about 44 MiB from the tenth minute to the thirtieth, and 55 MiB near the end. Version 0.1 grew by 5 to 11% in this test, mostly in its bounded
+table of producers, and passed. We have not changed the limit, and have not run the hour again.
 
 ## The first runs
 

@@ -1,7 +1,7 @@
 # Where the directory's time goes, and what we tried
 
 - **Decision:** a lookup reads only the records near its label, a shard resolves twice as many labels for one request, the ring's thread has precedence, and reads of the controller are confirmed every 10 ms.
-- **Stands:** yes. It narrowed the gap to version 0.1 on eight nodes, and did not close it.
+- **Stands:** yes. A scan that is sent as fast as it is taken gained a fifth. But [offered 900,000 links a second](performance-0.2.md), eight nodes took no more than before.
 - **Evidence:** rivals measured, on noisy machines. Most differences are not much larger than the noise.
 - **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --rate 0`, and `bin/bench flood --help`.
 
@@ -109,7 +109,7 @@ because it relays every link, sends its journal twice and then exports 150 MB. W
 
 The independent checker's smallest cluster took 25,000 links a second, and gave no fresh answer for 142 s. The allowed lag had a floor of 250,000 links,
 which was ten seconds there. `BurstLimit` now times backlogs, and lowers the floor to two seconds of the ring's speed.
-Our first version lowered it whenever a backlog took over 2 s. A reader showed with a model that a slow network would then drive it to its minimum, and cut 72,000 links a second to 11,000
+Our first version lowered it whenever a backlog took over 2 s. A model showed that a slow network would then drive it to its minimum, and cut 72,000 links a second to 11,000
 for no gain. It now acts only from 3.5 s, and undoes a step that did not shorten the wait.
 
 ## Our wrong guesses

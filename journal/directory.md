@@ -89,9 +89,11 @@ We planted ten bugs, one at a time, and ran sixty seeds on each.
 The third also passes `RetiredStagesTest`, which was written for that case. On reflection it changes no result: the ring message goes on
 through the later stage too, and that stage writes the right size again.
 
-## Measured
+## The first measurements
 
-**Version 0.2 is slower than 0.1 on eight nodes, and missed its targets for rates and for paths.** In return, memory no longer limits the
+These runs came before [the work on speed](directory-speed.md). [The runs of the later code](performance-0.2.md) have an entry of their own.
+
+**Version 0.2 was slower than 0.1 on eight nodes, and missed its targets for rates and for paths.** In return, memory no longer limits the
 entities, and a node's peak memory in a scan is half of what it was.
 
 Each cluster had eight nodes of 2 GB, each pinned to one core of a 32-core AMD EPYC. Two clusters ran side by side on separate cores and
@@ -137,7 +139,7 @@ for 0.2. On `Scan` it came at 95 and 91 million.
 | `ring` | 82 | 80 | 23 | 23 |
 | The JIT compiler | 132 | 164 | 128 | 145 |
 
-The `feed` thread grew most, so it should be profiled first. We have not measured a second design for it.
+The `feed` thread grew most, and [we profiled it next](directory-speed.md#the-profile).
 
 ### Sprawl, through its cut
 
@@ -172,7 +174,7 @@ Our time limit ended the second run before its last questions.
 | 100 small groups | 54, 77 | |
 | Hubs | 1,307, 1,457 | |
 
-A path that has the forest's chain searches the index for a shorter one until 2.2 s after the question arrived (`LinkQueryService.SHORTEN_MILLIS`).
+A path that has the forest's chain then searched the index for a shorter one until 2.2 s after the question arrived (`LinkQueryService.SHORTEN_MILLIS`).
 The slow paths all end at that deadline, so these runs do not show how long the forest itself took.
 
 ## What separate machines showed
@@ -213,7 +215,7 @@ The cut kept 840 million links and 756 million entities, and took 466 s. That is
 tree link still passes one head and one builder. The cut was not `purged`, since we never removed the lost member.
 
 The waits of about 10 s appear only after the loss. Each generator tries a silent node again after 30 s, and we take those waits for its timeout, but did not confirm that. At 29,000 a second, a generator
-times fewer than 100 batches a minute, so one such wait is its p99. The generator should probe a silent node before it trusts it with a timed request.
+times fewer than 100 batches a minute, so one such wait is its p99. The generator now probes a silent node first. The Java client does not, so one of its requests in 30 s waits like this while a machine is silent.
 
 **Our wrong guesses.**
 
