@@ -101,6 +101,13 @@ But the test also demands that nothing grows on the two nodes that are never res
 Threads, open files and disk were level. Node 0's heap was about 44 MiB from the tenth minute to the thirtieth, and 55 MiB near the end. Version 0.1 grew by 5 to 11% in this test, mostly in its bounded
 table of producers, and passed. We have not changed the limit, and have not run the hour again.
 
+We compared class histograms over four minutes of a second, short run. Three things grew on both nodes, and we have not shown which of them failed the hour:
+
+- **`LinksPerNeighborService` is the first suspect.** It keeps up to 32 counts, or about 9 MB, and drops one only to make room. So counts for old watermarks stay, together with the source that they read from.
+  Its entries grew from 1,800 to 22,000 on node 0, which is over 2 MB with their names. Dropping a count that has been unused for a minute would remove that.
+- The table of producers grew by about 450 entries a minute. It is bounded.
+- The Raft logs grew by about 1,000 entries a minute, which a snapshot should trim.
+
 ## The first runs
 
 Each node had 4 MiB for the forest, and over 98% of the entities were on disk at the end.
