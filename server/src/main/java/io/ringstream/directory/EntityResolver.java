@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Finds the sets of the entities in questions, through the retired stages of one generation.
  *
  * <p>A growing set gets a new label whenever it gains a smaller one, so an old member is a chain of
- * lookups away from its root, and each is a round trip. This class remembers the ends of those
+ * lookups away from its root, and each is a round trip. This class remembers the steps of those
  * chains, which leaves two lookups for most entities. It runs on its client's loop.
  */
 public final class EntityResolver {
