@@ -4,18 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.raft.RaftMessages.Verb;
-import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -105,7 +102,7 @@ class DeposedLeaderTest {
 
   @Test
   void aSnapshotFromAnEarlierTermDoesNotBringItsMembersBack() {
-    var wires = new Wires(successor);
+    var wires = new FaultyRpc(successor);
     RejoinGuard.TermAndConfig before = wires.call(successor, new GetTermAndConfig(0), 0).join();
     var offer = InstallSnapshotRequestProto.newBuilder().setLeaderTerm(before.term() - 1);
     offer
@@ -134,7 +131,7 @@ class DeposedLeaderTest {
 
   private void open(int node) {
     machines.put(node, new Text());
-    var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
+    var endpoint = new LoopRpc(new FaultyRpc(node), new ThreadEventLoop("member-" + node));
     logs.put(
         node,
         new RatisLogFactory(endpoint, false)
@@ -179,16 +176,9 @@ class DeposedLeaderTest {
     }
   }
 
-  private final class Wires implements Rpc {
-    private final int self;
-
-    Wires(int self) {
-      this.self = self;
-    }
-
-    @Override
-    public int self() {
-      return self;
+  private final class FaultyRpc extends InProcessRpc {
+    FaultyRpc(int self) {
+      super(self, handlers);
     }
 
     @Override
@@ -199,14 +189,5 @@ class DeposedLeaderTest {
           ? failedFuture(RpcException.declined("out of reach"))
           : (CompletableFuture<R>) handler.apply(request);
     }
-
-    @Override
-    public <R, Q extends RpcRequest<R>> void serve(
-        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(List.of(self, type), request -> handler.apply(type.cast(request)));
-    }
-
-    @Override
-    public void meet(Collection<NodeAddress> members) {}
   }
 }

@@ -4,18 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
-import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -191,7 +188,7 @@ class LostDisksTest {
 
   private ReplicatedLog<String> open(int node, RecoveryEpoch epoch) {
     machines.put(node, new Text());
-    var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
+    var endpoint = new LoopRpc(new FaultyRpc(node), new ThreadEventLoop("member-" + node));
     logs.put(
         node,
         new RatisLogFactory(endpoint, trustDisks)
@@ -257,16 +254,9 @@ class LostDisksTest {
     }
   }
 
-  private final class Wires implements Rpc {
-    private final int self;
-
-    Wires(int self) {
-      this.self = self;
-    }
-
-    @Override
-    public int self() {
-      return self;
+  private final class FaultyRpc extends InProcessRpc {
+    FaultyRpc(int self) {
+      super(self, handlers);
     }
 
     @Override
@@ -279,14 +269,5 @@ class LostDisksTest {
       votesAsked.addAndGet(request instanceof AskVote ? 1 : 0);
       return (CompletableFuture<R>) handler.apply(request);
     }
-
-    @Override
-    public <R, Q extends RpcRequest<R>> void serve(
-        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(List.of(self, type), request -> handler.apply(type.cast(request)));
-    }
-
-    @Override
-    public void meet(Collection<NodeAddress> members) {}
   }
 }

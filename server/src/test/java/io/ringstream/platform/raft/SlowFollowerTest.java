@@ -2,18 +2,15 @@ package io.ringstream.platform.raft;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.raft.RaftMessages.Verb;
-import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +53,7 @@ class SlowFollowerTest {
   void start(@TempDir Path folder) throws InterruptedException {
     for (int node : MEMBERS) {
       machines.add(new Count(node));
-      var endpoint = new LoopRpc(new Wires(node), new ThreadEventLoop("member-" + node));
+      var endpoint = new LoopRpc(new FaultyRpc(node), new ThreadEventLoop("member-" + node));
       logs.add(
           new RatisLogFactory(endpoint, false)
               .open(
@@ -177,16 +174,9 @@ class SlowFollowerTest {
     }
   }
 
-  private final class Wires implements Rpc {
-    private final int self;
-
-    Wires(int self) {
-      this.self = self;
-    }
-
-    @Override
-    public int self() {
-      return self;
+  private final class FaultyRpc extends InProcessRpc {
+    FaultyRpc(int self) {
+      super(self, handlers);
     }
 
     @Override
@@ -210,14 +200,5 @@ class SlowFollowerTest {
                     }
                   });
     }
-
-    @Override
-    public <R, Q extends RpcRequest<R>> void serve(
-        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(List.of(self, type), request -> handler.apply(type.cast(request)));
-    }
-
-    @Override
-    public void meet(Collection<NodeAddress> members) {}
   }
 }
