@@ -1,11 +1,10 @@
 package io.ringstream.shard.scan;
 
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
 import io.ringstream.shard.scan.ScanMessages.CountedNeighbors;
 import io.ringstream.shard.scan.ScanMessages.Scope;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 /**
  * Serves {@link CountNeighbors}. A busy entity's links may take longer to read than one request may
@@ -21,13 +20,24 @@ final class LinksPerNeighborService {
   /** A count that took fewer steps is cheaper to repeat than to keep. */
   private static final int WORTH_KEEPING_STEPS = 16;
 
+  /** A count serves only its own watermark, so nobody needs it once its pages have been read. */
+  private static final long KEEP_MILLIS = 30_000;
+
+  private static final long EXPIRE_EVERY_MILLIS = 5_000;
+
   private final long maxBytes;
-  private final SequencedMap<Key, LinksPerNeighborScan> kept = new LinkedHashMap<>();
+  private final ExpiringCache<Key, LinksPerNeighborScan> kept;
 
   private record Key(Scope scope, String entity) {}
 
-  LinksPerNeighborService(long maxBytes) {
+  LinksPerNeighborService(EventLoop loop, long maxBytes) {
     this.maxBytes = maxBytes;
+    this.kept =
+        new ExpiringCache<>(
+            new ExpiringCache.Limits(MAX_KEPT, maxBytes, KEEP_MILLIS),
+            LinksPerNeighborScan::bytes,
+            loop::nowMillis);
+    loop.afterEvery(EXPIRE_EVERY_MILLIS, kept::removeExpired);
   }
 
   ScanTask<CountedNeighbors> task(ScopedLinkSource source, CountNeighbors request) {
@@ -57,19 +67,10 @@ final class LinksPerNeighborService {
       @Override
       public CountedNeighbors result() {
         if (!count.isDone() || count.steps() >= WORTH_KEEPING_STEPS) {
-          keep(key, count);
+          kept.put(key, count);
         }
         return count.page(request);
       }
     };
-  }
-
-  private void keep(Key key, LinksPerNeighborScan count) {
-    kept.putLast(key, count);
-    while (kept.size() > MAX_KEPT
-        || (kept.size() > 1
-            && kept.values().stream().mapToLong(LinksPerNeighborScan::bytes).sum() > maxBytes)) {
-      kept.pollFirstEntry();
-    }
   }
 }

@@ -44,7 +44,7 @@ public final class ScanService {
     this.readers = readers;
     serve(FindLinks.class, FindLinksTask::new);
     serve(Expand.class, ExpandFrontierTask::new);
-    serve(CountNeighbors.class, new LinksPerNeighborService(bytes / 4)::task);
+    serve(CountNeighbors.class, new LinksPerNeighborService(loop, bytes / 4)::task);
     serve(FindNames.class, FindNamesTask::new);
     serve(FindHubs.class, FindHubsTask::new);
     serve(MeasureHubs.class, MeasureHubsTask::new);

@@ -1,0 +1,46 @@
+package io.ringstream.shard.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ExpiringCacheTest {
+  private long nowMillis;
+  private final ExpiringCache<String, String> cache =
+      new ExpiringCache<>(new ExpiringCache.Limits(3, 10, 1_000), String::length, () -> nowMillis);
+
+  @Test
+  void aValueExpiresUnlessItIsPutAgain() {
+    cache.put("a", "1");
+    cache.put("b", "1");
+    nowMillis = 999;
+    cache.put("a", "1");
+    cache.removeExpired();
+    assertThat(keys()).containsExactly("a", "b");
+
+    nowMillis = 1_000;
+    cache.removeExpired();
+    assertThat(keys()).containsExactly("a");
+  }
+
+  @Test
+  void theOldestValueMakesRoomForAnother() {
+    List.of("a", "b", "c", "a", "d").forEach(key -> cache.put(key, "1"));
+
+    assertThat(keys()).containsExactly("a", "c", "d");
+  }
+
+  @Test
+  void aValueThatIsTooLargeStaysAlone() {
+    cache.put("a", "1");
+    cache.put("b", "12345678901");
+
+    assertThat(keys()).containsExactly("b");
+  }
+
+  private List<String> keys() {
+    return Stream.of("a", "b", "c", "d").filter(key -> cache.get(key) != null).toList();
+  }
+}
