@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This node's partitions of one generation. They share one cache of filters, so one lock guards
@@ -119,17 +117,11 @@ final class LocalPartitions {
   }
 
   LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
-    var byPartition = new IntStream.@Nullable Builder[partitioning.partitions()];
-    for (int place = 0; place < labels.length / 2; place++) {
-      int partition = partitioning.ofLabel(labels[2 * place + 1]);
-      IntStream.Builder group = byPartition[partition];
-      byPartition[partition] = (group == null ? IntStream.builder() : group).add(place);
-    }
+    int[][] byPartition = partitioning.sortedPlaces(labels);
     var found = new LabelLookupResults(labels.length / 2);
     for (int partition = 0; partition < byPartition.length; partition++) {
-      IntStream.Builder group = byPartition[partition];
-      if (group != null) {
-        int[] places = group.build().toArray();
+      int[] places = byPartition[partition];
+      if (places.length > 0) {
         get(
             partition,
             store -> {

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,9 @@ public final class BloomFilterCache implements AutoCloseable {
   private final int[] free;
 
   private final byte[] scratch = new byte[FRAME_BYTES];
+  private final SplittableRandom random = new SplittableRandom(0);
   private int freeCount;
-  private int hand;
+  private int everUsed;
 
   // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
@@ -113,10 +115,12 @@ public final class BloomFilterCache implements AutoCloseable {
     return frame;
   }
 
-  /** Keys are uniform, so no part of a filter is hotter than another, and frames take turns. */
+  /**
+   * Takes an unused frame, or else a random one. Lookups go through the filters in the same order
+   * each time, so the oldest frame is the one that is needed soonest.
+   */
   private int evict() {
-    int frame = hand;
-    hand = (hand + 1) % owners.length;
+    int frame = everUsed < owners.length ? everUsed++ : random.nextInt(owners.length);
     Table owner = owners[frame];
     if (owner != null) {
       owner.frameOfPart[partOfFrame[frame]] = ABSENT;

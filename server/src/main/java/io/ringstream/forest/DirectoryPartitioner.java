@@ -1,5 +1,8 @@
 package io.ringstream.forest;
 
+import java.util.Arrays;
+import java.util.Objects;
+
 /**
  * Divides labels and stages among the partitions of the directory. A label's <i>key</i> is the top
  * 38 bits of its low half, which is uniform even for the label of a large set. Each partition has
@@ -17,6 +20,30 @@ public record DirectoryPartitioner(int partitions) {
   /** The partition whose replicas store the {@link RetiredStageFile} of that stage. */
   public int ofStage(int stage) {
     return stage % partitions;
+  }
+
+  /**
+   * Returns, for each partition, the places of its labels in the order of their keys.
+   *
+   * @param labels two longs each
+   */
+  public int[][] sortedPlaces(long[] labels) {
+    int placeBits = Long.SIZE - KEY_BITS;
+    long[] keyed = new long[Objects.checkIndex(labels.length / 2, 1 << placeBits)];
+    int[] counts = new int[partitions];
+    for (int place = 0; place < keyed.length; place++) {
+      keyed[place] = ((key(labels[2 * place + 1]) << placeBits) ^ Long.MIN_VALUE) | place;
+      counts[ofLabel(labels[2 * place + 1])]++;
+    }
+    Arrays.sort(keyed);
+    int[][] places = new int[partitions][];
+    for (int partition = 0, next = 0; partition < partitions; partition++) {
+      places[partition] = new int[counts[partition]];
+      for (int i = 0; i < counts[partition]; i++) {
+        places[partition][i] = (int) keyed[next++] & ((1 << placeBits) - 1);
+      }
+    }
+    return places;
   }
 
   static long key(long low) {

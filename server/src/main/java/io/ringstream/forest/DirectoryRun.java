@@ -6,7 +6,6 @@ import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.platform.os.PageCache;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /**
  * One sorted run of a directory partition: an entry for every block that some consecutive stages
@@ -32,7 +31,12 @@ public final class DirectoryRun implements AutoCloseable {
   static final int COUNT_BITS = 24;
   static final long LINES_OFFSET = PagedFile.PAYLOAD_BYTES;
 
-  private static final int RECORDS_PER_READ = 128;
+  /** This many records fit one system call, wherever they begin in a page. */
+  private static final int RECORDS_PER_READ = 380;
+
+  /** Copying this many records from the page cache costs less than another system call. */
+  private static final int READ_GAP_RECORDS = 48;
+
   private static final int MIN_READAHEAD_BUCKETS = 4;
   private static final int PREFETCH_LABELS = 64;
 
@@ -72,26 +76,16 @@ public final class DirectoryRun implements AutoCloseable {
    * first takes what the page cache has, and then lets the disk work on all other buckets at once.
    *
    * @param labels two longs each
+   * @param places in any order, but that of their labels' keys needs the fewest reads
    */
   public void lookUp(
       long[] labels, int[] places, StageLookupRange range, LabelLookupResults found) {
-    long[] wanted = passFilter(labels, places, found);
-    long[] spans = new long[wanted.length];
-    int[] uncached = new int[wanted.length];
-    int count = 0;
-    var cachedSearch = new Search(labels, range, found, false);
-    for (long bucketAndPlace : wanted) {
-      spans[count] = cache.word(line((int) (bucketAndPlace >>> Integer.SIZE)));
-      uncached[count] = (int) bucketAndPlace;
-      count += cachedSearch.find(spans[count], uncached[count]) ? 0 : 1;
+    Candidates candidates = passFilter(labels, places, found);
+    new Search(labels, range, found, false).findAll(candidates);
+    if (candidates.count >= MIN_READAHEAD_BUCKETS) {
+      readAhead(candidates);
     }
-    if (count >= MIN_READAHEAD_BUCKETS) {
-      readAhead(Arrays.copyOf(spans, count));
-    }
-    var diskSearch = new Search(labels, range, found, true);
-    for (int i = 0; i < count; i++) {
-      diskSearch.find(spans[i], uncached[i]);
-    }
+    new Search(labels, range, found, true).findAll(candidates);
   }
 
   @Override
@@ -110,48 +104,38 @@ public final class DirectoryRun implements AutoCloseable {
     return 1L << (high >>> (6 * word));
   }
 
-  /** Returns the bucket and the place of each label that may be here, in the order of the file. */
-  private long[] passFilter(long[] labels, int[] places, LabelLookupResults found) {
-    long[] wanted = new long[places.length];
-    int count = 0;
+  private Candidates passFilter(long[] labels, int[] places, LabelLookupResults found) {
+    var candidates = new Candidates(places.length);
+    int[] open = new int[PREFETCH_LABELS];
+    long[] lineOffsets = new long[PREFETCH_LABELS];
     for (int from = 0; from < places.length; from += PREFETCH_LABELS) {
-      int first = count;
-      int end = count;
+      int count = 0;
       for (int i = from; i < Math.min(places.length, from + PREFETCH_LABELS); i++) {
-        int bucket = partitioning.bucket(labels[2 * places[i] + 1], buckets);
-        wanted[end] = (long) bucket << Integer.SIZE | places[i];
-        end += found.isFound(places[i]) ? 0 : 1;
+        open[count] = places[i];
+        lineOffsets[count] =
+            (long) partitioning.bucket(labels[2 * places[i] + 1], buckets) * LINE_BYTES;
+        count += found.isFound(places[i]) ? 0 : 1;
       }
-      for (int i = first; i < end; i++) {
-        cache.prefetch(lines, (wanted[i] >>> Integer.SIZE) * LINE_BYTES);
+      for (int i = 0; i < count; i++) {
+        cache.prefetch(lines, lineOffsets[i]);
       }
-      for (int i = first; i < end; i++) {
-        long line = line((int) (wanted[i] >>> Integer.SIZE));
-        wanted[count] = wanted[i];
-        count += mayContain(line, labels[2 * (int) wanted[i]]) ? 1 : 0;
+      for (int i = 0; i < count; i++) {
+        long line = cache.locate(lines, lineOffsets[i]);
+        if (mayContain(line, labels[2 * open[i]])) {
+          candidates.add(open[i], cache.word(line));
+        }
       }
     }
-    Arrays.sort(wanted, 0, count);
-    return Arrays.copyOf(wanted, count);
+    return candidates;
   }
 
-  private void readAhead(long[] spans) {
-    for (int i = 0; i < spans.length; ) {
-      long first = firstOf(spans[i]);
-      long end = endOf(spans[i++]);
-      while (i < spans.length
-          && firstOf(spans[i]) - end <= READAHEAD_GAP_RECORDS
-          && endOf(spans[i]) - first <= MAX_READAHEAD_RECORDS) {
-        end = endOf(spans[i++]);
-      }
-      long from = PagedFile.pageStart(offsetOf(first));
-      pageCache.readAhead(
-          from, PagedFile.pageStart(offsetOf(end) - 1) + PagedFile.PAGE_BYTES - from);
+  private void readAhead(Candidates candidates) {
+    for (int from = 0, to; from < candidates.count; from = to) {
+      to = candidates.endOfCluster(from, READAHEAD_GAP_RECORDS, MAX_READAHEAD_RECORDS);
+      long start = PagedFile.pageStart(offsetOf(firstOf(candidates.spans[from])));
+      long lastPage = PagedFile.pageStart(offsetOf(endOf(candidates.spans[to - 1])) - 1);
+      pageCache.readAhead(start, lastPage + PagedFile.PAGE_BYTES - start);
     }
-  }
-
-  private long line(int bucket) {
-    return cache.locate(lines, (long) bucket * LINE_BYTES);
   }
 
   private long offsetOf(long record) {
@@ -174,12 +158,45 @@ public final class DirectoryRun implements AutoCloseable {
     return missing == 0;
   }
 
+  /** The labels that have passed the filter, and where their buckets are in the file. */
+  private static final class Candidates {
+    final int[] places;
+    final long[] spans;
+    int count;
+
+    Candidates(int capacity) {
+      this.places = new int[capacity];
+      this.spans = new long[capacity];
+    }
+
+    void add(int place, long span) {
+      places[count] = place;
+      spans[count++] = span;
+    }
+
+    /** Returns the first candidate after {@code from} that is too far away to be read with it. */
+    int endOfCluster(int from, int maxGapRecords, int maxRecords) {
+      int to = from + 1;
+      while (to < count
+          && spans[to] >= spans[to - 1]
+          && firstOf(spans[to]) - endOf(spans[to - 1]) <= maxGapRecords
+          && endOf(spans[to]) - firstOf(spans[from]) <= maxRecords) {
+        to++;
+      }
+      return to;
+    }
+  }
+
   /** Searches buckets for the labels of one lookup. */
   private final class Search {
     private final long[] labels;
     private final StageLookupRange range;
     private final LabelLookupResults found;
     private final boolean waitsForDisk;
+
+    // The records that are in the buffer.
+    private long bufferFirst;
+    private long bufferEnd;
 
     Search(long[] labels, StageLookupRange range, LabelLookupResults found, boolean waitsForDisk) {
       this.labels = labels;
@@ -188,40 +205,58 @@ public final class DirectoryRun implements AutoCloseable {
       this.waitsForDisk = waitsForDisk;
     }
 
+    /**
+     * Reads buckets that are close together with one system call. The candidates for which it would
+     * have had to wait for the disk remain.
+     */
+    void findAll(Candidates candidates) {
+      int remaining = 0;
+      for (int from = 0, to; from < candidates.count; from = to) {
+        to = candidates.endOfCluster(from, READ_GAP_RECORDS, RECORDS_PER_READ);
+        if (to - from > 1) {
+          load(firstOf(candidates.spans[from]), endOf(candidates.spans[to - 1]));
+        }
+        for (int i = from; i < to; i++) {
+          if (!find(candidates.spans[i], candidates.places[i])) {
+            candidates.places[remaining] = candidates.places[i];
+            candidates.spans[remaining++] = candidates.spans[i];
+          }
+        }
+      }
+      candidates.count = remaining;
+    }
+
     /** Returns false if it would have had to wait for the disk. */
-    boolean find(long span, int place) {
+    private boolean find(long span, int place) {
       long first = firstOf(span);
       long end = endOf(span);
       if (end - first > WINDOW_RECORDS) {
         long low = labels[2 * place + 1];
         long estimate = first + partitioning.rankInBucket(low, buckets, end - first);
         long from = Math.clamp(estimate - WINDOW_RECORDS / 2, first, end - WINDOW_RECORDS);
-        if (!scan(from, WINDOW_RECORDS, place)) {
+        if (!scan(from, from + WINDOW_RECORDS, place)) {
           return false;
         }
         // A label has a record for each stage that met it, and the window must have had them all.
         long key = DirectoryPartitioner.key(low);
-        if ((from == first || keyAt(0) < key)
-            && (from + WINDOW_RECORDS == end || key < keyAt(WINDOW_RECORDS - 1))) {
+        if ((from == first || keyAt(from) < key)
+            && (from + WINDOW_RECORDS == end || key < keyAt(from + WINDOW_RECORDS - 1))) {
           return true;
         }
       }
       for (long next = first; next < end; next += RECORDS_PER_READ) {
-        if (!scan(next, (int) Math.min(RECORDS_PER_READ, end - next), place)) {
+        if (!scan(next, Math.min(next + RECORDS_PER_READ, end), place)) {
           return false;
         }
       }
       return true;
     }
 
-    private boolean scan(long first, int count, int place) {
-      int bytes = count * RECORD_BYTES;
-      if (waitsForDisk) {
-        file.read(offsetOf(first), records.array(), bytes);
-      } else if (!file.readIfCached(pageCache, offsetOf(first), records.array(), bytes)) {
+    private boolean scan(long first, long end, int place) {
+      if (!load(first, end)) {
         return false;
       }
-      for (int at = 0; at < bytes; at += RECORD_BYTES) {
+      for (int at = inBuffer(first); at < inBuffer(end); at += RECORD_BYTES) {
         if (records.getLong(at) == labels[2 * place]
             && records.getLong(at + Long.BYTES) == labels[2 * place + 1]) {
           found.offer(place, records, at + 2 * Long.BYTES, range);
@@ -230,8 +265,28 @@ public final class DirectoryRun implements AutoCloseable {
       return true;
     }
 
-    private long keyAt(int record) {
-      return DirectoryPartitioner.key(records.getLong(record * RECORD_BYTES + Long.BYTES));
+    /** Makes sure that the buffer has those records, unless it would have to wait for the disk. */
+    private boolean load(long first, long end) {
+      if (bufferFirst <= first && end <= bufferEnd) {
+        return true;
+      }
+      bufferFirst = first;
+      bufferEnd = first;
+      if (waitsForDisk) {
+        file.read(offsetOf(first), records.array(), inBuffer(end));
+      } else if (!file.readIfCached(pageCache, offsetOf(first), records.array(), inBuffer(end))) {
+        return false;
+      }
+      bufferEnd = end;
+      return true;
+    }
+
+    private int inBuffer(long record) {
+      return (int) (record - bufferFirst) * RECORD_BYTES;
+    }
+
+    private long keyAt(long record) {
+      return DirectoryPartitioner.key(records.getLong(inBuffer(record) + Long.BYTES));
     }
   }
 }

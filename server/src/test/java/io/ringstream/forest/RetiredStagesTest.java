@@ -10,6 +10,7 @@ import io.ringstream.model.NameHasher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -88,6 +89,12 @@ class RetiredStagesTest {
         }
       }
       assertThat(found.encode()).isEqualTo(stage.lookUp(labels));
+      // A lookup reads buckets together or singly, depending on how close they are.
+      for (int count : new int[] {entities, 20_000, 3_000, 100}) {
+        long[] some = Arrays.copyOf(labels, 2 * count);
+        assertThat(lookUpInKeyOrder(some, partitioning, folder, filters).encode())
+            .isEqualTo(stage.lookUp(some));
+      }
 
       var id = ForestFileId.ofStage(1, 0, ForestFileId.Kind.STAGE, 0);
       try (var file = new RetiredStageFile(folder.resolve(id.exportName()), id)) {
@@ -110,6 +117,23 @@ class RetiredStagesTest {
             .isEqualTo(stage.reader().path(largest.block(), MemberAndPathReader.ROOT, 1_000));
       }
     }
+  }
+
+  private static LabelLookupResults lookUpInKeyOrder(
+      long[] labels, DirectoryPartitioner partitioning, Path folder, BloomFilterCache filters) {
+    var found = new LabelLookupResults(labels.length / 2);
+    int[][] places = partitioning.sortedPlaces(labels);
+    for (int partition = 0; partition < places.length; partition++) {
+      assertThat(
+              IntStream.of(places[partition])
+                  .mapToLong(i -> DirectoryPartitioner.key(labels[2 * i + 1])))
+          .isSorted();
+      var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, 0);
+      try (var run = new DirectoryRun(folder.resolve(id.exportName()), id, filters)) {
+        run.lookUp(labels, places[partition], StageLookupRange.newestBefore(1), found);
+      }
+    }
+    return found;
   }
 
   private static void resolve(Forest forest, Bundle bundle, LabelCache cache, int retired) {
