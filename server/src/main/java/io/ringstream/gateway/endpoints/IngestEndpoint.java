@@ -20,7 +20,7 @@ import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairQueue;
-import io.ringstream.platform.loop.ThreadPriorities;
+import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
@@ -63,7 +63,7 @@ public final class IngestEndpoint implements AutoCloseable {
   /** It holds at most one call to work, and one review. */
   private final ScheduledExecutorService parser =
       Executors.newSingleThreadScheduledExecutor(
-          ThreadPriorities.threads(Thread.ofPlatform().name("parser").daemon()));
+          ThreadPriorities.low(Thread.ofPlatform().name("parser").daemon()));
 
   private final AtomicBoolean called = new AtomicBoolean();
   private boolean reviewing;

@@ -26,7 +26,9 @@ public record EventLoops(
     EventLoop index,
     EventLoop compiler) {
   static final String RING = "ring";
+  static final String FEED = "feed";
   static final String SCAN = "scan";
+  static final String DIRECTORY = "directory";
   static final String QUERY = "query";
   static final String INDEX = "index";
   static final String COMPILER = "compiler";
@@ -35,9 +37,9 @@ public record EventLoops(
     return new EventLoops(
         newLoop.apply("main"),
         newLoop.apply(RING),
-        newLoop.apply("feed"),
+        newLoop.apply(FEED),
         newLoop.apply(SCAN),
-        newLoop.apply("directory"),
+        newLoop.apply(DIRECTORY),
         newLoop.apply("upkeep"),
         newLoop.apply(QUERY),
         newLoop.apply(INDEX),

@@ -1,5 +1,6 @@
 package io.ringstream.platform.loop;
 
+import io.ringstream.platform.os.ThreadPriorities;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -21,7 +22,8 @@ public final class ThreadEventLoop implements EventLoop {
 
   /**
    * Creates a node's loops. Those that read history have a lower priority, so that live work comes
-   * first. The ring's has a higher one, because the whole cluster waits for each of its stages.
+   * first. Those that carry links through the ring and into the directory have a higher one,
+   * because the whole cluster waits for them.
    */
   public static EventLoops forNode() {
     return EventLoops.named(
@@ -29,19 +31,17 @@ public final class ThreadEventLoop implements EventLoop {
             switch (name) {
               case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER -> deferring(name);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
-              case EventLoops.RING -> preferred(name);
+              case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY -> preferred(name);
               default -> new ThreadEventLoop(name);
             });
   }
 
   private static ThreadEventLoop deferring(String name) {
-    return new ThreadEventLoop(name, ThreadPriorities.threads(Thread.ofPlatform().name(name)));
+    return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)));
   }
 
   private static ThreadEventLoop preferred(String name) {
-    var loop = new ThreadEventLoop(name);
-    loop.execute(loop::goFirst);
-    return loop;
+    return new ThreadEventLoop(name, ThreadPriorities.high(Thread.ofPlatform().name(name)));
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.metrics.Metric;
+import io.ringstream.platform.os.ThreadPriorities;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.net.InetSocketAddress;
@@ -72,7 +73,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private final @Nullable TlsContexts tls;
   private final EventLoop network =
       new MultiThreadIoEventLoopGroup(
-              1, Thread.ofPlatform().name("peers").factory(), NioIoHandler.newFactory())
+              1,
+              ThreadPriorities.high(Thread.ofPlatform().name("peers")),
+              NioIoHandler.newFactory())
           .next();
   // Looking a name up blocks, for seconds if DNS is in trouble. Each connection makes one lookup.
   private final Executor lookups =

@@ -1,6 +1,5 @@
-package io.ringstream.platform.loop;
+package io.ringstream.platform.os;
 
-import io.ringstream.platform.os.LinuxSyscalls;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -11,6 +10,12 @@ public final class ThreadPriorities {
   /** A thread of low priority gets a third of the time of any other that wants the core. */
   private static final int NICENESS = 5;
 
+  /**
+   * A thread of high priority gets three times as much. More would take the core from the JIT
+   * compiler, and lengthen a cold start; see journal/busiest-node.md.
+   */
+  private static final int HIGH_PRIORITY = -5;
+
   /** A boosted thread gets nine times as much of the core as any other. */
   private static final int PRIORITY_BOOST = -10;
 
@@ -20,7 +25,7 @@ public final class ThreadPriorities {
    * Creates threads of low priority. All have the same, because a cut must read links faster than
    * the parser adds them.
    */
-  public static ThreadFactory threads(Thread.Builder builder) {
+  public static ThreadFactory low(Thread.Builder builder) {
     return work ->
         builder.unstarted(
             () -> {
@@ -30,15 +35,32 @@ public final class ThreadPriorities {
   }
 
   /**
+   * Creates threads of high priority, if the system allows, for the work that every node waits for.
+   * All have the same, because the ring is no faster than the slowest of them.
+   */
+  public static ThreadFactory high(Thread.Builder builder) {
+    return work ->
+        builder.unstarted(
+            () -> {
+              raise(HIGH_PRIORITY);
+              work.run();
+            });
+  }
+
+  /**
    * Raises the calling thread's priority, if the system allows, until it runs the returned action.
    */
   public static Runnable goFirst() {
+    return raise(PRIORITY_BOOST);
+  }
+
+  private static Runnable raise(int niceness) {
     if (!LinuxSyscalls.isHere()) {
       return () -> {};
     }
     int usual = LinuxSyscalls.niceness();
     LinuxSyscalls.keepPrivilegeToItself();
-    LinuxSyscalls.nice(PRIORITY_BOOST);
+    LinuxSyscalls.nice(niceness);
     return () -> LinuxSyscalls.nice(usual - LinuxSyscalls.niceness());
   }
 
