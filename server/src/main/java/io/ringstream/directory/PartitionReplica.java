@@ -45,6 +45,9 @@ final class PartitionReplica {
   /** Only the first replica gets lookups, so the others spread their merges over more time. */
   private static final long STANDBY_MERGE_PAUSE_MILLIS = 24;
 
+  /** A lookup checks the filter of every run, so this bounds what a failover costs. */
+  static final int MAX_POSTPONED_RUNS = 32;
+
   private static final int SCRUB_PAGES = 512;
 
   private final LoopRpc endpoint;
@@ -159,7 +162,9 @@ final class PartitionReplica {
 
   private void startMerge() {
     Optional<PartitionStore.Merge> next =
-        merge == null && mayGrow.getAsBoolean() ? store.beginMerge(partition) : Optional.empty();
+        merge == null && mayGrow.getAsBoolean() && !postponesMerges()
+            ? store.beginMerge(partition)
+            : Optional.empty();
     if (next.isPresent()) {
       var inputs = new ArrayList<PagedFile>();
       try {
@@ -194,10 +199,22 @@ final class PartitionReplica {
     merge = null;
   }
 
+  /**
+   * Merging only makes lookups faster. So a replica that gets none leaves the core and the disk to
+   * the stages that are waiting to retire.
+   */
+  private boolean postponesMerges() {
+    return !getsLookups()
+        && generation.ring().stages().size() > 1
+        && store.get(partition, PartitionStore::runCount) <= MAX_POSTPONED_RUNS;
+  }
+
   private long mergePauseMillis() {
-    return directory.replicas(generation, partition).getFirst() == endpoint.self()
-        ? MERGE_PAUSE_MILLIS
-        : STANDBY_MERGE_PAUSE_MILLIS;
+    return getsLookups() ? MERGE_PAUSE_MILLIS : STANDBY_MERGE_PAUSE_MILLIS;
+  }
+
+  private boolean getsLookups() {
+    return directory.replicas(generation, partition).getFirst() == endpoint.self();
   }
 
   private void scrub() {

@@ -78,6 +78,10 @@ final class PartitionStore {
     return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  int runCount() {
+    return runs.size();
+  }
+
   /** The number of stages for which this replica has every file. */
   int completeStages() {
     return Math.min(firstMissingRun(), firstMissingStageFile());

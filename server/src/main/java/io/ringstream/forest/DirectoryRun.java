@@ -55,7 +55,6 @@ public final class DirectoryRun implements AutoCloseable {
   private final DirectoryPartitioner partitioning;
   private final BloomFilterCache cache;
   private final BloomFilterCache.Table lines;
-  private final ByteBuffer records = ByteBuffer.allocate(RECORDS_PER_READ * RECORD_BYTES);
 
   public DirectoryRun(Path path, ForestFileId id, BloomFilterCache cache) {
     this.id = id;
@@ -81,11 +80,15 @@ public final class DirectoryRun implements AutoCloseable {
   public void lookUp(
       long[] labels, int[] places, StageLookupRange range, LabelLookupResults found) {
     Candidates candidates = passFilter(labels, places, found);
-    new Search(labels, range, found, false).findAll(candidates);
+    if (candidates.count > 0) {
+      new Search(labels, range, found, false).findAll(candidates);
+    }
     if (candidates.count >= MIN_READAHEAD_BUCKETS) {
       readAhead(candidates);
     }
-    new Search(labels, range, found, true).findAll(candidates);
+    if (candidates.count > 0) {
+      new Search(labels, range, found, true).findAll(candidates);
+    }
   }
 
   @Override
@@ -193,6 +196,7 @@ public final class DirectoryRun implements AutoCloseable {
     private final StageLookupRange range;
     private final LabelLookupResults found;
     private final boolean waitsForDisk;
+    private final ByteBuffer records = ByteBuffer.allocate(RECORDS_PER_READ * RECORD_BYTES);
 
     // The records that are in the buffer.
     private long bufferFirst;

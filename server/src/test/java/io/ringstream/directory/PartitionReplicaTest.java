@@ -26,7 +26,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three stages are retired, and node 1 has them all. */
+/** The replica is on node 0, and node 1 has every stage. */
 class PartitionReplicaTest {
   private static final int STAGES = 3;
   private static final DirectoryPartitioner ONE_PARTITION = new DirectoryPartitioner(1);
@@ -41,13 +41,9 @@ class PartitionReplicaTest {
     ClusterMetadata metadata = TestMetadata.laidOut(2, 1);
     var directory = new DirectoryAssignment(List.of(List.of(0, 1)), STAGES - 1, STAGES - 1);
     ForestGeneration generation = metadata.serving().with(directory);
-    export(generation.id());
+    export(generation.id(), STAGES);
     var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
-    var lookups =
-        new LabelLookupClient(
-            new LoopRpc(peers, loop), TestMetadata.metadataCache(folder, metadata), true);
-    var replica =
-        new PartitionReplica(lookups, store, generation, 0, Duration.ofSeconds(1), () -> mayGrow);
+    PartitionReplica replica = open(metadata, generation, store);
     serveFetches();
     assertThat(replica.report().stages()).isEqualTo(STAGES - 1);
 
@@ -66,11 +62,43 @@ class PartitionReplicaTest {
     store.close();
   }
 
-  private void export(long generation) throws IOException {
+  @Test
+  void aReplicaWithoutLookupsPostponesSomeMergesWhileAStageWaitsToRetire() throws IOException {
+    int stages = PartitionReplica.MAX_POSTPONED_RUNS + 4;
+    ClusterMetadata metadata = TestMetadata.laidOut(2, 1);
+    ForestGeneration quiet =
+        metadata.serving().with(new DirectoryAssignment(List.of(List.of(1, 0)), stages, stages));
+    ForestGeneration busy = quiet.with(quiet.ring().with(1, quiet.ring().assignment(0)));
+    export(quiet.id(), stages);
+    var store = new LocalPartitions(quiet.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    PartitionReplica replica = open(metadata, busy, store);
+
+    serveFetches();
+    loop.runFor(5_000);
+    // Two merges of four runs each were needed to stay within the limit.
+    assertThat(store.get(0, PartitionStore::runCount)).isEqualTo(stages - 2 * 3);
+
+    replica.update(quiet);
+    loop.runFor(5_000);
+    assertThat(store.get(0, PartitionStore::runCount)).isEqualTo(3);
+    replica.close();
+    store.close();
+  }
+
+  private PartitionReplica open(
+      ClusterMetadata metadata, ForestGeneration generation, LocalPartitions store) {
+    var lookups =
+        new LabelLookupClient(
+            new LoopRpc(peers, loop), TestMetadata.metadataCache(folder, metadata), true);
+    return new PartitionReplica(
+        lookups, store, generation, 0, Duration.ofSeconds(1), () -> mayGrow);
+  }
+
+  private void export(long generation, int stages) throws IOException {
     try (var forest = new Forest(10)) {
       Lists.partition(Forest.randomLinks(new SplittableRandom(1), 9_000, 400), 30)
           .forEach(forest::add);
-      for (int stage = 0; stage < STAGES; stage++) {
+      for (int stage = 0; stage < stages; stage++) {
         try (SealedStageWriter export =
             forest.stage(stage).export(generation, ONE_PARTITION, folder)) {
           while (!export.step()) {}

@@ -1,8 +1,7 @@
-package io.ringstream.platform.loop;
+package io.ringstream.platform.os;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.platform.os.LinuxSyscalls;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
