@@ -45,7 +45,7 @@ final class PartitionReplica {
   /** Only the first replica gets lookups, so the others spread their merges over more time. */
   private static final long STANDBY_MERGE_PAUSE_MILLIS = 24;
 
-  /** A lookup checks the filter of every run, so this bounds what a failover costs. */
+  /** Beyond this, merging goes on: after a failover, a lookup checks the filter of every run. */
   static final int MAX_POSTPONED_RUNS = 32;
 
   private static final int SCRUB_PAGES = 512;
