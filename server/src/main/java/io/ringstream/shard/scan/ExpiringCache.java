@@ -7,21 +7,22 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the values that were put most recently, within limits on their number, size and age. A
- * value may grow while it is cached, so each put measures all of them again. It is not thread-safe.
+ * Keeps the values that were put most recently, within limits on their number and size, and each
+ * for its own time. A value may grow while it is cached, so each put measures all of them again. It
+ * is not thread-safe.
  */
 final class ExpiringCache<K, V> {
-  private final Limits limits;
+  private final int maxEntries;
+  private final long maxBytes;
   private final ToLongFunction<V> bytesOf;
   private final LongSupplier clock;
   private final SequencedMap<K, Entry<V>> entries = new LinkedHashMap<>();
 
-  record Limits(int entries, long bytes, long ageMillis) {}
+  private record Entry<V>(V value, long putMillis, long keepMillis) {}
 
-  private record Entry<V>(V value, long putMillis) {}
-
-  ExpiringCache(Limits limits, ToLongFunction<V> bytesOf, LongSupplier clock) {
-    this.limits = limits;
+  ExpiringCache(int maxEntries, long maxBytes, ToLongFunction<V> bytesOf, LongSupplier clock) {
+    this.maxEntries = maxEntries;
+    this.maxBytes = maxBytes;
     this.bytesOf = bytesOf;
     this.clock = clock;
   }
@@ -32,9 +33,9 @@ final class ExpiringCache<K, V> {
   }
 
   /** Evicts the oldest values to make room. The new value stays even if it is too large. */
-  void put(K key, V value) {
-    entries.putLast(key, new Entry<>(value, clock.getAsLong()));
-    while (entries.size() > limits.entries() || (entries.size() > 1 && bytes() > limits.bytes())) {
+  void put(K key, V value, long keepMillis) {
+    entries.putLast(key, new Entry<>(value, clock.getAsLong(), keepMillis));
+    while (entries.size() > maxEntries || (entries.size() > 1 && bytes() > maxBytes)) {
       entries.pollFirstEntry();
     }
   }
@@ -45,7 +46,7 @@ final class ExpiringCache<K, V> {
 
   void removeExpired() {
     long nowMillis = clock.getAsLong();
-    entries.values().removeIf(entry -> nowMillis - entry.putMillis() >= limits.ageMillis());
+    entries.values().removeIf(entry -> nowMillis - entry.putMillis() >= entry.keepMillis());
   }
 
   private long bytes() {

@@ -25,6 +25,7 @@ final class LinksPerNeighborScan {
   private final NavigableMap<String, Count> counts = new TreeMap<>();
   private long bytes;
   private int steps;
+  private boolean interrupted;
 
   /** Neighbours from this name on did not fit. */
   private @Nullable String ceiling;
@@ -53,6 +54,15 @@ final class LinksPerNeighborScan {
 
   int steps() {
     return steps;
+  }
+
+  /** Notes that a request ran out of time before the pass had ended. */
+  void markInterrupted() {
+    interrupted = true;
+  }
+
+  boolean wasInterrupted() {
+    return interrupted;
   }
 
   long bytes() {

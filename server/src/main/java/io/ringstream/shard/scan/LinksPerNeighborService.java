@@ -20,7 +20,10 @@ final class LinksPerNeighborService {
   /** A count that took fewer steps is cheaper to repeat than to keep. */
   private static final int WORTH_KEEPING_STEPS = 16;
 
-  /** A count serves only its own watermark, so nobody needs it once its pages have been read. */
+  /**
+   * A count that one request finished is kept this long, for its later pages. Any other stays until
+   * it is evicted, because a client that asks slowly could otherwise never see its end.
+   */
   private static final long KEEP_MILLIS = 30_000;
 
   private static final long EXPIRE_EVERY_MILLIS = 5_000;
@@ -33,10 +36,7 @@ final class LinksPerNeighborService {
   LinksPerNeighborService(EventLoop loop, long maxBytes) {
     this.maxBytes = maxBytes;
     this.kept =
-        new ExpiringCache<>(
-            new ExpiringCache.Limits(MAX_KEPT, maxBytes, KEEP_MILLIS),
-            LinksPerNeighborScan::bytes,
-            loop::nowMillis);
+        new ExpiringCache<>(MAX_KEPT, maxBytes, LinksPerNeighborScan::bytes, loop::nowMillis);
     loop.afterEvery(EXPIRE_EVERY_MILLIS, kept::removeExpired);
   }
 
@@ -66,8 +66,13 @@ final class LinksPerNeighborService {
 
       @Override
       public CountedNeighbors result() {
-        if (!count.isDone() || count.steps() >= WORTH_KEEPING_STEPS) {
-          kept.put(key, count);
+        if (!count.isDone()) {
+          count.markInterrupted();
+        }
+        if (count.wasInterrupted()) {
+          kept.put(key, count, Long.MAX_VALUE);
+        } else if (count.steps() >= WORTH_KEEPING_STEPS) {
+          kept.put(key, count, KEEP_MILLIS);
         }
         return count.page(request);
       }

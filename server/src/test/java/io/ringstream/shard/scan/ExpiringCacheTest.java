@@ -9,33 +9,34 @@ import org.junit.jupiter.api.Test;
 class ExpiringCacheTest {
   private long nowMillis;
   private final ExpiringCache<String, String> cache =
-      new ExpiringCache<>(new ExpiringCache.Limits(3, 10, 1_000), String::length, () -> nowMillis);
+      new ExpiringCache<>(3, 10, String::length, () -> nowMillis);
 
   @Test
   void aValueExpiresUnlessItIsPutAgain() {
-    cache.put("a", "1");
-    cache.put("b", "1");
+    cache.put("a", "1", 1_000);
+    cache.put("b", "1", 1_000);
+    cache.put("c", "1", Long.MAX_VALUE);
     nowMillis = 999;
-    cache.put("a", "1");
+    cache.put("a", "1", 1_000);
     cache.removeExpired();
-    assertThat(keys()).containsExactly("a", "b");
+    assertThat(keys()).containsExactly("a", "b", "c");
 
     nowMillis = 1_000;
     cache.removeExpired();
-    assertThat(keys()).containsExactly("a");
+    assertThat(keys()).containsExactly("a", "c");
   }
 
   @Test
   void theOldestValueMakesRoomForAnother() {
-    List.of("a", "b", "c", "a", "d").forEach(key -> cache.put(key, "1"));
+    List.of("a", "b", "c", "a", "d").forEach(key -> cache.put(key, "1", 1_000));
 
     assertThat(keys()).containsExactly("a", "c", "d");
   }
 
   @Test
   void aValueThatIsTooLargeStaysAlone() {
-    cache.put("a", "1");
-    cache.put("b", "12345678901");
+    cache.put("a", "1", 1_000);
+    cache.put("b", "12345678901", 1_000);
 
     assertThat(keys()).containsExactly("b");
   }
