@@ -140,6 +140,10 @@ final class ClientConnection extends ChannelDuplexHandler {
     }
   }
 
+  boolean hasUnwrittenReplies() {
+    return unwrittenReplies > 0;
+  }
+
   void replyWritten() {
     unwrittenReplies--;
     settle();
