@@ -15,8 +15,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsoleOverHttpTest extends GatewayFixture {
+  private static final String LARGE_FILE_REQUEST =
+      "GET /console/cytoscape/cytoscape.esm.min.mjs HTTP/1.1\r\nHost: x\r\n\r\n";
+
   @Test
   void anyoneGetsThePageUnderAPolicyThatAllowsNothingInlineOrFromOutside() throws Exception {
     start();
@@ -52,11 +57,21 @@ class ConsoleOverHttpTest extends GatewayFixture {
 
   @Test
   void clientsThatNeverReadDoNotKeepABrowserOut() throws Exception {
+    assertThatIdlersAreDropped(LARGE_FILE_REQUEST.repeat(40));
+  }
+
+  /** The other files move the place in a reply at which the socket's buffer is full. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 25})
+  void aClientCountsAsSlowWhereverItsPipelinedRepliesStall(int otherFiles) throws Exception {
+    assertThatIdlersAreDropped(
+        "GET /console/js/main.js HTTP/1.1\r\nHost: x\r\n\r\n".repeat(otherFiles)
+            + LARGE_FILE_REQUEST.repeat(30));
+  }
+
+  private void assertThatIdlersAreDropped(String pipelined) throws Exception {
     start();
-    byte[] requests =
-        "GET /console/cytoscape/cytoscape.esm.min.mjs HTTP/1.1\r\nHost: x\r\n\r\n"
-            .repeat(40)
-            .getBytes(UTF_8);
+    byte[] requests = pipelined.getBytes(UTF_8);
     var idlers = new ArrayList<Socket>();
     try {
       for (int client = 0; client < 40; client++) {
