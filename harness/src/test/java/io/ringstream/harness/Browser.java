@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Point;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -160,8 +161,33 @@ final class Browser implements AutoCloseable {
     pointAt(label, isEdge).click().perform();
   }
 
+  /**
+   * The events carry one time, as if a quick hand had made them. The driver's own double click
+   * waits for the page between its clicks, so a busy page would see two single ones.
+   */
   void doubleClickOnCanvas(String label) {
-    pointAt(label, false).doubleClick().perform();
+    Point point = locate(label, false);
+    new Actions(driver).moveToLocation(point.x, point.y).perform();
+    double seconds = System.currentTimeMillis() / 1e3;
+    for (int click = 1; click <= 2; click++) {
+      for (String type : List.of("mousePressed", "mouseReleased")) {
+        driver.executeCdpCommand(
+            "Input.dispatchMouseEvent",
+            Map.of(
+                "type",
+                type,
+                "x",
+                point.x,
+                "y",
+                point.y,
+                "button",
+                "left",
+                "clickCount",
+                click,
+                "timestamp",
+                seconds));
+      }
+    }
   }
 
   void dragOnCanvas(String label, int right, int down) {
@@ -200,6 +226,11 @@ final class Browser implements AutoCloseable {
   }
 
   private Actions pointAt(String label, boolean isEdge) {
+    Point point = locate(label, isEdge);
+    return new Actions(driver).moveToLocation(point.x, point.y);
+  }
+
+  private Point locate(String label, boolean isEdge) {
     Await.until(label + " on the canvas", this::onCanvas, all -> all.contains(label));
     String locate =
         """
@@ -209,8 +240,7 @@ final class Browser implements AutoCloseable {
         return [box.x + x - (isEdge ? 16 * cy.zoom() : 0), box.y + y].map(Math.round);
         """;
     List<String> point = strings(run(CANVAS + locate, label, isEdge));
-    return new Actions(driver)
-        .moveToLocation(Integer.parseInt(point.get(0)), Integer.parseInt(point.get(1)));
+    return new Point(Integer.parseInt(point.get(0)), Integer.parseInt(point.get(1)));
   }
 
   /** Chooses files in a file input, as its dialog would. */
