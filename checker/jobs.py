@@ -7,6 +7,7 @@ from math import inf
 from predicates import evaluator
 
 ENDED = ("done", "cancelled", "failed")
+NO_MEMORY_IN_0_1 = "What would be left does not fit the ring"
 
 
 def outcomes(events, findings):
@@ -51,6 +52,7 @@ def check_holds(events, last, findings):
 
 def apply(events, last, history, findings):
     intents, latest, states = {event["path"]: event for event in events["intent"]}, 0, defaultdict(Counter)
+    too_large_for_0_1 = {event["path"] for event in events["job"] if _failed_for_memory_in_0_1(event)}
     for (kind, path), job in sorted(last.items(), key=lambda item: item[1]["scope"]):
         intent, scope, watermark = intents[path], job["scope"], job.get("watermark")
         states[kind][job["state"]] += 1
@@ -59,7 +61,9 @@ def apply(events, last, history, findings):
             latest = watermark
         elif job["state"] == "failed" and kind != "cut":
             findings.remarks.append(f"A job failed, which only cuts promise not to: {job}")
-        if kind == "cut" and job["state"] in ("done", "failed"):
+        if kind == "cut" and job["state"] == "failed" and path in too_large_for_0_1:
+            findings.remarks.append(f"Version 0.1 had no memory for this cut, before the upgrade: {job}")
+        elif kind == "cut" and job["state"] in ("done", "failed"):
             _cut(intent, job, history, findings)
         elif kind in ("tagging", "mute") and job["state"] == "done":
             selected = history.select(intent["tree"], scope)
@@ -72,6 +76,13 @@ def apply(events, last, history, findings):
                 lifted_at = last.get(("unmute", path), {}).get("watermark") or inf
                 history.mute(job["id"], intent["tree"], watermark, lifted_at)
     findings.remarks.append(f"Jobs: { {kind: dict(counts) for kind, counts in states.items()} }")
+
+
+def _failed_for_memory_in_0_1(event):
+    """Version 0.1 could fail a cut so. A cut that it accepted, and that a later version failed, is not excused."""
+    if not event["legacy"] or event["status"] not in (200, 202) or event["reply"]["state"] != "failed":
+        return False
+    return event["reply"].get("reason", "").startswith(NO_MEMORY_IN_0_1)
 
 
 def _cut(intent, job, history, findings):

@@ -3,6 +3,7 @@
 import verdict
 from copies import in_copy
 from findings import PROMISES
+from jobs import NO_MEMORY_IN_0_1
 from predicates import rfc3339
 
 A, B, C, D, E = (f"host:10.0.0.{number}" for number in range(1, 6))
@@ -196,6 +197,27 @@ MISTAKES_IN_COPIES = [
 ]
 
 
+def story_of_an_upgrade():
+    """Version 0.1 has no memory for a cut, and the upgraded cluster remembers that."""
+    failed = {"reason": NO_MEMORY_IN_0_1 + ": it was full."}
+    return {
+        "run": {"type": "run", "copies": 1, "timeout": 120, "unix_time": 0},
+        "intent": {**intent("cut", "c", ["kind", "tls"]), "legacy": True},
+        "before": {**job("cut", "c", "failed", 0, **failed), "legacy": True},
+        "after": job("cut", "c", "failed", 0, **failed),
+        "no alerts": exchange("alerts", "GET", "/v1/alerts", {"alerts": []}, query={"after": 0}),
+        "load ends": {"type": "load_ends"},
+        "end": {"type": "end"},
+    }
+
+
+MISTAKES_IN_AN_UPGRADE = [
+    ("MAX_DROPPED", "the new version fails a cut for memory", {"before": {"state": "running"}}),
+    ("MAX_DROPPED", "the old version fails a cut for no reason", {"before": {"reason": "None."}}),
+    ("MAX_DROPPED", "there was no old version", {"before": {"legacy": False}}),
+]
+
+
 def judge(events, changes):
     for label, fields in changes.items():
         for key, value in fields.items():
@@ -205,8 +227,9 @@ def judge(events, changes):
 
 
 def run():
-    planted, missed = MISTAKES + MISTAKES_IN_COPIES, []
-    for tell, mistakes in (story, MISTAKES), (story_of_two_copies, MISTAKES_IN_COPIES):
+    planted, missed = MISTAKES + MISTAKES_IN_COPIES + MISTAKES_IN_AN_UPGRADE, []
+    stories = (story, MISTAKES), (story_of_two_copies, MISTAKES_IN_COPIES), (story_of_an_upgrade, MISTAKES_IN_AN_UPGRADE)
+    for tell, mistakes in stories:
         correct = judge(tell(), {})
         if correct.broken:
             correct.show()
