@@ -2,7 +2,7 @@
 
 - **Decision:** an [independent checker](../checker/README.md), written from the documents alone, stays in the repository and is run after the last fixes.
 - **Stands:** yes.
-- **Evidence:** measured, in the recorded runs below, and with 58 planted mistakes that the checker must catch.
+- **Evidence:** measured, in the recorded runs below, and with 61 planted mistakes that the checker must catch.
 - **Repeat it:** `python3 checker local --dir /tmp/check --upgrade-from OLD/bin/ringstream`, and `python3 checker self-test`.
 
 The harness's oracle was written by the server's authors, so both could share a misreading of a promise. The independent
@@ -21,7 +21,7 @@ A second reader, who had not read the server either, listed the promises again a
 
 ## The runs under load
 
-These are all the runs that were made. Over 96% of the entities were on disk at the end of each. The runs on one machine shared it with other work.
+These are all the runs that were made. Over 96% of the entities were on disk at the end of each. Before `325cbe8`, the runs on one machine shared it with other work. At that commit each had eight cores to itself.
 An upgrade is from `2b18123`, under load, and counts as a fault. No run lost or doubled a link, or gave a wrong answer.
 
 | Commit | Cluster, and forest memory | Faults | Links | A second | Cuts done | Answers | Second alerts | Verdict |
@@ -36,26 +36,36 @@ An upgrade is from `2b18123`, under load, and counts as a fault. No run lost or 
 | `89bc07e` | Machines of two cores, 16m | 10 | 39.9M | 64,000 | 7 | 11,539 | 657 | Kept |
 | `89bc07e` | Machines of one core, 4m | 10 | 2.0M | 3,300 | 11 | 8,412 | 1,649 | Kept |
 | `2badc22` | One machine, three nodes, 64m, upgrade | 10 | 7.8M | 38,000 | 12 | 10,058 | 1,316 | Kept |
-| **`7c37dcc`** | Machines of one core, 4m | 10 | 18.2M | 29,000 | 2 | 5,285 | 8 | Kept |
-| **`7c37dcc`** | Machines of two cores, 16m | 10 | 42.4M | 68,000 | 7 | 12,362 | 772 | Kept |
-| **`7c37dcc`** | Machines of one core, 4m | 10 | 2.2M | 3,600 | 15 | 14,030 | 2,239 | Kept |
-| **`7c37dcc`** | One machine, 4m, upgrade | 13 | 13.8M | 37,000 | 7 | 16,056 | 862 | Kept |
-| **`7c37dcc`** | One machine, 4m | 12 | 1.1M | 4,100 | 20 | 16,663 | 2,255 | Kept |
-| **`7c37dcc`** | One machine, 4m, faults at switches | 15 | 0.4M | 1,500 | 26 | 18,824 | 2,131 | Kept |
-| **`7c37dcc`** | One machine, 16m, one away past `replace-after` | 3 | 7.3M | 28,000 | 18 | 17,327 | 2,282 | Kept |
-| **`7c37dcc`** | One machine, three nodes, 64m, upgrade | 9 | 7.8M | 40,000 | 12 | 10,076 | 1,229 | Kept |
+| `7c37dcc` | Machines of one core, 4m | 10 | 18.2M | 29,000 | 2 | 5,285 | 8 | Kept |
+| `7c37dcc` | Machines of two cores, 16m | 10 | 42.4M | 68,000 | 7 | 12,362 | 772 | Kept |
+| `7c37dcc` | Machines of one core, 4m | 10 | 2.2M | 3,600 | 15 | 14,030 | 2,239 | Kept |
+| `7c37dcc` | One machine, 4m, upgrade | 13 | 13.8M | 37,000 | 7 | 16,056 | 862 | Kept |
+| `7c37dcc` | One machine, 4m | 12 | 1.1M | 4,100 | 20 | 16,663 | 2,255 | Kept |
+| `7c37dcc` | One machine, 4m, faults at switches | 15 | 0.4M | 1,500 | 26 | 18,824 | 2,131 | Kept |
+| `7c37dcc` | One machine, 16m, one away past `replace-after` | 3 | 7.3M | 28,000 | 18 | 17,327 | 2,282 | Kept |
+| `7c37dcc` | One machine, three nodes, 64m, upgrade | 9 | 7.8M | 40,000 | 12 | 10,076 | 1,229 | Kept |
+| **`325cbe8`** | One machine, 4m, upgrade | 13 | 12.3M | 35,000 | 7 | 12,253 | 697 | **Failed, because [the check was wrong](#the-runs-after-the-last-fix)** |
+| **`325cbe8`** | One machine, 4m, upgrade, the same seed with the corrected check | 13 | 13.5M | 37,000 | 7 | 13,711 | 737 | Kept |
+| **`325cbe8`** | One machine, 4m | 14 | 1.5M | 5,000 | 20 | 18,099 | 2,327 | Kept |
+| **`325cbe8`** | One machine, 4m, faults at switches | 15 | 0.6M | 1,800 | 27 | 18,927 | 2,752 | Kept |
+| **`325cbe8`** | One machine, 16m, one away past `replace-after` | 5 | 17.7M | 39,000 | 17 | 24,900 | 3,096 | Kept |
+| **`325cbe8`** | One machine, three nodes, 64m, upgrade | 14 | 12.6M | 40,000 | 15 | 14,950 | 1,850 | Kept |
+| **`325cbe8`** | Machines of one core, 4m | 10 | 2.1M | 3,600 | 16 | 15,438 | 2,419 | Kept |
+| **`325cbe8`** | Machines of one core, 4m | 9 | 14.7M | 25,000 | 3 | 8,585 | 79 | Kept |
+| **`325cbe8`** | Machines of two cores, 16m, no builder killed | 8 | 42.5M | 71,000 | 7 | 13,822 | 909 | Kept |
+| **`325cbe8`** | Machines of two cores, 16m | 9 | 41.7M | 70,000 | 7 | 12,484 | 621 | Kept |
 
-The eight runs at `7c37dcc` came after the last fix. They had new seeds and struck other nodes, with the same workloads, kinds of fault and limits.
+The ten runs at `325cbe8` came after the last fix, and the eight at `7c37dcc` after the fixes for the first two findings below. Both rounds had new seeds, with the same workloads, kinds of fault and limits.
 
-The run that had failed was also repeated once at `7c37dcc`, with its own seed and plan. It passed, with 18.3 million links and a longest outage of 40 s. Its two kills by role met other nodes.
+The run with the outage of 142 s was also repeated once at `7c37dcc`, with its own seed and plan. It passed, with 18.3 million links and a longest outage of 40 s. Its two kills by role met other nodes.
 
 **One limit is looser than in the first runs.** The last cut of a run had 120 s, and now gets another second for every 50,000 links that were offered. That was set before any run under load, because
-a cut reads every link. Three of the eight runs needed it: their last cuts took 121, 168 and 241 s. A second reader checked the other changes to the checker, and found them as strict.
-But `PURGED` had nothing to check in five runs, and `INGEST` allows a pause of 5 s where the documents promise 2.5.
+a cut reads every link. Three of the runs at `7c37dcc` needed it: their last cuts took 121, 168 and 241 s. At `325cbe8`, four took 120, 167, 182 and 204 s. A second reader checked the other changes to the checker, and found them as strict.
+But `PURGED` had nothing to check in five runs at `7c37dcc` and six at `325cbe8`, and `INGEST` allows a pause of 5 s where the documents promise 2.5.
 
 Each run on separate machines had five nodes with TLS, and ten minutes of load with these faults: a killed builder, a burst of five times the rate, power lost
 on one node, a partition, a disk of 20 operations a second, power lost on all, a head killed at a switch if one came within 30 s, 150 ms of delay with 3% of loss, a one-way
-partition, and power lost on all while one machine was destroyed. An empty machine took its place one to three minutes later.
+partition, and power lost on all while one machine was destroyed. An empty machine took its place one to five minutes later.
 
 ### What they found
 
@@ -64,7 +74,7 @@ partition, and power lost on all while one machine was destroyed. An empty machi
 2. **An overloaded ring refused every fresh question, instead of slowing the senders.** Senders were throttled at a lag of about 250,000 links. On one-core nodes with 4 MiB
    for the forest, and with a job under way, that is ten seconds, or twice a question's time. After a power cut this lasted 84 s in one run and 142 s in the next.
    The allowed lag now shrinks with the ring's rate. The longest outage was then 39 s, but those nodes still had five more of 11 to 29 s that no power cut caused.
-3. **On those nodes a job hardly gains on 30,000 links a second.** In each such run, the last one too, a cut or a mute ended only when the load did, after eight to eleven minutes.
+3. **On those nodes a job hardly gains on 30,000 links a second.** In each such run up to and including `7c37dcc`, a cut or a mute ended only when the load did, after eight to eleven minutes.
 4. **A one-core node can be marked slow just after its restart,** for round trips of 118 to 151 ms. This happened twice, and once it kept a really slow node from being named.
    A burst alone marked no node, and no healthy node was marked at `7c37dcc`.
 
@@ -81,12 +91,43 @@ and their nodes started 2 to 3 s after a power cut. The machines differ in speed
 
 A slow disk was named after 8 to 12 s, and a slow network after 10 s.
 
+### The runs after the last fix
+
+**One of the ten failed, and the check was wrong.** In the upgrade of five nodes, version 0.1 failed a cut for lack of memory, 3.6 s before the first node of 0.2 listened.
+The documents of 0.1 allow that, but `MAX_DROPPED` judged the cut by the promise of 0.2. Since `1c1a38e`, a failed cut is excused only if 0.1 itself reported that failure, with that reason.
+Someone who had not written the change checked it, and found that it excuses no cut that 0.2 fails, even one that 0.1 accepted.
+The saved record then passed. The same command was run once more, met the same failure of 0.1, and passed.
+
+**Some faults on separate machines missed their aim,** so these rows count only the faults that struck.
+
+- The first run on two cores killed no builder, because the role moved while the nodes were being asked. The second was added for that reason, and did kill it.
+- On one core at 30,000 links a second, two nodes were killed as the builder at once. Service is promised only without one, and it stopped for 15 s.
+- The head was killed at a switch only on one core at 4,000 links a second.
+- The empty machine came after 110 and 130 s on two cores. On one core it came only after the load, so it did not catch up under load there.
+
+The three nodes ran without `loss_and_restart` and `kill_during_repair`, which can need the operator in a cluster of that size.
+
+The recovery times are measured as above.
+
+| Fault | Two cores, 60,000 links/s | One core, 4,000 | One core, 30,000 | One machine, killed processes |
+|---|--:|--:|--:|--:|
+| The builder is killed | Under 2 s | Under 2 s | Two nodes were killed | Up to 2.3 s |
+| A disk is limited to 20 operations a second | 8 and 12 s | 4 s | 12 s | Not tried |
+| Power fails on all | 10 and 14 s | 19 s | 19 s | 6 to 9 s, or up to 11 s with an old disk |
+| The same, and one is lost | 19 and 20 s | 22 s | 26 s | 13 to 15 s |
+
+**A repair under load can interrupt fresh answers.** In the second run on two cores, `replace-after` ran out during a cut, and the empty machine joined three seconds later, so replicas moved away and back.
+Four outages of 3 to 10 s followed, which took 22 of the next 25 s. In the first run the machine joined before `replace-after` ran out, and there was none. We have not separated the two causes.
+
+A slow disk was named after 8 to 17 s, and a slow network after 10 to 12 s. In both runs on one core, the node whose disk had been slow was marked again for 30 s after the power cut, although its disk was no longer limited.
+The upgrade stopped service for 6 s with three nodes and 64 MiB. With five nodes and 4 MiB it was 28 and 30 s, of which the first 12 were before the upgrade, when the ring of 0.1 was full.
+
 ### What they do not show
 
-- No group was larger than one copy, which has under a million entities, and no run sent more than 240,000 links a second or had more than five nodes.
-- On separate machines at 30,000 links a second, no hold was set, because the jobs before it took too long. The other runs set holds.
-- The upgrade ran only on one machine. With 4 MiB, the ring of 0.1 was full some seconds before it, and refused fresh questions and one mute.
-- Only about 500 answers at `7c37dcc` were marked stale. [The checker's README](../checker/README.md#the-promises) lists the promises that it does not check.
+- No group was larger than one copy, which has under 1.5 million entities, and no run sent more than 263,000 links a second or had more than five nodes.
+- On separate machines at 30,000 links a second, no hold was set before `325cbe8`, because the jobs before it took too long. The other runs set holds.
+- The upgrade ran only on one machine. With 4 MiB, the ring of 0.1 was full some seconds before it, and refused fresh questions and one mute, and at `325cbe8` also one cut.
+- Only about 500 answers at `7c37dcc` and 950 at `325cbe8` were marked stale. [The checker's README](../checker/README.md#the-promises) lists the promises that it does not check.
 
 ## The hour of faults
 
