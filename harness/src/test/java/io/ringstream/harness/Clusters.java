@@ -6,9 +6,13 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
+import io.ringstream.harness.http.Await;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.OperatingSystemMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +34,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class Clusters implements BeforeEachCallback, AfterEachCallback, AfterAllCallback {
   private static final Path HOME = Path.of("target", "clusters");
+  private static final double MAX_LOAD_PER_CORE = 3;
+  private static final int MAX_WAIT_SECONDS = 120;
 
   private final List<LocalCluster> running = new ArrayList<>();
   private int shared;
@@ -58,6 +64,25 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
   @Override
   public void beforeEach(ExtensionContext context) {
     shared = running.size();
+    if (running.isEmpty() && context.getTags().contains("long")) {
+      awaitSpareCpu();
+    }
+  }
+
+  /**
+   * The number of tests that run at once follows from the number of cores. If those are slow, the
+   * tests would take each other's CPU, so a further one waits before its time limit begins.
+   */
+  private static void awaitSpareCpu() {
+    OperatingSystemMXBean system = ManagementFactory.getOperatingSystemMXBean();
+    double limit = MAX_LOAD_PER_CORE * system.getAvailableProcessors();
+    int seconds = 0;
+    for (; seconds < MAX_WAIT_SECONDS && system.getSystemLoadAverage() > limit; seconds++) {
+      Await.sleep(Duration.ofSeconds(1));
+    }
+    if (seconds > 0) {
+      System.err.println("A test waited " + seconds + " s for the machine's load to fall.");
+    }
   }
 
   @Override
