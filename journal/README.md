@@ -22,7 +22,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Links are on three disks, and the forest is derived](cluster-and-disk.md) | Yes | Reasoned |
 | [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | Yes | Rivals |
 | [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |
-| [Lookups read less, and the ring's thread goes first](directory-speed.md) | Yes | Rivals |
+| [Lookups read less, and the ring's thread goes first](directory-speed.md) | In part | Rivals |
+| [The threads that the ring waits for share one priority](busiest-node.md) | Yes | Rivals |
 | [An entity is a keyed hash of its name](names.md) | Yes | Reasoned |
 | [The whole ring returns to one checkpoint](ring-repair.md) | In part | Reasoned |
 | [A stage has an ordered index and short journal records](scans.md) | Yes | Before and after |

@@ -131,23 +131,24 @@ The upgrade stopped service for 6 s with three nodes and 64 MiB. With five nodes
 
 ## The hour of faults
 
-**`bin/soak 3600 905` failed at `7c37dcc`, and that blocks the release.** It ran once, on a machine of eight cores, through 359 faults and 56 cuts. Every promise was kept, in 277,712 exchanges.
-But the test also demands that nothing grows on the two nodes that are never restarted, and the live heap of one did.
+**`bin/soak 3600 905` passed at `325cbe8`, after it had failed at `7c37dcc`.** Each run had a machine of eight cores, and the test, its seed and its limits were the same.
+It demands that every promise is kept, and that nothing grows on the two nodes that are never restarted.
 
-| | Early, node 0 | Late, node 0 | Allowed | Early, node 1 | Late, node 1 |
-|---|--:|--:|--:|--:|--:|
-| Live heap, KiB | 45,171 | **52,438** | 51,525 | 46,159 | 48,404 |
-| Resident memory, KiB | 634,024 | 635,204 | 698,493 | 626,302 | 628,054 |
+| Commit | Faults | Cuts | Exchanges | Promises | Live heap of node 0: early, late and allowed, KiB | Of node 1 |
+|---|--:|--:|--:|---|---|---|
+| `7c37dcc` | 359 | 56 | 277,712 | Kept | 45,171, **52,438,** 51,525 | 46,159, 48,404, 52,562 |
+| `f6bd450` | 357 | 56 | 281,843 | Kept | 36,850, 38,402, 42,788 | 37,616, 39,019, 43,592 |
+| `325cbe8` | 388 | 56 | 286,096 | Kept | 35,213, 38,285, 41,069 | 36,676, 39,800, 42,605 |
 
-Threads, open files and disk were level. Node 0's heap was about 44 MiB from the tenth minute to the thirtieth, and 55 MiB near the end. Version 0.1 grew by 5 to 11% in this test, mostly in its bounded
-table of producers, and passed. We have not changed the limit, and have not run the hour again.
+Resident memory, threads, open files and disk stayed within their limits in all three. We stopped a run at `857007f` after 17 minutes, because the code had changed.
 
-We compared class histograms over four minutes of a second, short run. Three things grew on both nodes, and we have not shown which of them failed the hour:
+**The cause was a cache.** `LinksPerNeighborService` kept up to 32 counts of neighbours, or about 9 MB, and dropped one only to make room, although each serves a single watermark.
+With an expiry of 30 s, the heap was 8 to 14 MB smaller.
 
-- **`LinksPerNeighborService` is the first suspect.** It keeps up to 32 counts, or about 9 MB, and drops one only to make room. So counts for old watermarks stay, together with the source that they read from.
-  Its entries grew from 1,800 to 22,000 on node 0, which is over 2 MB with their names. Dropping a count that has been unused for a minute would remove that.
-- The table of producers grew by about 450 entries a minute. It is bounded.
-- The Raft logs grew by about 1,000 entries a minute, which a snapshot should trim.
+**That first fix was wrong.** It also expired counts that were unfinished, so a client that waited over 30 s between empty pages would never have seen the end. A reader and `TightBudgetTest` both showed it.
+Now only a count that one request finished expires. The others stay until they are evicted, as before, so questions about very large hubs can still fill that cache.
+
+The heap still grows by 2 to 3 MB in half an hour. Histograms point to the table of producers, which is bounded, and to the Raft logs between snapshots. No run has been long enough to show it level off.
 
 ## The first runs
 
@@ -203,3 +204,11 @@ the checker there: all 22 promises, over 1,275,378 links and 15 faults. These fa
 | `WrongDiskIT`, `DamageIT` | A node could not listen. | Those machines gave the tests' ports to outgoing connections. Later runs used a network namespace with the usual range. |
 
 Someone who had not written them checked each change to a test.
+
+Three more tests failed during the last changes, on a machine that was about three times slower than usual.
+
+| Test | What happened | Cause |
+|---|---|---|
+| `ConsoleOverHttpTest` | Slow readers were not dropped. | **A bug.** The reply to a pipelined request began before the last one had ended, whose end then took the connection off the list of readers. A new test fails on the old code. A client that pipelines an API request behind a file now stays on that list, and may be closed early. |
+| `ConsoleCanvasIT` | A double click expanded nothing. | We infer that the driver's two clicks were too far apart. They now carry one timestamp. |
+| `CutStepsIT` | It kept every promise, but took 623 s, and the limit is 600. | [The machine was overloaded,](test-schedule.md#a-slow-machine) and the new priorities may have contributed. |

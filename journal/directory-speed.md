@@ -1,7 +1,7 @@
 # Where the directory's time goes, and what we tried
 
 - **Decision:** a lookup reads only the records near its label, a shard resolves twice as many labels for one request, the ring's thread has precedence, and reads of the controller are confirmed every 10 ms.
-- **Stands:** yes. A scan that is sent as fast as it is taken gained a fifth. But [offered 900,000 links a second](performance-0.2.md), eight nodes took no more than before.
+- **Stands:** in part: [the priorities and the reads have changed since](busiest-node.md). A scan that is sent as fast as it is taken gained a fifth. But [offered 900,000 links a second](performance-0.2.md), eight nodes took no more than before.
 - **Evidence:** rivals measured, on noisy machines. Most differences are not much larger than the noise.
 - **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --rate 0`, and `bin/bench flood --help`.
 
@@ -78,7 +78,7 @@ An export did one step for every eight ring messages that waited, and on a host 
 | 1 to 2 | Niceness -10 | About 1,060,000, with three or four stages | 145 to 170 s |
 
 Warming up is mixed into those rows. So we also switched the priority every 7 s on eight nodes, six times each: 392,000 links a second at normal priority, 408,000 at -5, and 436,000 at -10.
-The thread now always runs at -10 if the node has the privilege. That replaced the boost that it had while it loaded a stage.
+From then on the thread always ran at -10 if the node had the privilege. That replaced the boost that it had while it loaded a stage.
 
 **A question waited mostly for the controller.** We had suspected the chain of lookups. The times are a median and a p99 in ms at the head, at 29,000 links a second with 60 analysts and 100 million entities.
 

@@ -35,7 +35,7 @@ is, and control's plan does not grow with the stages. Two alternatives were drop
 replicas needs a second mechanism for repair. Rebuilding a partition from the stage files reads the whole forest for one lost node.
 
 **A bucket's filter and its file offset share a cache line.** Labels are keyed hashes, so the bucket is computed and there
-is no index to search. An absent label costs one cache miss a run, and a present one a single read of about 1.3 KB.
+is no index to search. An absent label costs one cache miss a run, and a present one a single read of at most 1.3 KB, which [neighbouring labels share](busiest-node.md).
 Filters are paged in on demand. A restarted node therefore answers at once, the second and third replica take no memory,
 and too little memory makes lookups slower but stops nothing.
 

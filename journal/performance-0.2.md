@@ -2,14 +2,41 @@
 
 - **Decision:** version 0.2 keeps its design although it is slower than 0.1 on eight nodes, because memory no longer limits its entities.
 - **Stands:** yes.
-- **Evidence:** before and after, against 0.1 (`2b18123`) and the baseline (`8eeac64`). Version 0.2 is `7c37dcc`.
+- **Evidence:** before and after, against 0.1 (`2b18123`) and the baseline (`8eeac64`). The release is `325cbe8`, and the later sections measured `7c37dcc`.
 - **Repeat it:** [the commands](../docs/performance.md#repeating-it) are on the performance page.
 
 Every cluster had eight nodes of 2 GB, each pinned to one core. The workloads belong to an outside referee, which replays the links and checks every answer.
 It found no violation in any run. Waits are from send to answer, and a rate is held if their p99 is within 2 s after warm-up. The gap is the longest time without
 a fresh answer, and includes the cold start. CPU and disk are summed over all nodes.
 
-## Three versions in turns
+## The release, in turns with the older versions
+
+The set-up is that of the next section, but with two clusters side by side throughout. The machine was a different one, and its host was busy:
+in the first, second and third runs of the release on `Scan` and `Desk`, its cores waited 466, 52 and 4 s for the host's. In those of the older versions they waited 61 to 141 s.
+
+| Workload | Version | Thousand links/s | Median, s | p99, s | CPU, µs a link | Longest gap, s | Refused | Cut, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `Scan`, 900,000/s | Baseline | 644; 788; 803 | 45.7; 18.8; 18.4 | 73.7; 46.1; 40.5 | 9.6; 8.2; 8.0 | 32.3; 3.6; 3.2 | 420; 28; 3 |  |
+|  | 0.1 | 899; 899; 899 | 3.0; 0.16; 0.24 | 11.8; 9.8; 6.3 | 6.1; 6.1; 6.3 | 3.2; 2.2; 3.7 | 49; 7; 51 |  |
+|  | **0.2** | 593; 669; 760 | 56.1; 40.6; 24.7 | 60.2; 45.7; 27.6 | 11.7; 10.2; 9.2 | 2.5; 2.7; 1.9 | 0; 0; 0 |  |
+| `Desk`, 1,600,000/s | Baseline | 1,393; 1,552; 1,529 | 20.6; 8.3; 9.6 | 48.8; 34.8; 25.1 | 5.0; 4.4; 4.5 | 25.3; 1.9; 2.3 | 329; 8; 7 |  |
+|  | 0.1 | 1,599; 1,599; 1,598 | 0.15; 0.12; 0.13 | 2.1; 0.30; 0.41 | 3.6; 3.7; 3.7 | 3.7; 3.9; 5.6 | 58; 30; 60 |  |
+|  | **0.2** | 1,264; 1,529; 1,593 | 34.2; 13.4; 1.2 | 52.7; 21.7; 10.0 | 5.9; 4.8; 4.7 | 1.2; 1.8; 0.86 | 0; 0; 0 |  |
+| `WeeklyCut`, 900,000/s | Baseline | 898; 900; 899 | 0.39; 0.15; 0.26 | 9.7; 0.41; 0.84 | 9.5; 9.5; 10.0 | 3.3; 2.8; 1.1 | 41; 3; 0 | 47; 47; 49 |
+|  | 0.1 | 899; 899; 899 | 0.10; 0.10; 0.12 | 0.30; 0.36; 0.38 | 6.4; 6.3; 7.1 | 2.3; 1.8; 1.7 | 0; 0; 28 | 11; 10; 11 |
+|  | **0.2** | 895; 898; 899 | 0.48; 2.7; 0.27 | 3.6; 18.5; 6.8 | 10.5; 10.5; 10.2 | 2.4; 1.1; 1.2 | 0; 0; 0 | 53; 46; 48 |
+| `NodeLoss`, 900,000/s | Baseline | 896; 899; 869 | 1.3; 0.20; 28.5 | 19.4; 4.9; 50.6 | 8.6; 8.7; 8.8 | 3.9; 1.9; 48.5 | 68; 5; 739 | 48; 49; 51 |
+|  | 0.1 | 899; 899; 899 | 0.12; 0.13; 0.15 | 2.9; 2.3; 4.5 | 6.2; 6.0; 6.8 | 2.0; 3.4; 4.6 | 10; 15; 113 | 14; 13; 17 |
+|  | **0.2** | 838; 858; 881 | 2.7; 6.3; 0.76 | 14.8; 16.2; 4.5 | 10.1; 9.9; 9.2 | 1.5; 1.6; 1.3 | 11; 10; 15 | 62; 55; 56 |
+
+**The release is still slower than 0.1 in every row, and no faster than the baseline in most.** [The last work on speed](busiest-node.md) does not show in these rates, which vary more than it gained.
+In most runs it refused fewer questions than the older versions, and had shorter gaps.
+
+Neo4j ran beside the last two workloads, on eight other cores. It took 327,000, 232,000 and 267,000 links a second of `Desk`, worked the groups out in 1.6 to 2.0 s, and cut 7 of 37 days in 56 to 60 s.
+
+We also tried 170 million links of `Scan` with eight nodes on four machines. Their hosts withheld a third of the CPU, the first run did not end in the 390 s that we had allowed, and we gave the series up.
+
+## Three versions in turns, at `7c37dcc`
 
 These ran on a machine of 32 virtual AMD EPYC cores, with two clusters side by side for `Scan` and `Desk`, and three for the others. They shared its disk and probably
 its physical cores, and the page cache was not limited. Streams lasted 105 or 90 s, of which the first 45 are left out. Each cell has three seeds, except the last two columns, which have the highest.

@@ -35,7 +35,7 @@ costs 12 to 16.
   It was not built.
 - **Short records.** A journal's fields now hold the step from the record before. Only the label stays
   16 bytes. That halves what the builder writes, checksums and sends twice.
-- **Giving way.** The parser and the thread that reads history run at niceness 5 (`platform.loop.ThreadPriorities`). They
+- **Giving way.** The parser and the thread that reads history run at niceness 5 (`platform.os.ThreadPriorities`). They
   have the same, on purpose: if history gave way further, a cut under full load would read links more slowly
   than the parser adds them, and never end.
 

@@ -22,3 +22,20 @@ about 1,100. No test may be dropped or shortened, and a fault test must not fail
 - A larger initial heap shortened 200 seeds only from 80 to 76 s on a busy machine, which is within its noise.
 
 **A wrong guess.** Repeated work looked like the first thing to remove. But the long phase runs no unit test again, and building again takes about half a minute.
+
+## A slow machine
+
+On 32 cores that were about three times slower than usual, six clusters raised the load average to 140. One test of `CutStepsIT` then took 623 s at `325cbe8`, against the limit of 600 that every test has.
+It had kept every promise, and its logs show no stall. [The priorities](busiest-node.md) had just changed in a way that slows cuts on a busy core, so we timed the code before and after that work on the same machines of eight cores.
+
+| Seconds | Before | After |
+|---|--:|--:|
+| The class, alone | 298; 282 | 309; 273 |
+| That test, three copies at once | 498; 411; 485; 524 | 510; 452; 586; 504 |
+
+All those runs passed. Under contention the new code took 7% longer on average, so the old code might just have passed where the new one failed. But overload had more than doubled the test's time.
+
+We changed neither the product nor any limit. A long test now waits, for two minutes at most, until the load average is below three for each core. Two readers who had not written that found it as strict.
+We had stopped the failing run after 15 of its classes had passed. With the wait, the six longest passed together on the slow machine, once. The load still peaked at 176, so the machine may just have been faster.
+All other long classes then passed on the same product code, 17 of them on machines of their own. `ArchiveIT` first failed on such a machine, where we had not built its archive.
+The wait is a weak guard, because the load average lags. On a slow machine, `-Dclusters.at.once=3` is surer. `.ci/run` has not run in one piece since, and would take about an hour there.
