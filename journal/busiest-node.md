@@ -1,7 +1,7 @@
 # How far a link is from the hardware's limits
 
 - **Decision:** all threads that the ring waits for share one raised priority, replicas without lookups postpone their merges, and a lookup reads neighbouring buckets together.
-- **Stands:** yes. The gains are modest, and eight nodes still miss the targets for a scan.
+- **Stands:** yes. A scan gained about a fifth, and eight nodes still miss its target.
 - **Evidence:** rivals, most of them in one to three runs on noisy machines. Differences of under a tenth are within the noise.
 - **Repeat it:** `bin/bench --nodes 8 --pin 0 --workload scan --rate 0`. [experiments/busiest-node](../experiments/busiest-node/README.md) has the losers and the program that measures the limits.
 
@@ -94,6 +94,18 @@ Each pair below had its own machine, with six nodes, 8 MiB for the forest and 24
 |---|--:|--:|
 | The cut, s | 79; 74; 68; 75 | 70; 71; 56; 71 |
 | CPU a link, µs | 37.2; 37.3; 36.0; 37.5 | 33.3; 35.9; 33.6; 35.8 |
+
+## All three together
+
+Eight nodes had a machine to themselves, and were offered 120 million links of `Scan` at 900,000 a second. The two commits took turns, and the warm-up was 60 s.
+
+| | Before, `f6bd450` | After, `325cbe8` |
+|---|--:|--:|
+| Thousand links a second | No result; 615; 585 | 755; 684; 743 |
+| Send-to-answer p99, s | No result; 64; 74 | 28; 52; 35 |
+| CPU a link, µs | No result; 10.3; 10.7 | 9.5; 10.4; 9.5 |
+
+That is a gain of about a fifth, and still a miss. The first run of the old code did not end in the 330 s that it had, and its last was disturbed by the machine's host.
 
 ## What the priorities cost elsewhere
 

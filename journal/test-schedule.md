@@ -38,4 +38,5 @@ All those runs passed. Under contention the new code took 7% longer on average, 
 We changed neither the product nor any limit. A long test now waits, for two minutes at most, until the load average is below three for each core. Two readers who had not written that found it as strict.
 We had stopped the failing run after 15 of its classes had passed. With the wait, the six longest passed together on the slow machine, once. The load still peaked at 176, so the machine may just have been faster.
 All other long classes then passed on the same product code, 17 of them on machines of their own. `ArchiveIT` first failed on such a machine, where we had not built its archive.
-The wait is a weak guard, because the load average lags. On a slow machine, `-Dclusters.at.once=3` is surer. `.ci/run` has not run in one piece since, and would take about an hour there.
+The wait is a weak guard, because the load average lags. On a slow machine, `-Dclusters.at.once=3` is surer. `.ci/run` has not run in one piece since.
+We stopped a later run of the long tests on that machine after 22 minutes, when 28 of 45 classes had passed and none had failed. So `.ci/run` would take 40 to 60 minutes there, and took 25 on a machine of usual speed before the wait.
