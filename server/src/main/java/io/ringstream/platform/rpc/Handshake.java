@@ -8,7 +8,7 @@ import io.ringstream.platform.codec.CborCodec;
  */
 @JsonIgnoreProperties(ignoreUnknown = true) // Any release must be able to read its protocol.
 public record Handshake(int protocol, String cluster, int to) {
-  static final int PROTOCOL = 5;
+  static final int PROTOCOL = 6;
 
   Frame frame() {
     return new Frame(Frame.Kind.HELLO, 0, "", CborCodec.encode(this));
