@@ -6,6 +6,7 @@ import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.DrainNode;
 import io.ringstream.controller.protocol.ControllerMessages.ListNodes;
 import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,17 +20,17 @@ public record MembershipService(ControllerClient controller) implements ClusterA
   }
 
   @Override
-  public CompletableFuture<Roll> admit(int node, String by) {
-    return controller.call(new AddNode(node, by), TIMEOUT_MILLIS);
+  public CompletableFuture<Roll> admit(int node, Author author) {
+    return controller.call(new AddNode(node, author), TIMEOUT_MILLIS);
   }
 
   @Override
-  public CompletableFuture<Roll> drain(int node, String by) {
-    return controller.call(new DrainNode(node, by), TIMEOUT_MILLIS);
+  public CompletableFuture<Roll> drain(int node, Author author) {
+    return controller.call(new DrainNode(node, author), TIMEOUT_MILLIS);
   }
 
   @Override
-  public CompletableFuture<Roll> remove(int node, String by) {
-    return controller.call(new RemoveNode(node, by), TIMEOUT_MILLIS);
+  public CompletableFuture<Roll> remove(int node, Author author) {
+    return controller.call(new RemoveNode(node, author), TIMEOUT_MILLIS);
   }
 }

@@ -16,6 +16,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.time.InstantSource;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class TokenService implements ClusterApi.Tokens {
   private static final long AWAIT_METADATA_MILLIS = 10;
   private static final long OFFER_EVERY_MILLIS = 500;
 
+  private final int self;
   private final EventLoop loop;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
@@ -47,6 +49,7 @@ public final class TokenService implements ClusterApi.Tokens {
       MetadataCache metadataCache,
       ControllerClient controller,
       InstantSource calendar) {
+    this.self = config.id();
     this.loop = loop;
     this.metadataCache = metadataCache;
     this.controller = controller;
@@ -70,16 +73,29 @@ public final class TokenService implements ClusterApi.Tokens {
         forHealth
             ? silentMillis < HEALTH_LEASE_MILLIS
             : lastMetadata.isPresent() && silentMillis < LEASE_MILLIS;
-    return trusted ? find(sha256) : Optional.empty();
+    if (!trusted) {
+      return Optional.empty();
+    }
+    Optional<Token> committed = accessTokens().accepting(sha256);
+    return forHealth ? committed.or(() -> yetToOffer(sha256)) : committed;
   }
 
   @Override
   public CompletableFuture<Optional<Token>> confirm(String sha256) {
     long deadlineMillis = loop.nowMillis() + CONFIRM_MILLIS;
-    return controller
-        .call(new ControllerMessages.ReadWatermark(), CONFIRM_MILLIS)
+    // The first token works only once it is committed, or the controller would refuse its changes.
+    CompletableFuture<?> offered =
+        yetToOffer(sha256)
+            .map(first -> controller.call(new OfferToken(self, first), CONFIRM_MILLIS))
+            .orElseGet(() -> completedFuture(AccessTokens.EMPTY));
+    return offered
+        .thenCompose(
+            _ ->
+                controller.call(
+                    new ControllerMessages.ReadWatermark(),
+                    Math.max(1, deadlineMillis - loop.nowMillis())))
         .thenCompose(present -> awaitMetadata(present.metadataVersion(), deadlineMillis))
-        .thenApply(_ -> find(sha256));
+        .thenApply(_ -> accessTokens().accepting(sha256));
   }
 
   @Override
@@ -89,33 +105,25 @@ public final class TokenService implements ClusterApi.Tokens {
 
   @Override
   public CompletableFuture<List<Token>> set(
-      String name, Token.Role role, String sha256, @Nullable String previousSha256, String by) {
-    return ask(new SetToken(new Token(name, role, sha256, previousSha256, by, calendar.instant())));
+      String name, Token.Role role, String sha256, @Nullable String previousSha256, Author author) {
+    return ask(
+        new SetToken(
+            new Token(name, role, sha256, previousSha256, author.name(), calendar.instant()),
+            author));
   }
 
   @Override
-  public Optional<Token> named(String name) {
-    AccessTokens accessTokens = accessTokens();
-    return accessTokens
-        .named(name)
-        .or(() -> yetToOffer(accessTokens).filter(first -> first.name().equals(name)));
+  public CompletableFuture<List<Token>> limit(String name, Token.Limits limits, Author author) {
+    return ask(new LimitToken(name, limits, author));
   }
 
   @Override
-  public CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by) {
-    return ask(new LimitToken(name, limits, by));
+  public CompletableFuture<List<Token>> revoke(String name, Author author) {
+    return ask(new RevokeToken(name, author));
   }
 
-  @Override
-  public CompletableFuture<List<Token>> revoke(String name, String by) {
-    return ask(new RevokeToken(name, by));
-  }
-
-  private Optional<Token> find(String sha256) {
-    AccessTokens accessTokens = accessTokens();
-    return accessTokens
-        .accepting(sha256)
-        .or(() -> yetToOffer(accessTokens).filter(first -> first.accepts(sha256)));
+  private Optional<Token> yetToOffer(String sha256) {
+    return yetToOffer(accessTokens()).filter(first -> first.accepts(sha256));
   }
 
   private AccessTokens accessTokens() {
@@ -133,7 +141,7 @@ public final class TokenService implements ClusterApi.Tokens {
         .ifPresent(
             first -> {
               if (metadataCache.latest() != null) {
-                controller.call(new OfferToken(first), OFFER_EVERY_MILLIS);
+                controller.call(new OfferToken(self, first), OFFER_EVERY_MILLIS);
               }
               loop.after(OFFER_EVERY_MILLIS, this::offer);
             });

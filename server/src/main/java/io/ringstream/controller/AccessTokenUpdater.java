@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.state.NextControllerState;
@@ -21,8 +22,11 @@ public final class AccessTokenUpdater {
     }
   }
 
-  static void offer(NextControllerState pendingState, Token first) {
-    revise(pendingState, pendingState.metadata().accessTokens().withConfigured(first));
+  static void offer(NextControllerState pendingState, ControllerMessages.OfferToken offer) {
+    if (pendingState.metadata().member(offer.node()).isEmpty()) {
+      throw Refusal.unavailable(pendingState.metadata().whyOutside(offer.node()));
+    }
+    revise(pendingState, pendingState.metadata().accessTokens().withConfigured(offer.token()));
   }
 
   static void revoke(NextControllerState pendingState, ControllerMessages.RevokeToken request) {

@@ -60,6 +60,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.service.Author;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.GenerationSwitchBarrier.Forest;
 import io.ringstream.watch.WatchEnvironment;
@@ -262,13 +263,13 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<Jobs> place(SubmitJob request) {
     return rounds.pendingRequest(
-        by(request.spec().by(), pendingState -> jobs.place(pendingState, request)),
+        by(request.author(), pendingState -> jobs.place(pendingState, request)),
         state -> find(state, request.spec().kind(), request.spec().id(), request.earlier()));
   }
 
   CompletableFuture<Jobs> withdraw(CancelJob request) {
     return rounds.pendingRequest(
-        by(request.by(), pendingState -> jobs.withdraw(pendingState, request)),
+        by(request.author(), pendingState -> jobs.withdraw(pendingState, request)),
         state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
@@ -276,24 +277,24 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.read(state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
-  CompletableFuture<Policies> policies(String author, Consumer<NextControllerState> change) {
+  CompletableFuture<Policies> policies(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new Policies(state.metadata().policies()));
   }
 
-  CompletableFuture<HoldList> holds(String author, Consumer<NextControllerState> change) {
+  CompletableFuture<HoldList> holds(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new HoldList(state.metadata().holds()));
   }
 
   CompletableFuture<Roll> changeMembers(
-      String author, BiConsumer<MembershipReconciler, NextControllerState> change) {
+      Author author, BiConsumer<MembershipReconciler, NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, pendingState -> change.accept(members, pendingState)),
         state -> members.roll(state.metadata()));
   }
 
-  CompletableFuture<AccessTokens> tokens(String author, Consumer<NextControllerState> change) {
+  CompletableFuture<AccessTokens> tokens(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(by(author, change), state -> state.metadata().accessTokens());
   }
 
@@ -307,7 +308,8 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<Done> record(RecordAudit event) {
     return rounds.pendingRequest(
-        by(event.by(), pendingState -> pendingState.audit().record(event)), _ -> Done.DONE);
+        by(Author.cluster(event.by()), pendingState -> pendingState.audit().record(event)),
+        _ -> Done.DONE);
   }
 
   HistoryPage archivePage(PullHistory request) {
@@ -403,9 +405,11 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   private static Consumer<NextControllerState> by(
-      String author, Consumer<NextControllerState> decision) {
-    return pendingState ->
-        pendingState.audit().attribute(author, () -> decision.accept(pendingState));
+      Author author, Consumer<NextControllerState> decision) {
+    return pendingState -> {
+      AuthorCheck.require(pendingState, author);
+      pendingState.audit().attribute(author.name(), () -> decision.accept(pendingState));
+    };
   }
 
   private Jobs find(

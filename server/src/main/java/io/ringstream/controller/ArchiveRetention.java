@@ -42,6 +42,9 @@ final class ArchiveRetention {
    */
   HistoryPage pull(ControllerState state, PullHistory request) {
     ClusterMetadata metadata = state.metadata();
+    if (metadata.removed().contains(request.node())) {
+      return new HistoryPage(List.of(), List.of(), false);
+    }
     if (metadata.member(request.node()).isPresent()) {
       saved.put(request.node(), request);
     }

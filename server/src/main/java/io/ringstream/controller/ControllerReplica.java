@@ -56,6 +56,7 @@ import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.Author;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class ControllerReplica {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerReplica.class);
   private static final long SNAPSHOT_BYTES = 4 << 20;
   private static final long CHECK_EVERY_MILLIS = 200;
+  private static final Author READER = Author.cluster(AuditEntryBuilder.CLUSTER);
 
   private final NodeConfig config;
   private final long startedMillis;
@@ -139,74 +141,74 @@ public final class ControllerReplica {
         request ->
             activeController()
                 .policies(
-                    request.by(), pendingState -> JobScheduler.setPolicy(pendingState, request)));
+                    request.author(),
+                    pendingState -> JobScheduler.setPolicy(pendingState, request)));
     endpoint.serve(
         RemovePolicy.class,
         request ->
             activeController()
                 .policies(
-                    request.by(),
+                    request.author(),
                     pendingState -> JobScheduler.removePolicy(pendingState, request.id())));
     endpoint.serve(
         SetHold.class,
         set ->
-            activeController().holds(set.by(), pendingState -> HoldUpdater.set(pendingState, set)));
+            activeController()
+                .holds(set.author(), pendingState -> HoldUpdater.set(pendingState, set)));
     endpoint.serve(
         LiftHold.class,
         lift ->
             activeController()
-                .holds(lift.by(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
-    endpoint.serve(
-        ListHolds.class, _ -> activeController().holds(AuditEntryBuilder.CLUSTER, _ -> {}));
-    endpoint.serve(ListPolicies.class, _ -> activeController().policies("", _ -> {}));
+                .holds(lift.author(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
+    endpoint.serve(ListHolds.class, _ -> activeController().holds(READER, _ -> {}));
+    endpoint.serve(ListPolicies.class, _ -> activeController().policies(READER, _ -> {}));
     endpoint.serve(
         AddNode.class,
         ask ->
             activeController()
                 .changeMembers(
-                    ask.by(), (all, pendingState) -> all.admit(pendingState, ask.node())));
+                    ask.author(), (all, pendingState) -> all.admit(pendingState, ask.node())));
     endpoint.serve(
         DrainNode.class,
         ask ->
             activeController()
                 .changeMembers(
-                    ask.by(), (all, pendingState) -> all.drain(pendingState, ask.node())));
+                    ask.author(), (all, pendingState) -> all.drain(pendingState, ask.node())));
     endpoint.serve(
         RemoveNode.class,
         ask ->
             activeController()
                 .changeMembers(
-                    ask.by(), (all, pendingState) -> all.remove(pendingState, ask.node())));
-    endpoint.serve(
-        ListNodes.class,
-        _ -> activeController().changeMembers(AuditEntryBuilder.CLUSTER, (_, _) -> {}));
+                    ask.author(), (all, pendingState) -> all.remove(pendingState, ask.node())));
+    endpoint.serve(ListNodes.class, _ -> activeController().changeMembers(READER, (_, _) -> {}));
     endpoint.serve(
         SetToken.class,
         set ->
             activeController()
                 .tokens(
-                    set.token().createdBy(),
+                    set.author(),
                     pendingState -> AccessTokenUpdater.set(pendingState, set.token())));
     endpoint.serve(
         LimitToken.class,
         limit ->
             activeController()
-                .tokens(limit.by(), pendingState -> AccessTokenUpdater.limit(pendingState, limit)));
+                .tokens(
+                    limit.author(), pendingState -> AccessTokenUpdater.limit(pendingState, limit)));
     endpoint.serve(
         OfferToken.class,
         offer ->
             activeController()
                 .tokens(
-                    offer.token().createdBy(),
-                    pendingState -> AccessTokenUpdater.offer(pendingState, offer.token())));
+                    Author.cluster(offer.token().createdBy()),
+                    pendingState -> AccessTokenUpdater.offer(pendingState, offer)));
     endpoint.serve(
         RevokeToken.class,
         revoke ->
             activeController()
                 .tokens(
-                    revoke.by(), pendingState -> AccessTokenUpdater.revoke(pendingState, revoke)));
-    endpoint.serve(
-        ListTokens.class, _ -> activeController().tokens(AuditEntryBuilder.CLUSTER, _ -> {}));
+                    revoke.author(),
+                    pendingState -> AccessTokenUpdater.revoke(pendingState, revoke)));
+    endpoint.serve(ListTokens.class, _ -> activeController().tokens(READER, _ -> {}));
     WatchCoordinator.serve(endpoint, () -> activeController().watches());
     endpoint.serve(RecordAudit.class, request -> activeController().record(request));
     endpoint.answer(PullHistory.class, request -> activeController().archivePage(request));

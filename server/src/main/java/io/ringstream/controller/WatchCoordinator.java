@@ -112,6 +112,11 @@ final class WatchCoordinator implements WatchLog {
   }
 
   @Override
+  public CompletableFuture<?> confirmLeadership() {
+    return read(_ -> true);
+  }
+
+  @Override
   public boolean hasEnded() {
     return rounds.hasEnded();
   }
@@ -199,6 +204,7 @@ final class WatchCoordinator implements WatchLog {
               _ ->
                   decide(
                       pendingState -> {
+                        AuthorCheck.require(pendingState, request.author());
                         requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
                         pendingState.change(change);
                         if (change instanceof WatchLogRecord.Put) {
@@ -283,6 +289,7 @@ final class WatchCoordinator implements WatchLog {
   private CompletableFuture<Watches> delete(DeleteWatch request) {
     Consumer<NextControllerState> deletion =
         pendingState -> {
+          AuthorCheck.require(pendingState, request.author());
           if (pendingState.watches().watches().containsKey(request.id())) {
             pendingState.change(new WatchLogRecord.Delete(request.id()));
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
@@ -294,6 +301,7 @@ final class WatchCoordinator implements WatchLog {
   private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {
     Consumer<NextControllerState> change =
         pendingState -> {
+          AuthorCheck.require(pendingState, request.author());
           if (!pendingState.watches().prefixes().equals(request.prefixes())) {
             String origins =
                 request.prefixes().stream().map(Webhook::originOf).collect(Collectors.joining(" "));

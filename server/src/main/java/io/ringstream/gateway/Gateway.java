@@ -156,12 +156,13 @@ public final class Gateway implements AutoCloseable {
     ClientConnection connection = connections.find(request.connection());
     if (connection != null) {
       watching.warnIfSlow(request);
-      HttpExchange exchange = new HttpExchange(request, connection, limits, watching);
+      HttpExchange exchange =
+          new HttpExchange(request, connection, limits, authenticator, watching);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)
           && !console.serve(request, exchange, connection)) {
 
-        exchange.begin(routes, authenticator, admission);
+        exchange.begin(routes, admission);
       }
     }
   }

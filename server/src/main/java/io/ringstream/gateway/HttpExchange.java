@@ -9,6 +9,7 @@ import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.admission.MinimumUploadRate;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.Authenticator;
+import io.ringstream.gateway.request.Caller;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.RequestDeadline;
 import io.ringstream.gateway.request.Route;
@@ -37,6 +38,7 @@ final class HttpExchange {
   private final HttpServerRequest request;
   private final ClientConnection connection;
   private final GatewayLimits limits;
+  private final Authenticator authenticator;
   private final MonitoringEndpoints watching;
   private final MinimumUploadRate arrivalRate = new MinimumUploadRate();
 
@@ -60,15 +62,17 @@ final class HttpExchange {
       HttpServerRequest request,
       ClientConnection connection,
       GatewayLimits limits,
+      Authenticator authenticator,
       MonitoringEndpoints watching) {
     this.request = request;
     this.connection = connection;
     this.limits = limits;
+    this.authenticator = authenticator;
     this.watching = watching;
     this.waitedMillis = connection.takeHandshakeMillis();
   }
 
-  void begin(Routes routes, Authenticator authenticator, AdmissionControl admission) {
+  void begin(Routes routes, AdmissionControl admission) {
     if (request.decoderResult().isFailure()) {
       String fault = request.decoderResult().cause().getMessage();
       refuseAndClose(new Refusal(Code.INVALID_REQUEST, "This is not valid HTTP: " + fault));
@@ -78,7 +82,7 @@ final class HttpExchange {
     try {
       Route route = routes.find(request.method(), request.path());
       isBatch = route.cost() == AdmissionControl.Cost.BATCH;
-      CompletableFuture<String> token =
+      CompletableFuture<Caller> token =
           authenticator.admit(route, request.headers().getAll(HttpHeaders.AUTHORIZATION));
       if (token.isDone()) {
         enter(route, token, admission);
@@ -127,7 +131,7 @@ final class HttpExchange {
     }
   }
 
-  private void awaitAuthentication(CompletableFuture<String> token, Runnable then) {
+  private void awaitAuthentication(CompletableFuture<Caller> token, Runnable then) {
     long sinceNanos = System.nanoTime();
     request.pause();
     // The thread that would report the controller's timeout may itself be far behind.
@@ -150,7 +154,7 @@ final class HttpExchange {
         connection.loop());
   }
 
-  private void enter(Route route, CompletableFuture<String> token, AdmissionControl admission) {
+  private void enter(Route route, CompletableFuture<Caller> token, AdmissionControl admission) {
     try {
       arriving = new AdmittedRequest(request, route, token.join(), admission);
       connection.requestAdmitted(arriving.caller());
@@ -217,10 +221,21 @@ final class HttpExchange {
     }
   }
 
-  private static CompletableFuture<?> serve(AdmittedRequest call) {
+  private CompletableFuture<?> serve(AdmittedRequest call) {
     try {
       call.claim().start();
-      return call.route().endpoint().serve(call);
+      CompletableFuture<?> checked = call.reauthenticate(authenticator);
+      Route.Endpoint endpoint = call.route().endpoint();
+      return checked.isDone()
+          ? checked.thenCompose(_ -> endpoint.serve(call))
+          : checked.thenComposeAsync(
+              _ -> {
+                if (written != null) {
+                  throw Authenticator.cannotCheck();
+                }
+                return endpoint.serve(call);
+              },
+              connection.loop());
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

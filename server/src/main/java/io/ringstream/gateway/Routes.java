@@ -46,10 +46,12 @@ import java.util.stream.Stream;
 public final class Routes {
   private static final List<String> NONE = List.of();
 
+  private final ClusterApi cluster;
   private final List<Route> all = new ArrayList<>();
   private final Map<String, List<Route>> byPath;
 
   Routes(ClusterApi cluster, IngestEndpoint ingest, MonitoringEndpoints watching) {
+    this.cluster = cluster;
     add(POST, "/v1/links", SEND, 200, BATCH, IngestEndpoint.PARAMETERS, ingest::save);
 
     GroupQueryEndpoints ask = new GroupQueryEndpoints(cluster);
@@ -186,7 +188,21 @@ public final class Routes {
       AdmissionControl.Cost cost,
       List<String> parameters,
       Route.Endpoint endpoint) {
-    all.add(new Route(method, path, permission, status, cost, parameters, endpoint));
+    Route.Endpoint forMembers =
+        call -> {
+          cluster.requireMember();
+          return endpoint.serve(call);
+        };
+    // A node that is no member gives its status, and nothing else.
+    all.add(
+        new Route(
+            method,
+            path,
+            permission,
+            status,
+            cost,
+            parameters,
+            permission == WATCH ? endpoint : forMembers));
   }
 
   private static List<String> asking(String... own) {

@@ -38,6 +38,7 @@ import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
@@ -85,29 +86,41 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<Job> place(
-      Job.Kind kind, String id, String predicate, @Nullable String tag, String by) {
-    return placeAsOf(calendar.millis(), kind, id, predicate, tag, by);
+      Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
+    return placeAsOf(calendar.millis(), kind, id, predicate, tag, author);
   }
 
   /** Submits a job that was first requested at {@code now}, which its predicate may depend on. */
   public CompletableFuture<Job> placeAsOf(
-      long now, Job.Kind kind, String id, String predicate, @Nullable String tag, String by) {
+      long now, Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
     return compile(predicate, now)
-        .thenCompose(formula -> submit(new JobSpec(kind, id, predicate, formula, tag, by, now)));
+        .thenCompose(
+            formula ->
+                submit(new JobSpec(kind, id, predicate, formula, tag, author.name(), now), author));
   }
 
   @Override
   public CompletableFuture<Job> placeLimitedCut(
-      String id, String drop, long maxDropped, String by) {
+      String id, String drop, long maxDropped, Author author) {
     long now = calendar.millis();
     return compile(drop, now)
         .thenCompose(
             formula ->
                 submit(
-                    new JobSpec(Job.Kind.CUT, id, drop, formula, null, by, now, null, maxDropped)));
+                    new JobSpec(
+                        Job.Kind.CUT,
+                        id,
+                        drop,
+                        formula,
+                        null,
+                        author.name(),
+                        now,
+                        null,
+                        maxDropped),
+                    author));
   }
 
-  private CompletableFuture<Job> submit(JobSpec spec) {
+  private CompletableFuture<Job> submit(JobSpec spec, Author author) {
     return onceMoreIfBehind(
         () -> {
           Map<String, String> holds =
@@ -121,7 +134,8 @@ public final class JobService implements ClusterApi.Jobs {
                           spec.kind(),
                           spec.id(),
                           earlier ->
-                              new SubmitJob(spec.sparing(held.orElse(null)), holds, earlier)));
+                              new SubmitJob(
+                                  spec.sparing(held.orElse(null)), holds, earlier, author)));
         });
   }
 
@@ -175,13 +189,13 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   @Override
-  public CompletableFuture<Holds> setHold(String id, String keep, String by) {
+  public CompletableFuture<Holds> setHold(String id, String keep, Author author) {
     long now = calendar.millis();
     return compile(keep, now)
         .thenApply(
             formula -> Math.max(CborCodec.encode(formula).length, CborCodec.encode(keep).length))
         .thenCompose(
-            bytes -> controller.call(new SetHold(id, keep, bytes, by, now), TIMEOUT_MILLIS))
+            bytes -> controller.call(new SetHold(id, keep, bytes, author, now), TIMEOUT_MILLIS))
         .thenApply(
             list ->
                 describe(
@@ -192,9 +206,9 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   @Override
-  public CompletableFuture<Holds> liftHold(String id, String by) {
+  public CompletableFuture<Holds> liftHold(String id, Author author) {
     return controller
-        .call(new LiftHold(id, by), TIMEOUT_MILLIS)
+        .call(new LiftHold(id, author), TIMEOUT_MILLIS)
         .thenApply(list -> describe(list, List.of()));
   }
 
@@ -215,8 +229,8 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   @Override
-  public CompletableFuture<Job> withdraw(Job.Kind kind, String id, String by) {
-    return one(kind, id, earlier -> new CancelJob(kind, id, by, calendar.millis(), earlier));
+  public CompletableFuture<Job> withdraw(Job.Kind kind, String id, Author author) {
+    return one(kind, id, earlier -> new CancelJob(kind, id, author, calendar.millis(), earlier));
   }
 
   @Override
@@ -239,14 +253,14 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<Map<String, Policy>> setPolicy(
-      String id, @Nullable Policy policy, String by) {
+      String id, @Nullable Policy policy, Author author) {
     long now = calendar.millis();
     if (policy == null) {
-      return policies(new RemovePolicy(id, by));
+      return policies(new RemovePolicy(id, author));
     }
     return compiler
         .submitReadOnly(() -> compile(PolicyRunner.validate(policy), now))
-        .thenCompose(_ -> policies(new SetPolicy(id, policy, by, now)));
+        .thenCompose(_ -> policies(new SetPolicy(id, policy, author, now)));
   }
 
   /** Each shard's count of a predicate's matches, at one watermark. */

@@ -13,6 +13,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.Author;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -187,7 +188,7 @@ public final class PolicyRunner {
   }
 
   private CompletableFuture<?> run(ClusterMetadata metadata, String name, StoredPolicy standing) {
-    String by = StoredPolicy.author(name);
+    Author by = Author.cluster(StoredPolicy.author(name));
     List<JobRecord> earlier = metadata.cutsOfPolicy(name);
     String id = standing.nextCutId(name, earlier);
     return switch (standing.policy()) {
@@ -234,7 +235,7 @@ public final class PolicyRunner {
   }
 
   /** If what was left did not fit, the next try keeps that share of it again. */
-  private CompletableFuture<Boolean> age(Policy.Aging aging, int failures, String id, String by) {
+  private CompletableFuture<Boolean> age(Policy.Aging aging, int failures, String id, Author by) {
     double keep = Math.pow(aging.keep(), 1 + failures);
     String droppable = oldEnough(aging, calendar.instant()) + unspared(aging);
     return service

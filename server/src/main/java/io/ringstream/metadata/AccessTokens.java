@@ -47,9 +47,7 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
       throw conflict("Another token has that secret: make a new one.");
     }
     if (known == null) {
-      if (revoked.contains(wanted.sha256())) {
-        throw conflict("That secret has been revoked: make a new one.");
-      }
+      requireNotRevoked(wanted);
       if (tokens.size() >= MAX_TOKENS) {
         throw conflict("There are " + MAX_TOKENS + " tokens already: revoke one.");
       }
@@ -59,6 +57,7 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
       return wanted.previousSha256() == null ? put(known.withoutPrevious()) : this;
     }
     if (known.role() == wanted.role() && known.sha256().equals(wanted.previousSha256())) {
+      requireNotRevoked(wanted);
       return put(wanted.withLimits(known.limits()));
     }
     throw conflict(
@@ -86,18 +85,27 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
     return holding(left);
   }
 
-  /** Makes {@code first} the token of its name, unless its hash has been offered before. */
+  /**
+   * Makes {@code first} the token of its name, unless its hash has been offered before or revoked.
+   */
   public AccessTokens withConfigured(Token first) {
+    AccessTokens next = revoked.contains(first.sha256()) ? this : put(first);
     return configured.contains(first.sha256())
         ? this
         : new AccessTokens(
-            put(first).tokens(),
+            next.tokens(),
             Stream.concat(configured.stream(), Stream.of(first.sha256())).toList(),
-            revoked);
+            next.revoked());
   }
 
   public Optional<Token> named(String name) {
     return tokens.stream().filter(token -> token.name().equals(name)).findFirst();
+  }
+
+  private void requireNotRevoked(Token wanted) {
+    if (revoked.contains(wanted.sha256())) {
+      throw conflict("That secret has been revoked: make a new one.");
+    }
   }
 
   private AccessTokens put(Token token) {

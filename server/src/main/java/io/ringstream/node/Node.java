@@ -238,11 +238,16 @@ public final class Node implements ClusterApi {
     return metadata != null && metadata.isSlow(config.id());
   }
 
-  private <T> T asMember(T service) {
+  @Override
+  public void requireMember() {
     ClusterMetadata metadata = metadataCache.latest();
     if (metadata != null && metadata.member(config.id()).isEmpty()) {
       throw Refusal.unavailable(metadata.whyOutside(config.id()));
     }
+  }
+
+  private <T> T asMember(T service) {
+    requireMember();
     return service;
   }
 

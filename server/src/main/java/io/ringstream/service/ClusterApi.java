@@ -51,6 +51,9 @@ public interface ClusterApi {
   /** Records in the audit log, in the background, that a token got 403 for that route. */
   void auditForbidden(String token, String request);
 
+  /** Throws the refusal if this node has been removed, or has not been added yet. */
+  void requireMember();
+
   /** Never fails: a node that cannot reach the controller says so. */
   CompletableFuture<Status> status();
 
@@ -138,10 +141,10 @@ public interface ClusterApi {
   interface Jobs {
     /** Submits a cut, a tagging (with {@code tag}) or a mute. Submitting is idempotent. */
     CompletableFuture<Job> place(
-        Job.Kind kind, String id, String predicate, @Nullable String tag, String by);
+        Job.Kind kind, String id, String predicate, @Nullable String tag, Author author);
 
     /** Submits a cut that fails if it would drop more than {@code maxDropped} links. */
-    CompletableFuture<Job> placeLimitedCut(String id, String drop, long maxDropped, String by);
+    CompletableFuture<Job> placeLimitedCut(String id, String drop, long maxDropped, Author author);
 
     /** Finds a job. For a mute that is being lifted or has been, it returns the unmute. */
     CompletableFuture<Job> find(Job.Kind kind, String id);
@@ -150,26 +153,27 @@ public interface ClusterApi {
     CompletableFuture<List<Job>> list(Job.Kind kind);
 
     /** Cancels a job that has not taken effect, or lifts a mute that has. */
-    CompletableFuture<Job> withdraw(Job.Kind kind, String id, String by);
+    CompletableFuture<Job> withdraw(Job.Kind kind, String id, Author author);
 
     CompletableFuture<DryRun> dryRun(String predicate);
 
     CompletableFuture<Holds> holds();
 
     /** Setting or changing a hold cancels every cut that has not taken effect. */
-    CompletableFuture<Holds> setHold(String id, String keep, String by);
+    CompletableFuture<Holds> setHold(String id, String keep, Author author);
 
-    CompletableFuture<Holds> liftHold(String id, String by);
+    CompletableFuture<Holds> liftHold(String id, Author author);
 
     CompletableFuture<Map<String, Policy>> policies();
 
     /** Sets a policy, or removes it if {@code policy} is null. Returns all that are now set. */
-    CompletableFuture<Map<String, Policy>> setPolicy(String id, @Nullable Policy policy, String by);
+    CompletableFuture<Map<String, Policy>> setPolicy(
+        String id, @Nullable Policy policy, Author author);
   }
 
   /** Standing questions, and the alerts that they raise. Each change is idempotent. */
   interface Watches {
-    CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by);
+    CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author);
 
     /** All that was set, secrets included. */
     CompletableFuture<Watch.Definition> definition(String id);
@@ -177,13 +181,13 @@ public interface ClusterApi {
     CompletableFuture<List<Watch>> list();
 
     /** Returns the watches that are left. */
-    CompletableFuture<List<Watch>> delete(String id, String by);
+    CompletableFuture<List<Watch>> delete(String id, Author author);
 
     CompletableFuture<Alert.Page> alerts(long after, int limit);
 
     CompletableFuture<List<String>> prefixes();
 
-    CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by);
+    CompletableFuture<List<String>> setPrefixes(List<String> prefixes, Author author);
   }
 
   /** Changes who is a member. Each change is idempotent. */
@@ -191,11 +195,11 @@ public interface ClusterApi {
     CompletableFuture<Roll> roll();
 
     /** Adds a node that waits, accepts a member's new address, or ends a member's draining. */
-    CompletableFuture<Roll> admit(int node, String by);
+    CompletableFuture<Roll> admit(int node, Author author);
 
-    CompletableFuture<Roll> drain(int node, String by);
+    CompletableFuture<Roll> drain(int node, Author author);
 
-    CompletableFuture<Roll> remove(int node, String by);
+    CompletableFuture<Roll> remove(int node, Author author);
   }
 
   /** Authenticates callers. Changes return all the tokens that are then in force. */
@@ -222,14 +226,15 @@ public interface ClusterApi {
     CompletableFuture<List<Token>> list();
 
     CompletableFuture<List<Token>> set(
-        String name, Token.Role role, String sha256, @Nullable String previousSha256, String by);
+        String name,
+        Token.Role role,
+        String sha256,
+        @Nullable String previousSha256,
+        Author author);
 
-    /** The token of that name, as far as this node knows. */
-    Optional<Token> named(String name);
+    CompletableFuture<List<Token>> limit(String name, Token.Limits limits, Author author);
 
-    CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by);
-
-    CompletableFuture<List<Token>> revoke(String name, String by);
+    CompletableFuture<List<Token>> revoke(String name, Author author);
   }
 
   /** Hands out the stored links at one watermark, and takes them in again. */
@@ -243,6 +248,6 @@ public interface ClusterApi {
     /** Saves a page's links, once for each stream and sequence. */
     CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by);
 
-    CompletableFuture<Job> restore(Backup.Mute mute, String by);
+    CompletableFuture<Job> restore(Backup.Mute mute, Author author);
   }
 }

@@ -20,5 +20,8 @@ public interface WatchLog {
   /** Commits the changes in one entry. It fails only if the term has ended. */
   CompletableFuture<?> commit(List<WatchLogRecord> changes);
 
+  /** Completes once a majority has confirmed that this node still led when this was called. */
+  CompletableFuture<?> confirmLeadership();
+
   boolean hasEnded();
 }

@@ -22,6 +22,9 @@ public final class WebhookDispatcher {
   private static final int SCANNED_ALERTS = 1_000;
   private static final int BUFFERED_ALERTS = 50;
 
+  /** A node that was paused may no longer lead, and its watches and prefixes may be gone. */
+  private static final long LEASE_MILLIS = 1_000;
+
   private final WatchLog log;
   private final WebhookSender sender;
   private final EventLoop loop;
@@ -29,6 +32,7 @@ public final class WebhookDispatcher {
   private final Map<String, Consumer> consumers = new TreeMap<>();
   private final Map<String, Long> uncommitted = new TreeMap<>();
   private boolean committing;
+  private long leaseEndMillis = Long.MIN_VALUE;
 
   public WebhookDispatcher(
       WatchLog log, WebhookSender sender, EventLoop loop, InstantSource calendar) {
@@ -113,6 +117,8 @@ public final class WebhookDispatcher {
         failed("its URL no longer begins with an allowed prefix");
       } else if (next == null) {
         scan(state.alerts());
+      } else if (loop.nowMillis() >= leaseEndMillis) {
+        renewLease();
       } else {
         post(next);
       }
@@ -129,6 +135,17 @@ public final class WebhookDispatcher {
         advanceTo(stretch.isEmpty() ? alerts.newest() : stretch.getLast().number());
       }
       loop.execute(this::step);
+    }
+
+    private void renewLease() {
+      long askedMillis = loop.nowMillis();
+      loop.when(
+          log.confirmLeadership(),
+          _ -> {
+            leaseEndMillis = Math.max(leaseEndMillis, askedMillis + LEASE_MILLIS);
+            step();
+          },
+          _ -> loop.after(FIRST_BACKOFF_MILLIS, this::step));
     }
 
     private void post(Alert alert) {

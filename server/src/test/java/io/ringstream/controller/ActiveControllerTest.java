@@ -2,7 +2,10 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -13,6 +16,7 @@ import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.service.Author;
 import io.ringstream.watch.WatchEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,6 +78,49 @@ class ActiveControllerTest {
     commit();
     assertThat(second.resultNow().stamps())
         .containsExactly(new WatermarkRange(0, 5, 1), new WatermarkRange(5, 9, 2));
+  }
+
+  @Test
+  void aChangeIsRefusedIfItsSecretWasRevokedEarlierInTheSameRound() {
+    Author cluster = Author.cluster("test");
+    controller.tokens(
+        cluster,
+        state -> {
+          AccessTokenUpdater.set(state, admin("root"));
+          AccessTokenUpdater.set(state, admin("thief"));
+        });
+    runRound();
+    commit();
+
+    controller.tokens(
+        cluster, state -> AccessTokenUpdater.revoke(state, new RevokeToken("thief", cluster)));
+    var late =
+        controller.tokens(
+            new Author("thief", "thief's"),
+            state -> AccessTokenUpdater.set(state, admin("backdoor")));
+    var posing = controller.tokens(new Author("root", "thief's"), _ -> {});
+    var honest = controller.tokens(new Author("root", "root's"), _ -> {});
+    runRound();
+    commit();
+
+    assertThat(List.of(late, posing)).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(honest.resultNow().tokens()).extracting(Token::name).containsExactly("root");
+  }
+
+  @Test
+  void aNodeThatIsNoMemberCannotOfferAnAdminSecret() {
+    var offer =
+        controller.tokens(
+            Author.cluster("node 9"),
+            state -> AccessTokenUpdater.offer(state, new OfferToken(9, admin("admin"))));
+    runRound();
+    commit();
+
+    assertThat(offer).isCompletedExceptionally();
+  }
+
+  private static Token admin(String name) {
+    return new Token(name, Token.Role.ADMIN, name + "'s", null, "test", Instant.EPOCH);
   }
 
   private CompletableFuture<ShardProgressResponse> report(int shard, long end) {

@@ -24,6 +24,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
+import io.ringstream.service.Author;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,7 +131,8 @@ class ArchiveRetentionTest {
   private SubmitJob place(Job.Kind kind, String id, String cel) {
     String tag = kind == Job.Kind.TAGGING ? "tag" : null;
     var spec = new JobSpec(kind, id, cel, new Formula.Constant(true), tag, "root", 0);
-    return new SubmitJob(spec, Map.of(), histories.getFirst().lookUp(kind, id));
+    return new SubmitJob(
+        spec, Map.of(), histories.getFirst().lookUp(kind, id), Author.cluster(spec.by()));
   }
 
   private void copyAndReconcile(int... nodes) {

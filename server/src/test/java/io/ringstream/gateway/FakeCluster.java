@@ -12,6 +12,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
@@ -19,6 +20,7 @@ import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.model.Batch;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
@@ -67,6 +69,8 @@ public final class FakeCluster
   public volatile boolean remembersTokens;
 
   public volatile boolean slow;
+  public volatile boolean removed;
+  public volatile boolean revoked;
   public volatile long lastSaveTimeoutMillis;
 
   /** Runs on the parser's thread. */
@@ -280,7 +284,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Job> place(
-      Job.Kind kind, String id, String predicate, String tag, String by) {
+      Job.Kind kind, String id, String predicate, String tag, Author author) {
     var queued =
         new Job(
             kind,
@@ -289,7 +293,7 @@ public final class FakeCluster
             predicate,
             tag,
             null,
-            by,
+            author.name(),
             TIME,
             7,
             null,
@@ -301,13 +305,13 @@ public final class FakeCluster
             null,
             null,
             null);
-    return answer(queued, "place", kind, id, predicate, tag, by);
+    return answer(queued, "place", kind, id, predicate, tag, author.name());
   }
 
   @Override
   public CompletableFuture<Job> placeLimitedCut(
-      String id, String drop, long maxDropped, String by) {
-    return answer(done(Job.Kind.CUT, id), "placeLimitedCut", id, drop, maxDropped, by);
+      String id, String drop, long maxDropped, Author author) {
+    return answer(done(Job.Kind.CUT, id), "placeLimitedCut", id, drop, maxDropped, author.name());
   }
 
   @Override
@@ -316,18 +320,18 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Holds> setHold(String id, String keep, String by) {
+  public CompletableFuture<Holds> setHold(String id, String keep, Author author) {
     return answer(
-        new Holds(Map.of(id, new Holds.Hold(keep, by, TIME)), List.of("c")),
+        new Holds(Map.of(id, new Holds.Hold(keep, author.name(), TIME)), List.of("c")),
         "setHold",
         id,
         keep,
-        by);
+        author.name());
   }
 
   @Override
-  public CompletableFuture<Holds> liftHold(String id, String by) {
-    return answer(new Holds(Map.of(), List.of()), "liftHold", id, by);
+  public CompletableFuture<Holds> liftHold(String id, Author author) {
+    return answer(new Holds(Map.of(), List.of()), "liftHold", id, author.name());
   }
 
   @Override
@@ -341,8 +345,8 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Job> withdraw(Job.Kind kind, String id, String by) {
-    return answer(done(kind, id), "withdraw", kind, id, by);
+  public CompletableFuture<Job> withdraw(Job.Kind kind, String id, Author author) {
+    return answer(done(kind, id), "withdraw", kind, id, author.name());
   }
 
   @Override
@@ -356,8 +360,9 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Map<String, Policy>> setPolicy(String id, Policy policy, String by) {
-    return answer(policy == null ? Map.of() : Map.of(id, policy), "setPolicy", id, policy, by);
+  public CompletableFuture<Map<String, Policy>> setPolicy(String id, Policy policy, Author author) {
+    return answer(
+        policy == null ? Map.of() : Map.of(id, policy), "setPolicy", id, policy, author.name());
   }
 
   @Override
@@ -386,31 +391,31 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<List<Token>> set(
-      String name, Token.Role role, String sha256, String previousSha256, String by) {
+      String name, Token.Role role, String sha256, String previousSha256, Author author) {
     return answer(
-        List.of(new Token(name, role, sha256, previousSha256, by, TIME)),
+        List.of(new Token(name, role, sha256, previousSha256, author.name(), TIME)),
         "setToken",
         name,
         role,
-        by);
+        author.name());
   }
 
   @Override
-  public Optional<Token> named(String name) {
-    return SECRETS.keySet().stream()
-        .map(FakeCluster::token)
-        .filter(token -> token.name().equals(name))
-        .findFirst();
+  public void requireMember() {
+    if (removed) {
+      throw Refusal.unavailable("removed");
+    }
   }
 
   @Override
-  public CompletableFuture<List<Token>> limit(String name, Token.Limits limits, String by) {
-    return answer(List.of(token(Token.Role.SENSOR).withLimits(limits)), "limit", name, limits, by);
+  public CompletableFuture<List<Token>> limit(String name, Token.Limits limits, Author author) {
+    return answer(
+        List.of(token(Token.Role.SENSOR).withLimits(limits)), "limit", name, limits, author.name());
   }
 
   @Override
-  public CompletableFuture<List<Token>> revoke(String name, String by) {
-    return answer(List.of(), "revoke", name, by);
+  public CompletableFuture<List<Token>> revoke(String name, Author author) {
+    return answer(List.of(), "revoke", name, author.name());
   }
 
   @Override
@@ -427,10 +432,10 @@ public final class FakeCluster
     forbidden.add(token + " " + request);
   }
 
-  private static Optional<Token> accepting(String sha256) {
+  private Optional<Token> accepting(String sha256) {
     return SECRETS.keySet().stream()
         .map(FakeCluster::token)
-        .filter(token -> token.accepts(sha256))
+        .filter(token -> !revoked && token.accepts(sha256))
         .findFirst();
   }
 
@@ -477,18 +482,18 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Roll> admit(int node, String by) {
-    return answer(ROLL, "admit", node, by);
+  public CompletableFuture<Roll> admit(int node, Author author) {
+    return answer(ROLL, "admit", node, author.name());
   }
 
   @Override
-  public CompletableFuture<Roll> drain(int node, String by) {
-    return answer(ROLL, "drain", node, by);
+  public CompletableFuture<Roll> drain(int node, Author author) {
+    return answer(ROLL, "drain", node, author.name());
   }
 
   @Override
-  public CompletableFuture<Roll> remove(int node, String by) {
-    return answer(ROLL, "remove", node, by);
+  public CompletableFuture<Roll> remove(int node, Author author) {
+    return answer(ROLL, "remove", node, author.name());
   }
 
   @Override
@@ -531,7 +536,7 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Job> restore(Backup.Mute mute, String by) {
-    return answer(done(Job.Kind.MUTE, mute.id()), "restore", mute, by);
+  public CompletableFuture<Job> restore(Backup.Mute mute, Author author) {
+    return answer(done(Job.Kind.MUTE, mute.id()), "restore", mute, author.name());
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.gateway;
 
 import io.ringstream.api.Alert;
 import io.ringstream.api.Watch;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.time.Instant;
 import java.util.List;
@@ -15,8 +16,8 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
           "feed", 1, null, 1, 7, new Watch.Delivery("https://h", true, null), "ann", Instant.EPOCH);
 
   @Override
-  public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by) {
-    return cluster.answer(new Watch.Saved(WATCH, SECRET), "put", id, watch, by);
+  public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
+    return cluster.answer(new Watch.Saved(WATCH, SECRET), "put", id, watch, author.name());
   }
 
   @Override
@@ -33,8 +34,8 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   }
 
   @Override
-  public CompletableFuture<List<Watch>> delete(String id, String by) {
-    return cluster.answer(List.of(), "delete", id, by);
+  public CompletableFuture<List<Watch>> delete(String id, Author author) {
+    return cluster.answer(List.of(), "delete", id, author.name());
   }
 
   @Override
@@ -49,7 +50,7 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   }
 
   @Override
-  public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by) {
-    return cluster.answer(prefixes, "setPrefixes", prefixes, by);
+  public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, Author author) {
+    return cluster.answer(prefixes, "setPrefixes", prefixes, author.name());
   }
 }

@@ -78,4 +78,15 @@ class AccessTokensTest {
     assertThat(accessTokens.accepting("b").orElseThrow().limits()).isEqualTo(limits);
     assertThatThrownBy(() -> accessTokens.withLimits("admin", limits)).isInstanceOf(Refusal.class);
   }
+
+  @Test
+  void aRevokedSecretComesBackNeitherByARotationNorByTheSettings() {
+    AccessTokens revoked = FOUNDED.with(admin("alice", "hers", null)).without("alice");
+
+    assertThatThrownBy(() -> revoked.with(admin("admin", "hers", "first")))
+        .isInstanceOf(Refusal.class);
+    AccessTokens offered = revoked.withConfigured(admin("admin", "hers", null));
+    assertThat(offered.accepting("hers")).isEmpty();
+    assertThat(offered.accepting("first")).isPresent();
+  }
 }

@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.AuditEntry;
+import io.ringstream.service.Author;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,8 +46,8 @@ final class HoldSetter {
     fleet.ask(
         node ->
             node.jobs()
-                .liftHold(IDS.getFirst(), "admin")
-                .thenCompose(_ -> node.jobs().liftHold(IDS.getLast(), "admin")),
+                .liftHold(IDS.getFirst(), Author.cluster("admin"))
+                .thenCompose(_ -> node.jobs().liftHold(IDS.getLast(), Author.cluster("admin"))),
         left -> verdict.accept(left.holds().isEmpty()),
         _ -> verdict.accept(false));
   }
@@ -105,13 +106,13 @@ final class HoldSetter {
   private void change() {
     String id = world.oneOf(IDS);
     if (world.chance(0.3)) {
-      fleet.ask(node -> node.jobs().liftHold(id, "admin"), _ -> {}, _ -> {});
+      fleet.ask(node -> node.jobs().liftHold(id, Author.cluster("admin")), _ -> {}, _ -> {});
       return;
     }
     Criterion keep = Criterion.draw(world);
     criteria.put(keep.cel(), keep);
     fleet.ask(
-        node -> node.jobs().setHold(id, keep.cel(), "admin"),
+        node -> node.jobs().setHold(id, keep.cel(), Author.cluster("admin")),
         holds -> {
           acknowledged.add(id + " " + keep.cel());
           reportedCancelled.addAll(holds.cancelled());

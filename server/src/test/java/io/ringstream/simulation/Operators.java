@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.service.Author;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -137,8 +138,10 @@ final class Operators {
         node ->
             limits.containsKey(id)
                 ? node.jobs()
-                    .placeLimitedCut(id, criteria.get(id).cel(), limits.get(id), "operator")
-                : node.jobs().place(kind, id, criteria.get(id).cel(), tag, "operator"),
+                    .placeLimitedCut(
+                        id, criteria.get(id).cel(), limits.get(id), Author.cluster("operator"))
+                : node.jobs()
+                    .place(kind, id, criteria.get(id).cel(), tag, Author.cluster("operator")),
         job -> {
           unconfirmed--;
           assertThat(job.scope()).as("the scope of %s", job).isGreaterThan(seenBefore);
@@ -174,7 +177,7 @@ final class Operators {
       Job known = world.oneOf(open);
       withdrawn.add(known.id());
       fleet.ask(
-          node -> node.jobs().withdraw(kindOf(known), known.id(), "operator"),
+          node -> node.jobs().withdraw(kindOf(known), known.id(), Author.cluster("operator")),
           job -> hear(job, null),
           refusal ->
               assertThat(refusal.code()).as("withdrawing %s", known).isNotEqualTo(Code.NOT_FOUND));

@@ -12,6 +12,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.index.IndexFiles;
 import io.ringstream.simulation.EventCounts.Event;
@@ -91,7 +92,8 @@ final class Simulation {
         "every node is a working member",
         met ->
             fleet.ask(
-                node -> node.nodes().admit(fleet.hosts().getLast().id(), "operator"),
+                node ->
+                    node.nodes().admit(fleet.hosts().getLast().id(), Author.cluster("operator")),
                 roll -> tell(met, roll, true),
                 refusal -> tell(met, refusal, false)));
     settle();

@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.metadata.SlowNode;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
 import java.nio.file.Path;
@@ -279,14 +280,14 @@ final class Storm {
     int node = fleet.hosts().getLast().id();
     fleet.ask(
         host,
-        cluster -> cluster.nodes().drain(node, "operator"),
+        cluster -> cluster.nodes().drain(node, Author.cluster("operator")),
         _ -> world.happened(Event.NODE_DRAINED, node),
         _ -> {});
   }
 
   private void admit() {
     fleet.ask(
-        cluster -> cluster.nodes().admit(fleet.hosts().getLast().id(), "operator"),
+        cluster -> cluster.nodes().admit(fleet.hosts().getLast().id(), Author.cluster("operator")),
         _ -> {},
         _ -> {});
   }

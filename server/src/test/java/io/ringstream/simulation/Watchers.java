@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Alert;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Watch;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.Comparator;
@@ -45,7 +46,7 @@ final class Watchers {
   void start() {
     if (world.chance(0.5)) {
       persist(
-          node -> node.watches().setPrefixes(List.of(WebhookReceiver.URL), "admin"),
+          node -> node.watches().setPrefixes(List.of(WebhookReceiver.URL), Author.cluster("admin")),
           () -> world.repeat(3 * SECOND, fleet::isStormy, this::setOne));
       world.repeat(SECOND, fleet::isStormy, () -> read(world.between(0, alerts.size()), _ -> {}));
     }
@@ -185,7 +186,7 @@ final class Watchers {
                     world.chance(0.5) ? WebhookReceiver.URL : null,
                     null,
                     null));
-    persist(node -> node.watches().put(id, watch, "analyst"), () -> {});
+    persist(node -> node.watches().put(id, watch, Author.cluster("analyst")), () -> {});
   }
 
   private List<String> names(int most) {

@@ -30,6 +30,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   long lookupMillis = 10;
   boolean silent;
   boolean failing;
+  boolean deposed;
   boolean nextIsSilent;
   Runnable afterEachBatch = () -> {};
   long generation = 1;
@@ -96,6 +97,13 @@ final class FakeControl implements WatchLog, GroupLookup {
     changes.forEach(change -> state = state.apply(change));
     loop.execute(evaluator::wake);
     return completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<?> confirmLeadership() {
+    return deposed
+        ? CompletableFuture.failedFuture(RpcException.unknown("deposed"))
+        : completedFuture(true);
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.protocol.ShardMessages.Exported;
@@ -98,8 +99,8 @@ public record BackupRestoreService(
   }
 
   @Override
-  public CompletableFuture<Job> restore(Backup.Mute mute, String by) {
-    return jobs.placeAsOf(mute.nowMillis(), Job.Kind.MUTE, mute.id(), mute.where(), null, by);
+  public CompletableFuture<Job> restore(Backup.Mute mute, Author author) {
+    return jobs.placeAsOf(mute.nowMillis(), Job.Kind.MUTE, mute.id(), mute.where(), null, author);
   }
 
   private Backup backupAt(ReadResponse present) {

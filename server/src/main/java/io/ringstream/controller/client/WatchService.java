@@ -15,6 +15,7 @@ import io.ringstream.controller.protocol.WatchMessages.ReadAlerts;
 import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -35,7 +36,7 @@ public record WatchService(ControllerClient controller, EventLoop background)
   private static final long MAX_WATCH_BYTES = 12 << 20;
 
   @Override
-  public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, String by) {
+  public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
     return background.submit(
         () -> {
           List<String> b = watch.b();
@@ -45,7 +46,8 @@ public record WatchService(ControllerClient controller, EventLoop background)
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }
           return controller.call(
-              new PutWatch(id, lists, watch.webhook(), watch.authorization(), watch.secret(), by),
+              new PutWatch(
+                  id, lists, watch.webhook(), watch.authorization(), watch.secret(), author),
               TIMEOUT_MILLIS);
         });
   }
@@ -63,8 +65,8 @@ public record WatchService(ControllerClient controller, EventLoop background)
   }
 
   @Override
-  public CompletableFuture<List<Watch>> delete(String id, String by) {
-    return controller.call(new DeleteWatch(id, by), TIMEOUT_MILLIS).thenApply(Watches::watches);
+  public CompletableFuture<List<Watch>> delete(String id, Author author) {
+    return controller.call(new DeleteWatch(id, author), TIMEOUT_MILLIS).thenApply(Watches::watches);
   }
 
   @Override
@@ -78,9 +80,9 @@ public record WatchService(ControllerClient controller, EventLoop background)
   }
 
   @Override
-  public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, String by) {
+  public CompletableFuture<List<String>> setPrefixes(List<String> prefixes, Author author) {
     return controller
-        .call(new SetPrefixes(prefixes, by), TIMEOUT_MILLIS)
+        .call(new SetPrefixes(prefixes, author), TIMEOUT_MILLIS)
         .thenApply(Prefixes::prefixes);
   }
 

@@ -20,6 +20,7 @@ import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.service.Author;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,13 @@ public final class ControllerMessages {
    * A change requested by a user. It is never relayed: a delayed relay could deliver it after a
    * later change, and re-create a revoked token.
    */
-  interface Change<R> extends RpcRequest<R> {
+  public interface Change<R> extends RpcRequest<R> {
+    Author author();
+
+    default String by() {
+      return author().name();
+    }
+
     @Override
     default boolean mayRelay() {
       return false;
@@ -60,11 +67,11 @@ public final class ControllerMessages {
   public record MetadataResponse(@Nullable MetadataUpdate revision, Set<Integer> configured) {}
 
   /** Makes a node a working member, at the address in its heartbeats. */
-  public record AddNode(int node, String by) implements Change<Roll> {}
+  public record AddNode(int node, Author author) implements Change<Roll> {}
 
-  public record DrainNode(int node, String by) implements Change<Roll> {}
+  public record DrainNode(int node, Author author) implements Change<Roll> {}
 
-  public record RemoveNode(int node, String by) implements Change<Roll> {}
+  public record RemoveNode(int node, Author author) implements Change<Roll> {}
 
   public record ListNodes() implements RpcRequest<Roll> {}
 
@@ -142,11 +149,11 @@ public final class ControllerMessages {
    * id.
    */
   public record SubmitJob(
-      JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier)
+      JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier, Author author)
       implements Change<Jobs> {}
 
   public record CancelJob(
-      Job.Kind kind, String id, String by, long atMillis, JobAndAuditArchive.Lookup earlier)
+      Job.Kind kind, String id, Author author, long atMillis, JobAndAuditArchive.Lookup earlier)
       implements Change<Jobs> {}
 
   /** Asks for one job, or without an id for all jobs of that kind that are not retired. */
@@ -157,33 +164,33 @@ public final class ControllerMessages {
   public record Jobs(
       List<JobRecord> jobs, int retired, double progress, @Nullable Long secondsLeft) {}
 
-  public record SetPolicy(String id, Policy policy, String by, long atMillis)
+  public record SetPolicy(String id, Policy policy, Author author, long atMillis)
       implements Change<Policies> {}
 
-  public record RemovePolicy(String id, String by) implements Change<Policies> {}
+  public record RemovePolicy(String id, Author author) implements Change<Policies> {}
 
   public record ListPolicies() implements RpcRequest<Policies> {}
 
   public record Policies(Map<String, StoredPolicy> policies) {}
 
-  public record SetHold(String id, String keep, int bytes, String by, long atMillis)
+  public record SetHold(String id, String keep, int bytes, Author author, long atMillis)
       implements Change<HoldList> {}
 
-  public record LiftHold(String id, String by) implements Change<HoldList> {}
+  public record LiftHold(String id, Author author) implements Change<HoldList> {}
 
   public record ListHolds() implements RpcRequest<HoldList> {}
 
   public record HoldList(Map<String, StoredHold> holds) {}
 
   /** Creates a token, gives it a new secret or retires its old one. */
-  public record SetToken(Token token) implements Change<AccessTokens> {}
+  public record SetToken(Token token, Author author) implements Change<AccessTokens> {}
 
   /** Sent by a node whose settings name a first token that the metadata has never seen. */
-  public record OfferToken(Token token) implements RpcRequest<AccessTokens> {}
+  public record OfferToken(int node, Token token) implements RpcRequest<AccessTokens> {}
 
-  public record RevokeToken(String name, String by) implements Change<AccessTokens> {}
+  public record RevokeToken(String name, Author author) implements Change<AccessTokens> {}
 
-  public record LimitToken(String name, Token.Limits limits, String by)
+  public record LimitToken(String name, Token.Limits limits, Author author)
       implements Change<AccessTokens> {}
 
   public record ListTokens() implements RpcRequest<AccessTokens> {}

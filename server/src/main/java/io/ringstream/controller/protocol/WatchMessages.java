@@ -4,6 +4,7 @@ import io.ringstream.api.Alert;
 import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.service.Author;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.Webhook;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class WatchMessages {
       @Nullable String url,
       @Nullable String authorization,
       @Nullable String secret,
-      String by)
+      Author author)
       implements Change<Watch.Saved> {
     @Override
     public boolean bulk() {
@@ -28,7 +29,7 @@ public final class WatchMessages {
     }
   }
 
-  public record DeleteWatch(String id, String by) implements Change<Watches> {}
+  public record DeleteWatch(String id, Author author) implements Change<Watches> {}
 
   public record ListWatches() implements RpcRequest<Watches> {}
 
@@ -43,7 +44,7 @@ public final class WatchMessages {
 
   public record Definition(WatchLists lists, @Nullable Webhook webhook) {}
 
-  public record SetPrefixes(List<String> prefixes, String by) implements Change<Prefixes> {}
+  public record SetPrefixes(List<String> prefixes, Author author) implements Change<Prefixes> {}
 
   public record GetPrefixes() implements RpcRequest<Prefixes> {}
 

@@ -46,7 +46,7 @@ public record BackupEndpoints(ClusterApi cluster) {
     long now = body.whole("now_millis", 0, Link.MAX_TIME_MILLIS);
     return cluster
         .backups()
-        .restore(new Backup.Mute(call.id(), body.text("where"), now), call.caller());
+        .restore(new Backup.Mute(call.id(), body.text("where"), now), call.author());
   }
 
   private static long whole(AdmittedRequest call, String name, long min) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
-import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.AdaptiveIngestWindow;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.request.AdmittedRequest;
@@ -142,12 +141,6 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   private ParseOptions reading(AdmittedRequest call) {
-    // A body can arrive slowly. The limits are those of its end, when its token may be gone.
-    Token token =
-        cluster
-            .tokens()
-            .named(call.caller())
-            .orElseThrow(() -> new Refusal(Code.UNAUTHENTICATED, "That token has been revoked."));
     QueryParameters query = call.query();
     String format = query.optional("format");
     return new ParseOptions(
@@ -159,8 +152,8 @@ public final class IngestEndpoint implements AutoCloseable {
         query.all("tag"),
         Set.copyOf(query.all("extra")),
         System.currentTimeMillis(),
-        token.name(),
-        token.limits());
+        call.caller(),
+        call.limits());
   }
 
   /**

@@ -37,21 +37,21 @@ public final class JobEndpoints {
     JsonBody body = call.json().only("drop", "max_dropped");
     String drop = body.text("drop");
     if (!body.has("max_dropped")) {
-      return cluster.jobs().place(Kind.CUT, call.id(), drop, null, call.caller());
+      return cluster.jobs().place(Kind.CUT, call.id(), drop, null, call.author());
     }
     long maxDropped = body.whole("max_dropped", 0, StrictDecoding.MAX_WHOLE);
-    return cluster.jobs().placeLimitedCut(call.id(), drop, maxDropped, call.caller());
+    return cluster.jobs().placeLimitedCut(call.id(), drop, maxDropped, call.author());
   }
 
   public CompletableFuture<Job> mute(AdmittedRequest call) {
     String where = call.json().only("where").text("where");
-    return cluster.jobs().place(Kind.MUTE, call.id(), where, null, call.caller());
+    return cluster.jobs().place(Kind.MUTE, call.id(), where, null, call.author());
   }
 
   public CompletableFuture<Job> tag(AdmittedRequest call) {
     JsonBody body = call.json().only("tag", "where");
     String tag = StrictDecoding.label("tag", body.text("tag"), 1, Link.MAX_TAG_BYTES);
-    return cluster.jobs().place(Kind.TAGGING, call.id(), body.text("where"), tag, call.caller());
+    return cluster.jobs().place(Kind.TAGGING, call.id(), body.text("where"), tag, call.author());
   }
 
   public Route.Endpoint finding(Kind kind) {
@@ -59,7 +59,7 @@ public final class JobEndpoints {
   }
 
   public Route.Endpoint withdrawing(Kind kind) {
-    return call -> cluster.jobs().withdraw(kind, call.jobId(), call.caller());
+    return call -> cluster.jobs().withdraw(kind, call.jobId(), call.author());
   }
 
   public CompletableFuture<Map<String, List<Job>>> list(Kind kind, String field) {
@@ -71,11 +71,11 @@ public final class JobEndpoints {
   }
 
   public CompletableFuture<Holds> setHold(AdmittedRequest call) {
-    return cluster.jobs().setHold(call.id(), call.json().only("keep").text("keep"), call.caller());
+    return cluster.jobs().setHold(call.id(), call.json().only("keep").text("keep"), call.author());
   }
 
   public CompletableFuture<Holds> liftHold(AdmittedRequest call) {
-    return cluster.jobs().liftHold(call.id(), call.caller());
+    return cluster.jobs().liftHold(call.id(), call.author());
   }
 
   public CompletableFuture<Policies> policies() {
@@ -91,11 +91,11 @@ public final class JobEndpoints {
               aging(body.only("kind", "threshold", "keep", "except_tags", "min_age_seconds"));
           default -> throw StrictDecoding.invalid("kind", "must be schedule or aging");
         };
-    return cluster.jobs().setPolicy(call.id(), policy, call.caller()).thenApply(Policies::new);
+    return cluster.jobs().setPolicy(call.id(), policy, call.author()).thenApply(Policies::new);
   }
 
   public CompletableFuture<Policies> removePolicy(AdmittedRequest call) {
-    return cluster.jobs().setPolicy(call.id(), null, call.caller()).thenApply(Policies::new);
+    return cluster.jobs().setPolicy(call.id(), null, call.author()).thenApply(Policies::new);
   }
 
   private static Policy schedule(JsonBody body) {

@@ -12,14 +12,14 @@ public record MembershipEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Roll> set(AdmittedRequest call) {
     return switch (call.json().only("state").text("state")) {
-      case "working" -> cluster.nodes().admit(id(call), call.caller());
-      case "draining" -> cluster.nodes().drain(id(call), call.caller());
+      case "working" -> cluster.nodes().admit(id(call), call.author());
+      case "draining" -> cluster.nodes().drain(id(call), call.author());
       default -> throw StrictDecoding.invalid("state", "must be working or draining");
     };
   }
 
   public CompletableFuture<Roll> remove(AdmittedRequest call) {
-    return cluster.nodes().remove(id(call), call.caller());
+    return cluster.nodes().remove(id(call), call.author());
   }
 
   private static int id(AdmittedRequest call) {

@@ -43,7 +43,7 @@ public final class TokenEndpoints {
     String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
     return cluster
         .tokens()
-        .set(name, role(body.text("role")), sha256(body, "sha256"), previous, call.caller())
+        .set(name, role(body.text("role")), sha256(body, "sha256"), previous, call.author())
         .thenApply(Listing::new);
   }
 
@@ -59,11 +59,11 @@ public final class TokenEndpoints {
             body.has("links_per_second")
                 ? body.whole("links_per_second", 1, MAX_LINKS_PER_SECOND)
                 : null);
-    return cluster.tokens().limit(call.id(), limits, call.caller()).thenApply(Listing::new);
+    return cluster.tokens().limit(call.id(), limits, call.author()).thenApply(Listing::new);
   }
 
   public CompletableFuture<Listing> revoke(AdmittedRequest call) {
-    return cluster.tokens().revoke(call.id(), call.caller()).thenApply(Listing::new);
+    return cluster.tokens().revoke(call.id(), call.author()).thenApply(Listing::new);
   }
 
   private static List<String> allowedTags(JsonBody body) {

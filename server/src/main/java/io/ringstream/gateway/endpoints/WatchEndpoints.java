@@ -46,7 +46,7 @@ public record WatchEndpoints(ClusterApi cluster) {
             ofWebhook(
                 body, "authorization", HEADER_VALUE, "must be up to 2,048 characters of ASCII"),
             ofWebhook(body, "secret", SECRET, "must be whsec_ and then 24 to 64 bytes in base 64"));
-    return cluster.watches().put(call.id(), watch, call.caller());
+    return cluster.watches().put(call.id(), watch, call.author());
   }
 
   public CompletableFuture<Watches> list() {
@@ -62,7 +62,7 @@ public record WatchEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Watches> delete(AdmittedRequest call) {
-    return cluster.watches().delete(call.id(), call.caller()).thenApply(Watches::new);
+    return cluster.watches().delete(call.id(), call.author()).thenApply(Watches::new);
   }
 
   public CompletableFuture<Alert.Page> alerts(AdmittedRequest call) {
@@ -88,7 +88,7 @@ public record WatchEndpoints(ClusterApi cluster) {
   public CompletableFuture<Prefixes> setPrefixes(AdmittedRequest call) {
     List<String> prefixes = call.json().only("prefixes").texts("prefixes", MAX_PREFIXES);
     prefixes.forEach(prefix -> Webhook.requireUrl("prefixes", prefix));
-    return cluster.watches().setPrefixes(prefixes, call.caller()).thenApply(Prefixes::new);
+    return cluster.watches().setPrefixes(prefixes, call.author()).thenApply(Prefixes::new);
   }
 
   private static List<String> names(JsonBody body, String field) {

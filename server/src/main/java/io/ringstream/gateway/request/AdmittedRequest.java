@@ -3,10 +3,13 @@ package io.ringstream.gateway.request;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Link;
+import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.service.Author;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,7 @@ public final class AdmittedRequest {
 
   private final HttpServerRequest request;
   private final Route route;
-  private final String token;
+  private Caller caller;
   private final QueryParameters query;
   private final @Nullable String producer;
   private final AdmissionControl.Claim claim;
@@ -28,8 +31,8 @@ public final class AdmittedRequest {
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
   public AdmittedRequest(
-      HttpServerRequest request, Route route, String token, AdmissionControl admission) {
-    this.token = token;
+      HttpServerRequest request, Route route, Caller caller, AdmissionControl admission) {
+    this.caller = caller;
     this.request = request;
     this.route = route;
     this.query = new QueryParameters(request.query(), route.parameters());
@@ -43,6 +46,11 @@ public final class AdmittedRequest {
   /** The request has all arrived, and its time begins to run. */
   public void arrived(RequestDeadline due) {
     deadline = due;
+  }
+
+  /** Checks the token again. The result is ready at once, unless the controller must be asked. */
+  public CompletableFuture<?> reauthenticate(Authenticator authenticator) {
+    return authenticator.readmit(route, caller).thenApply(current -> caller = current);
   }
 
   public RequestDeadline deadline() {
@@ -76,12 +84,21 @@ public final class AdmittedRequest {
   /** The key under which this request gets its fair share. */
   public ClientKey sender() {
     return new ClientKey(
-        token, producer != null ? producer : request.remoteAddress().hostAddress());
+        caller.name(), producer != null ? producer : request.remoteAddress().hostAddress());
   }
 
   /** The name of the request's token. */
   public String caller() {
-    return token;
+    return caller.name();
+  }
+
+  public Author author() {
+    return new Author(caller.name(), requireNonNull(caller.secretSha256()));
+  }
+
+  /** What the token may send, as of the request's end. */
+  public Token.Limits limits() {
+    return caller.limits();
   }
 
   /** The last segment of the path, as the id of a job or a policy. */

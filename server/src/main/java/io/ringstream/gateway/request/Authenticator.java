@@ -15,10 +15,11 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
-/** Authenticates and authorizes a request by its token, before any of its body is read. */
+/**
+ * Authenticates and authorizes a request by its token: before any of its body is read, and again
+ * when all of it has arrived.
+ */
 public final class Authenticator {
-  /** The caller of a route that needs no token. No token can have this name. */
-  private static final String ANYONE = "(anyone)";
 
   private static final String SCHEME = "Bearer ";
 
@@ -51,18 +52,29 @@ public final class Authenticator {
   }
 
   /**
-   * Returns the token's name. The result is ready at once, unless the controller must be asked. It
-   * may throw a refusal, or {@link Crowded}.
+   * The result is ready at once, unless the controller must be asked. It may throw a refusal, or
+   * {@link Crowded}.
    */
-  public CompletableFuture<String> admit(Route route, List<String> authorization) {
-    RoutePermission needed = route.permission();
-    if (needed == RoutePermission.OPEN) {
-      return completedFuture(ANYONE);
+  public CompletableFuture<Caller> admit(Route route, List<String> authorization) {
+    return route.permission() == RoutePermission.OPEN
+        ? completedFuture(Caller.ANYONE)
+        : check(route, Secrets.sha256(secret(authorization)));
+  }
+
+  /** Checks a caller again, since a body can take a minute, in which its secret may be revoked. */
+  public CompletableFuture<Caller> readmit(Route route, Caller caller) {
+    String sha256 = caller.secretSha256();
+    try {
+      return sha256 == null ? completedFuture(caller) : check(route, sha256);
+    } catch (Crowded crowded) {
+      throw cannotCheck();
     }
-    String sha256 = Secrets.sha256(secret(authorization));
-    Optional<Token> known = tokens.recognise(sha256, needed.isForHealth());
+  }
+
+  private CompletableFuture<Caller> check(Route route, String sha256) {
+    Optional<Token> known = tokens.recognise(sha256, route.permission().isForHealth());
     if (known.isPresent()) {
-      return completedFuture(permitted(known.get(), route));
+      return completedFuture(permitted(known.get(), sha256, route));
     }
     if (!places.tryAcquire()) {
       throw tokens.recognise(sha256, true).isEmpty()
@@ -72,7 +84,7 @@ public final class Authenticator {
     return tokens
         .confirm(sha256)
         .whenComplete((_, _) -> places.release())
-        .thenApply(token -> permitted(token.orElseThrow(Authenticator::unknown), route));
+        .thenApply(token -> permitted(token.orElseThrow(Authenticator::unknown), sha256, route));
   }
 
   public static Refusal cannotCheck() {
@@ -92,7 +104,7 @@ public final class Authenticator {
     return secret;
   }
 
-  private String permitted(Token token, Route route) {
+  private Caller permitted(Token token, String sha256, Route route) {
     if (!route.permission().isHeldBy(token.role())) {
       forbidden.accept(token.name(), route);
       throw new Refusal(
@@ -100,7 +112,7 @@ public final class Authenticator {
           "The token %s has the role %s, which may not do this."
               .formatted(token.name(), token.role().name().toLowerCase(Locale.ROOT)));
     }
-    return token.name();
+    return new Caller(token.name(), sha256, token.limits());
   }
 
   private static Refusal unknown() {

@@ -86,7 +86,8 @@ public final class LeaderClient {
     private void failed(int node, Throwable failure) {
       if (!(failure instanceof RpcException peer)) {
         boolean claimsNoEffect =
-            failure instanceof Refusal refusal && refusal.code().status() == 429;
+            failure instanceof Refusal refusal
+                && (refusal.code().status() == 429 || refusal.code().status() == 401);
         result.completeExceptionally(
             inDoubt && claimsNoEffect
                 ? RpcException.unknown("an earlier try is in doubt")

@@ -25,6 +25,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
+import io.ringstream.service.Author;
 import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,7 @@ class JobSchedulerTest {
   private void place(JobSpec spec) {
     reconciler.place(
         pendingState,
-        new ControllerMessages.SubmitJob(spec, Map.of(), JobAndAuditArchive.Lookup.NOTHING));
+        new ControllerMessages.SubmitJob(
+            spec, Map.of(), JobAndAuditArchive.Lookup.NOTHING, Author.cluster("test")));
   }
 }

@@ -19,6 +19,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.predicate.Formula;
+import io.ringstream.service.Author;
 import io.ringstream.watch.WatchState;
 import java.time.Instant;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 
 /** What keeps one analyst from deleting evidence, or from crowding out the others. */
 class JobLimitsTest {
+  private static final Author AUTHOR = Author.cluster("root");
+
   private long nowMillis;
   private final JobScheduler reconciler =
       new JobScheduler(new NodeLiveness(() -> 0), new HeadReportTracker(() -> 0), () -> nowMillis);
@@ -78,7 +81,10 @@ class JobLimitsTest {
     reconciler.place(
         pendingState,
         new SubmitJob(
-            spec(Job.Kind.MUTE, "ann", "mute"), Map.of(), JobAndAuditArchive.Lookup.NOTHING));
+            spec(Job.Kind.MUTE, "ann", "mute"),
+            Map.of(),
+            JobAndAuditArchive.Lookup.NOTHING,
+            AUTHOR));
     reconciler.reconcile(pendingState, _ -> true);
 
     hold("true");
@@ -87,7 +93,8 @@ class JobLimitsTest {
         new SubmitJob(
             spec(Job.Kind.CUT, "ann", "after"),
             Map.of("case", "true"),
-            JobAndAuditArchive.Lookup.NOTHING));
+            JobAndAuditArchive.Lookup.NOTHING,
+            AUTHOR));
     hold("true");
 
     assertThat(pendingState.metadata().building()).isNull();
@@ -118,7 +125,8 @@ class JobLimitsTest {
                             new SubmitJob(
                                 TestMetadata.largeCut(n),
                                 Map.of(),
-                                JobAndAuditArchive.Lookup.NOTHING))));
+                                JobAndAuditArchive.Lookup.NOTHING,
+                                AUTHOR))));
 
     hold("true // " + "x".repeat(100_000));
 
@@ -126,7 +134,7 @@ class JobLimitsTest {
   }
 
   private void hold(String keep) {
-    HoldUpdater.set(pendingState, new SetHold("case", keep, keep.length(), "root", 0));
+    HoldUpdater.set(pendingState, new SetHold("case", keep, keep.length(), AUTHOR, 0));
   }
 
   private void cuts(String by, int count) {
@@ -136,7 +144,8 @@ class JobLimitsTest {
   private void cut(String by, String id) {
     reconciler.place(
         pendingState,
-        new SubmitJob(spec(Job.Kind.CUT, by, id), Map.of(), JobAndAuditArchive.Lookup.NOTHING));
+        new SubmitJob(
+            spec(Job.Kind.CUT, by, id), Map.of(), JobAndAuditArchive.Lookup.NOTHING, AUTHOR));
   }
 
   private static JobSpec spec(Job.Kind kind, String by, String id) {

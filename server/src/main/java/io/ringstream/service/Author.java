@@ -1,0 +1,22 @@
+package io.ringstream.service;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who asks for a change. It travels with the change, so that the controller can check as it commits
+ * that the token is still in force.
+ *
+ * @param secretSha256 of the secret that the request showed, or null if the cluster itself asks
+ */
+public record Author(String name, @Nullable String secretSha256) {
+  /** A part of the cluster, such as a policy. It has no token that could be revoked. */
+  public static Author cluster(String name) {
+    return new Author(name, null);
+  }
+
+  /** The hash stays out of logs. */
+  @Override
+  public String toString() {
+    return name;
+  }
+}
