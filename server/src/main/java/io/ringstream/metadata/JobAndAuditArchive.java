@@ -2,11 +2,14 @@ package io.ringstream.metadata;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Job;
 import io.ringstream.metadata.ArchiveLog.Entry;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +24,19 @@ public final class JobAndAuditArchive {
   public static final String INCOMPLETE =
       "This node is still copying the archive of jobs. Ask again, or ask another node.";
 
+  private static final int CACHED_TAGGING_BYTES = 2 << 20;
   private static final int KIND_BITS = 2;
   private static final long KIND_MASK = (1 << KIND_BITS) - 1;
 
   private final ArchiveLog jobs;
   private final ArchiveLog audit;
+  private final Cache<Integer, Optional<JobRecord>> taggings =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(CACHED_TAGGING_BYTES)
+          .<Integer, Optional<JobRecord>>weigher(
+              (_, job) -> 100 + job.map(JobRecord::bytes).orElse(0))
+          .build();
 
   /**
    * The result of looking an id up in a node's archive.
@@ -94,6 +105,20 @@ public final class JobAndAuditArchive {
 
   public List<JobRecord> jobsAfter(int number, long bytes) {
     return decodeJobs(jobs.after(number, bytes));
+  }
+
+  /** The job with that number, if it is a tagging. It throws if this node has yet to copy it. */
+  public Optional<JobRecord> tagging(int number) {
+    return taggings.asMap().computeIfAbsent(number, this::readTagging);
+  }
+
+  private Optional<JobRecord> readTagging(int number) {
+    List<Entry> from = jobs.after(number - 1L, 1);
+    if (from.isEmpty()) {
+      throw RpcException.declined(INCOMPLETE);
+    }
+    return Optional.of(decodeJobs(from.subList(0, 1)).getFirst())
+        .filter(job -> job.kind() == Job.Kind.TAGGING);
   }
 
   public List<AuditEntry> auditAfter(long number, long bytes) {

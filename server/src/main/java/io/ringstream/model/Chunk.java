@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -63,6 +64,13 @@ public record Chunk(
 
   /** The same links, with {@code tag} added to those in {@code rows} that lack it. */
   public Chunk tagged(BitSet rows, String tag) {
+    return withTagsOf(
+        rows,
+        tags -> tags.contains(tag) ? tags : Stream.concat(tags.stream(), Stream.of(tag)).toList());
+  }
+
+  /** The same links, with the tags of those in {@code rows} changed. */
+  public Chunk withTagsOf(BitSet rows, UnaryOperator<List<String>> change) {
     if (rows.isEmpty()) {
       return this;
     }
@@ -76,10 +84,7 @@ public record Chunk(
       if (numbers[variant] < 0) {
         List<String> tags = tagSets.get(tagSet[row]);
         numbers[variant] = sets.size();
-        sets.add(
-            !rows.get(row) || tags.contains(tag)
-                ? tags
-                : Stream.concat(tags.stream(), Stream.of(tag)).toList());
+        sets.add(rows.get(row) ? change.apply(tags) : tags);
       }
       column[row] = numbers[variant];
     }

@@ -1,10 +1,12 @@
 package io.ringstream.shard;
 
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
 import io.ringstream.shard.read.ReadFilter;
@@ -110,7 +112,11 @@ final class ReplicaMaintenance {
         restore(gap);
       }
     } else if (log.isCaughtUp() && machine.purgedThrough() < metadata.endedJobs()) {
-      purge(metadata);
+      try {
+        purge(metadata);
+      } catch (RpcException archiveIncomplete) {
+        rest();
+      }
     } else {
       if (!store.compactOnce()) {
         scrub();
@@ -167,15 +173,17 @@ final class ReplicaMaintenance {
     // The source replica may not have purged as far as this replica says it has.
     List<StoredChunk> chunks = rangeResponse.chunks();
     for (int purged = rangeResponse.purgedThrough(); purged < metadata.endedJobs(); ) {
-      ReadFilter rules =
-          ReadFilter.toPurge(metadata, metadataCache.archive(), shard, purged).orElse(null);
-      if (rules == null) {
+      try {
+        ReadFilter rules =
+            ReadFilter.toPurge(metadata, metadataCache.archive(), shard, purged)
+                .orElseThrow(() -> RpcException.declined(JobAndAuditArchive.INCOMPLETE));
+        chunks = chunks.stream().flatMap(chunk -> rules.purged(chunk).stream()).toList();
+        purged = rules.jobsThrough();
+      } catch (RpcException archiveIncomplete) {
         lender++;
         rest();
         return;
       }
-      chunks = chunks.stream().flatMap(chunk -> rules.purged(chunk).stream()).toList();
-      purged = rules.jobsThrough();
     }
     var span = new PositionRange(gap.from(), Math.min(gap.to(), chunks.getLast().to()));
     store.fill(span, chunks);

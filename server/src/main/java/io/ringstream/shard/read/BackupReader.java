@@ -28,6 +28,7 @@ record BackupReader(
     var rules =
         new ReadFilter(
             metadata,
+            metadataCache.archive(),
             request.shard(),
             metadata.jobsInEffectAt(request.watermark()),
             replica.purgedThrough());

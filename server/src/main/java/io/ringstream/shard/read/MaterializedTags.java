@@ -4,7 +4,11 @@ import io.ringstream.api.Link;
 import io.ringstream.model.Chunk;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /**
  * The tags that a purge has written into stored links. Each keeps the number of the tagging that
@@ -17,10 +21,15 @@ import java.util.List;
  * A purge applies all jobs up to some number at once. So a link with an added tag has been through
  * every job up to that tag's, and none of those may be applied to it again: a cut would then see
  * tags that came after it.
+ *
+ * <p>Only its place after the separator makes an entry an added tag: a sender may use the same
+ * text.
  */
 final class MaterializedTags {
   /** No sender can forge it, because it is longer than a tag may be. */
   private static final String SEPARATOR = "#".repeat(Link.MAX_TAG_BYTES + 1);
+
+  private static final Pattern NUMBERED = Pattern.compile("[1-9][0-9]{0,8} ");
 
   private final Chunk stored;
 
@@ -28,27 +37,63 @@ final class MaterializedTags {
   private final int[] lastTagging;
 
   private final int highest;
+  private final boolean isRewritten;
 
   MaterializedTags(Chunk stored) {
     this.stored = stored;
     this.lastTagging = new int[stored.tagSets().size()];
     int max = 0;
+    boolean hasSeparator = false;
     for (int set = 0; set < lastTagging.length; set++) {
       List<String> tags = stored.tagSets().get(set);
-      lastTagging[set] = tags.contains(SEPARATOR) ? number(tags.getLast()) : 0;
+      int separator = tags.indexOf(SEPARATOR);
+      hasSeparator |= separator >= 0;
+      // Version 0.2.0 could leave nothing after the separator.
+      lastTagging[set] = separator < 0 || separator == tags.size() - 1 ? 0 : number(tags.getLast());
       max = Math.max(max, lastTagging[set]);
     }
     this.highest = max;
+    this.isRewritten = hasSeparator;
   }
 
   /** The stored form of those links, once that tagging has added its tag to {@code rows}. */
   static Chunk add(Chunk stored, BitSet rows, int number, String tag) {
-    return stored.tagged(rows, SEPARATOR).tagged(rows, number + " " + tag);
+    return stored.withTagsOf(rows, tags -> with(tags, number, tag));
+  }
+
+  /** The numbers in those sent tags that look like added ones, on links that a purge has tagged. */
+  SortedSet<Integer> imitatedNumbers() {
+    var numbers = new TreeSet<Integer>();
+    for (List<String> tags : isRewritten ? stored.tagSets() : List.<List<String>>of()) {
+      for (String sent : tags.subList(0, Math.max(0, tags.indexOf(SEPARATOR)))) {
+        if (NUMBERED.matcher(sent).lookingAt()) {
+          numbers.add(number(sent));
+        }
+      }
+    }
+    return numbers;
+  }
+
+  /** The rows that a purge has taken through that tagging, and that have its entry only as sent. */
+  BitSet rowsThatImitate(int number, String tag, int purgedThrough) {
+    String entry = entry(number, tag);
+    var rows = new BitSet();
+    for (int row = 0; row < stored.size(); row++) {
+      int set = stored.tagSet()[row];
+      List<String> tags = stored.tagSets().get(set);
+      int last = tags.lastIndexOf(entry);
+      rows.set(
+          row,
+          last >= 0
+              && last < tags.indexOf(SEPARATOR)
+              && number <= Math.max(purgedThrough, lastTagging[set]));
+    }
+    return rows;
   }
 
   /** The links as users see them, with what the first {@code jobs} jobs added. */
   Chunk visibleAfter(int jobs) {
-    return highest == 0
+    return !isRewritten
         ? stored
         : stored.withTagSets(stored.tagSets().stream().map(tags -> visible(tags, jobs)).toList());
   }
@@ -62,12 +107,30 @@ final class MaterializedTags {
     }
   }
 
+  private static List<String> with(List<String> tags, int number, String tag) {
+    var all = new ArrayList<>(tags);
+    if (!all.contains(SEPARATOR)) {
+      all.add(SEPARATOR);
+    }
+    int at = all.size();
+    while (!all.get(at - 1).equals(SEPARATOR) && number(all.get(at - 1)) > number) {
+      at--;
+    }
+    all.add(at, entry(number, tag));
+    return List.copyOf(all);
+  }
+
+  private static String entry(int number, String tag) {
+    return number + " " + tag;
+  }
+
   private static List<String> visible(List<String> tags, int jobs) {
     int separator = tags.indexOf(SEPARATOR);
     if (separator < 0) {
       return tags;
     }
-    var visible = new ArrayList<>(tags.subList(0, separator));
+    // A tag that was lost and is restored may have been added again meanwhile.
+    var visible = new LinkedHashSet<>(tags.subList(0, separator));
     for (String added : tags.subList(separator + 1, tags.size())) {
       if (number(added) <= jobs) {
         visible.add(added.substring(added.indexOf(' ') + 1));

@@ -39,6 +39,7 @@ public final class ReadFilter {
 
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
+  private final LostTagRepair repair;
   private final int last;
   private final long unreadableEnd;
   private final boolean countsOnly;
@@ -82,18 +83,23 @@ public final class ReadFilter {
    * Creates a filter for the first {@code jobsThrough} jobs, for a replica that has purged the
    * first {@code purgedThrough}.
    */
-  ReadFilter(ClusterMetadata metadata, int shard, int jobsThrough, int purgedThrough) {
+  ReadFilter(
+      ClusterMetadata metadata,
+      JobAndAuditArchive archive,
+      int shard,
+      int jobsThrough,
+      int purgedThrough) {
     this(
         metadata.jobs(Math.max(purgedThrough, metadata.retiredJobs()), jobsThrough),
-        metadata,
-        shard,
+        new LostTagRepair(metadata, archive, shard, purgedThrough),
         jobsThrough,
         purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0);
     metadata.mutes(jobsThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.spec().formula())));
   }
 
-  private ReadFilter(
-      List<JobRecord> jobs, ClusterMetadata metadata, int shard, int last, long unreadableEnd) {
+  private ReadFilter(List<JobRecord> jobs, LostTagRepair repair, int last, long unreadableEnd) {
+    ClusterMetadata metadata = repair.metadata();
+    this.repair = repair;
     this.last = last;
     this.unreadableEnd = unreadableEnd;
     this.countsOnly =
@@ -102,7 +108,9 @@ public final class ReadFilter {
             .filter(job -> job.number() == last && metadata.leavesGroupsAlone(job))
             .isPresent();
     this.upgradedMillis = metadata.upgradedMillis();
-    jobs.stream().filter(ReadFilter::applies).forEach(job -> rules.add(Rule.of(job, shard)));
+    jobs.stream()
+        .filter(ReadFilter::applies)
+        .forEach(job -> rules.add(Rule.of(job, repair.shard())));
   }
 
   /**
@@ -112,7 +120,8 @@ public final class ReadFilter {
   public static Optional<ReadFilter> toPurge(
       ClusterMetadata metadata, JobAndAuditArchive archive, int shard, int purgedThrough) {
     if (purgedThrough >= metadata.retiredJobs()) {
-      return Optional.of(new ReadFilter(metadata, shard, metadata.endedJobs(), purgedThrough));
+      return Optional.of(
+          new ReadFilter(metadata, archive, shard, metadata.endedJobs(), purgedThrough));
     }
     try {
       // The archive may be ahead of the metadata, and a replica must never be.
@@ -122,7 +131,12 @@ public final class ReadFilter {
               .toList();
       return page.isEmpty()
           ? Optional.empty()
-          : Optional.of(new ReadFilter(page, metadata, shard, page.getLast().number(), 0));
+          : Optional.of(
+              new ReadFilter(
+                  page,
+                  new LostTagRepair(metadata, archive, shard, purgedThrough),
+                  page.getLast().number(),
+                  0));
     } catch (RpcException damaged) {
       return Optional.empty();
     }
@@ -164,14 +178,18 @@ public final class ReadFilter {
         && mayChange(segment.span().from(), segment.earliestMillis(), segment.latestMillis());
   }
 
-  /** What a purge stores in place of a chunk, which is the chunk itself if nothing changes. */
+  /**
+   * What a purge stores in place of a chunk, which is the chunk itself if nothing changes.
+   *
+   * @throws RpcException if it needs a job that this node's archive lacks for now
+   */
   public List<StoredChunk> purged(StoredChunk stored) {
     if (stored.links() == 0
         || !mayChange(
             stored.from(), stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
       return List.of(stored);
     }
-    Chunk links = stored.chunk().unpack();
+    Chunk links = repair.unpack(stored);
     var added = new ArrayList<Addition>();
     BitSet rows = applyFilter(stored, links, stored.span(), added::add).rows();
     for (Addition addition : added) {
@@ -219,7 +237,7 @@ public final class ReadFilter {
    * @throws RpcException if this replica has yet to purge retired jobs that may concern the chunk
    */
   Filtered applyFilter(StoredChunk stored, PositionRange span) {
-    return applyFilter(stored, stored.chunk().unpack(), span, _ -> {});
+    return applyFilter(stored, repair.unpack(stored), span, _ -> {});
   }
 
   private Filtered applyFilter(
@@ -284,7 +302,7 @@ public final class ReadFilter {
     return rules.stream().anyMatch(rule -> rule.mayTouch(from, earliestMillis, latestMillis));
   }
 
-  private static BitSet rowsWhere(Chunk chunk, Predicate<List<String>> tags) {
+  static BitSet rowsWhere(Chunk chunk, Predicate<List<String>> tags) {
     var sets = new BitSet();
     for (int set = 0; set < chunk.tagSets().size(); set++) {
       sets.set(set, tags.test(chunk.tagSets().get(set)));
@@ -296,7 +314,7 @@ public final class ReadFilter {
     return rows;
   }
 
-  private static int rowsBefore(long[] positions, long position) {
+  static int rowsBefore(long[] positions, long position) {
     int found = Arrays.binarySearch(positions, position);
     return found >= 0 ? found : -found - 1;
   }

@@ -179,7 +179,9 @@ public final class ShardReadService {
       ClusterMetadata metadata, int shard, int jobsThrough, ShardStateMachine replica) {
     return rulesCache.computeIfAbsent(
         new RulesKey(metadata.version(), shard, jobsThrough, replica.purgedThrough()),
-        key -> new ReadFilter(metadata, shard, jobsThrough, key.purgedThrough()));
+        key ->
+            new ReadFilter(
+                metadata, metadataCache.archive(), shard, jobsThrough, key.purgedThrough()));
   }
 
   private static ForestGeneration generation(ClusterMetadata metadata, long id) {

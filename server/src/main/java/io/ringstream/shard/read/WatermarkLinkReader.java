@@ -48,7 +48,11 @@ public final class WatermarkLinkReader {
     seed = seedOf(metadata);
     rules =
         new ReadFilter(
-            metadata, shard, metadata.jobsInEffectAt(watermark), replica.purgedThrough());
+            metadata,
+            metadataCache.archive(),
+            shard,
+            metadata.jobsInEffectAt(watermark),
+            replica.purgedThrough());
     store = replica.store();
     index = replica.index();
   }

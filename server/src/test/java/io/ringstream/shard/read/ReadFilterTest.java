@@ -55,6 +55,44 @@ class ReadFilterTest {
   }
 
   @Test
+  void aSentTagThatLooksLikeTheStoredFormOfAnAddedOneChangesNothing() {
+    List<StoredChunk> original = chunk(List.of(link("a", "1 day"), link("b", "2 keep")));
+    tag("day", "true");
+    tag("keep", "true");
+
+    assertThat(read(purge(original, 0), 2, 2))
+        .containsExactly("a[1 day, day, keep]", "b[2 keep, day, keep]");
+  }
+
+  @Test
+  void tagsThatVersion02LostInAPurgeAreRestored() {
+    String added = "#".repeat(Link.MAX_TAG_BYTES + 1);
+    List<StoredChunk> damaged =
+        chunk(
+            List.of(
+                link("unreadable", "2 keep", "3 other", "99 keep", added),
+                link("seen-lost", "2 keep", added, "1 seen"),
+                link("seen-unmatched", "2 keep", added, "1 seen")));
+    tag("seen", "src.startsWith('seen')");
+    tag("keep", "src != 'seen-unmatched'");
+    tag("other", "false");
+    new JobAndAuditArchive(folder)
+        .jobs()
+        .append(0, metadata.jobs().stream().map(JobAndAuditArchive::entry).toList());
+    List<String> right =
+        List.of(
+            "unreadable[2 keep, 3 other, 99 keep, keep]",
+            "seen-lost[2 keep, seen, keep]",
+            "seen-unmatched[2 keep, seen]");
+    assertThat(read(damaged, 3, 0)).as("in the middle of that purge").isEqualTo(right);
+
+    metadata = metadata.retiring(3);
+    assertThat(read(damaged, 3, 3)).isEqualTo(right);
+    cut("!('keep' in tags)");
+    assertThat(read(purge(damaged, 3), 4, 4)).isEqualTo(right.subList(0, 2));
+  }
+
+  @Test
   void aChunkThatTagsMakeTooLargeIsSplit() {
     List<StoredChunk> original =
         chunk(IntStream.range(0, 4_000).mapToObj(i -> link("h" + i, "own-" + i)).toList());
@@ -78,7 +116,7 @@ class ReadFilterTest {
     tag("more", "true");
 
     assertThat(
-            new ReadFilter(metadata, 0, 1, 0)
+            new ReadFilter(metadata, new JobAndAuditArchive(folder), 0, 1, 0)
                 .applyFilter(stored, stored.span())
                 .counts()
                 .untaggable())
@@ -110,7 +148,7 @@ class ReadFilterTest {
   }
 
   private List<String> read(List<StoredChunk> chunks, int jobs, int purgedThrough) {
-    var rules = new ReadFilter(metadata, 0, jobs, purgedThrough);
+    var rules = new ReadFilter(metadata, new JobAndAuditArchive(folder), 0, jobs, purgedThrough);
     var links = new ArrayList<String>();
     for (StoredChunk stored : chunks) {
       ReadFilter.Filtered filtered = rules.applyFilter(stored, stored.span());
