@@ -1,12 +1,15 @@
 """A client for Ringstream, for notebooks and playbooks. It needs only Python 3.9 or newer."""
 
+import collections.abc
 import datetime
 import http.client
 import itertools
 import json
+import numbers
 import os
 import random
 import secrets
+import socket
 import ssl
 import threading
 import time
@@ -17,6 +20,8 @@ __all__ = ["Client", "Refusal", "UnknownEntity", "to_networkx"]
 
 _BATCH_BYTES = 1 << 20
 _REPLY_SECONDS = 8  # A node needs at most 5.
+_UPLOAD_SECONDS = 60  # What a node gives a body.
+_SLOWEST_BYTES_PER_SECOND = 8 << 10
 _SHUN_SECONDS = 10
 _POLL_SECONDS = 0.2
 _PREFIXES = ("", "host:", "domain:", "account:")
@@ -24,6 +29,16 @@ _NAME_BYTES = 512
 _LINK = ("src", "dst", "time", "sensor", "tags", "kind", "sender", "received")
 _GROUP = ("group", "size", "member")
 _TIMES = {"time", "received", "first", "last"}
+# Members that a node's reply always has, by what follows /v1/. All others are answers.
+_MEMBERS = {
+    "status": ("whole", "nodes"),
+    "dry-runs": ("watermark", "would_drop"),
+    "policies": ("policies",),
+    "holds": ("holds",),
+    "watches": ("watches",),
+    "alerts": ("alerts",),
+}
+_JOBS = ("cuts", "mutes", "taggings")
 
 
 class UnknownEntity(UserWarning):
@@ -37,13 +52,18 @@ class UnknownEntity(UserWarning):
 
 
 class Refusal(Exception):
-    """A request that was not served. `problem` is the whole reply, which may say where."""
+    """A request that was not served. `problem` is the whole reply, which may say where.
 
-    def __init__(self, status, problem):
+    If `is_in_doubt`, the request may have had its effect all the same.
+    """
+
+    def __init__(self, status, problem, after_doubt=False):
         super().__init__(problem.get("detail", f"The reply was HTTP {status}."))
         self.status = status
         self.code = problem.get("code")
         self.problem = problem
+        # A token that is refused now may have been good then, but what is invalid always was.
+        self.is_in_doubt = status >= 500 or (after_doubt and status != 422)
 
     @property
     def is_temporary(self):
@@ -81,16 +101,25 @@ class Client:
         """Saves links, each a dict, a (src, dst) pair or a row of a pandas frame, and returns how many.
 
         They go in batches of 1 MiB, each of which counts once however often it is tried. If one is
-        refused, those before it stay saved.
+        refused, those before it stay saved: the exception's `links_saved` says how many, and
+        `links_in_doubt` how many after those may or may not be.
         """
-        return sum(
-            self.send_body(body, sensor=sensor, tags=tags)["links"] for body in _batches(links)
-        )
+        tags, saved, under_way = _names(tags), 0, 0
+        try:
+            for body in _batches(links):
+                under_way = body.count(b"\n")
+                saved += self.send_body(body, sensor=sensor, tags=tags)["links"]
+                under_way = 0
+        except BaseException as failure:
+            failure.links_saved = saved
+            failure.links_in_doubt = under_way if getattr(failure, "is_in_doubt", True) else 0
+            raise
+        return saved
 
     def send_body(self, body, format="links", *, sensor=None, tags=(), extras=()):
         """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt."""
         body = body.encode() if isinstance(body, str) else bytes(body)
-        query = {"format": format, "sensor": sensor, "tag": tags, "extra": extras}
+        query = {"format": format, "sensor": sensor, "tag": _names(tags), "extra": _names(extras)}
         with self._sending:  # A batch that fell 64 sequences behind would be refused.
             if self._process != os.getpid():
                 self._become_producer()
@@ -343,36 +372,63 @@ class _Nodes:
         self._timeout = timeout
         self._turns = itertools.count(random.randrange(len(self._urls)))
         self._shunned_until = dict.fromkeys(self._urls, 0)
+        self._untrusted = set()
+        self._has_had_reply = False
+        self._upload_seconds = 0
 
     def call(self, method, target, body=None, headers=None):
         deadline = time.monotonic() + self._timeout
-        backoff = 0.02
+        backoff, has_had_doubt = 0.02, False
         while True:
-            status, retry_after, reply = self._attempt(method, target, body, headers or {})
+            seconds = self._seconds_for(body or b"", deadline)
+            status, retry_after, reply = self._attempt(method, target, body, headers or {}, seconds)
             if status // 100 == 2:
                 return reply
-            refusal = Refusal(status, reply)
+            refusal = Refusal(status, reply, has_had_doubt)
+            has_had_doubt = refusal.is_in_doubt
             pause = retry_after + random.uniform(0, backoff)
             if not refusal.is_temporary or time.monotonic() + pause >= deadline:
                 raise refusal
             time.sleep(pause)
             backoff = min(2 * backoff, 1)
 
-    def _attempt(self, method, target, body, headers):
-        url = self._next()
+    def _seconds_for(self, body, deadline):
+        """The limit on one try. It grows for large bodies while tries run out of time."""
+        upload = min(self._upload_seconds, len(body) // _SLOWEST_BYTES_PER_SECOND)
+        return max(_REPLY_SECONDS, min(_REPLY_SECONDS + upload, deadline - time.monotonic()))
+
+    def _attempt(self, method, target, body, headers, seconds):
+        url, began = self._next(), time.monotonic()
         connection = self._connect(url)
         try:
-            connection.request(method, url.path.rstrip("/") + target, body, headers | self._headers)
+            connection.connect()
+            connection.sock.settimeout(seconds)
+            parts = body and (body[at : at + (1 << 16)] for at in range(0, len(body), 1 << 16))
+            length = {"Content-Length": str(len(body))} if body else {}
+            # In parts, because the limit is on each write: an upload that moves is never cut off.
+            path = url.path.rstrip("/") + target
+            connection.request(method, path, parts, headers | length | self._headers)
             response = connection.getresponse()
-            if response.getheader("Ringstream-Slow"):
+            reply = _decode(response, _members_of(method, target))
+            if reply is None or response.getheader("Ringstream-Slow"):
                 self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
-            seconds = response.getheader("Retry-After", "")
-            return response.status, int(seconds) if seconds.isdecimal() else 0, _decode(response)
-        except ssl.SSLCertVerificationError:
-            raise  # Waiting will not make a stranger trusted.
+            wait = response.getheader("Retry-After", "")
+            wait = int(wait) if wait.isdecimal() else 0
+            if reply is None:
+                return _unavailable(url, f"not a node's reply (HTTP {response.status})", wait)
+            self._has_had_reply = True
+            if body and time.monotonic() - began < _REPLY_SECONDS / 4:
+                self._upload_seconds = 0
+            return response.status, wait, reply
         except (OSError, http.client.HTTPException) as silence:
             self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
-            return 503, 0, {"code": "unavailable", "detail": f"{url.geturl()}: {silence}"}
+            if isinstance(silence, socket.timeout):
+                self._upload_seconds = min(2 * seconds - _REPLY_SECONDS, _UPLOAD_SECONDS)
+            if isinstance(silence, ssl.SSLCertVerificationError):
+                self._untrusted.add(url)
+                if not self._has_had_reply and self._untrusted.issuperset(self._urls):
+                    raise  # The client is set up wrongly, and waiting will not change that.
+            return _unavailable(url, silence)
         finally:
             connection.close()
 
@@ -387,8 +443,12 @@ class _Nodes:
         return http.client.HTTPSConnection(url.netloc, timeout=_REPLY_SECONDS, context=self._tls)
 
 
+def _unavailable(url, why, retry_after=0):
+    return 503, retry_after, {"code": "unavailable", "detail": f"{url.geturl()}: {why}"}
+
+
 def _names(names):
-    return [names] if isinstance(names, str) else list(names)
+    return [names] if isinstance(names, str) else [] if names is None else list(names)
 
 
 def to_networkx(reach):
@@ -426,16 +486,38 @@ def _frame(rows, columns):
 
 
 def _links_in(table):
-    """A missing value leaves its field out, so that the cluster's default applies."""
-    import pandas
-
+    if any(name in _LINK and name not in table.columns for name in table.index.names):
+        table = table.reset_index()
     columns = [column for column in _LINK if column in table.columns]
+    if len(table[columns].columns) > len(columns):
+        raise ValueError("The frame has two columns for one field of a link: drop one.")
     for values in table[columns].itertuples(index=False):
-        yield {
-            column: list(value) if pandas.api.types.is_list_like(value) else value
-            for column, value in zip(columns, values)
-            if pandas.api.types.is_list_like(value) or not pandas.isna(value)
-        }
+        yield dict(zip(columns, values))
+
+
+def _link(link):
+    """Fields go by their names wherever they have any, and by position only in a plain pair."""
+    if isinstance(link, dict):
+        fields = link
+    elif hasattr(link, "keys"):  # Another mapping, or a row of pandas or sqlite3.
+        fields = {name: link[name] for name in link.keys()}
+    elif {"src", "dst"} & set(getattr(link, "_fields", ())):
+        fields = dict(zip(link._fields, link))
+    elif isinstance(link, (str, bytes)) or "Index" in getattr(link, "_fields", ()):
+        raise TypeError(f"{link!r} is no link: give a mapping with src and dst, or a pair.")
+    else:
+        src, dst = link
+        fields = {"src": src, "dst": dst}
+    # A missing value leaves its field out, so that the cluster's default applies.
+    fields = {name: fields[name] for name in _LINK if not _is_missing(fields.get(name))}
+    if isinstance(fields.get("time"), float) and fields["time"].is_integer():
+        fields["time"] = int(fields["time"])  # One missing time makes floats of a frame's others.
+    return fields
+
+
+def _is_missing(value):
+    is_nan = isinstance(value, float) and value != value
+    return value is None or is_nan or type(value).__name__ in ("NAType", "NaTType")
 
 
 def _path(collection, id):
@@ -447,10 +529,7 @@ def _batches(links):
         links = _links_in(links)
     batch = bytearray()
     for link in links:
-        if not isinstance(link, dict):
-            src, dst = link
-            link = {"src": src, "dst": dst}
-        batch += _encode(link) + b"\n"
+        batch += _encode(_link(link)) + b"\n"
         if len(batch) >= _BATCH_BYTES:
             yield batch
             batch = bytearray()
@@ -459,23 +538,43 @@ def _batches(links):
 
 
 def _encode(value):
-    return json.dumps(value, separators=(",", ":"), default=_spell_time).encode()
+    return json.dumps(value, separators=(",", ":"), default=_as_json).encode()
 
 
-def _spell_time(value):
+def _as_json(value):
+    if isinstance(value, numbers.Integral):  # NumPy's.
+        return int(value)
+    if isinstance(value, collections.abc.Iterable) and not isinstance(value, (bytes, bytearray)):
+        return dict(value) if isinstance(value, collections.abc.Mapping) else list(value)
     if isinstance(value, datetime.datetime) and value.utcoffset() is not None:
         return value.isoformat()
     raise TypeError(f"{value!r} is neither JSON nor a datetime with a time zone.")
 
 
-def _decode(response):
-    text = response.read()
+def _members_of(method, target):
+    """The members by which a node's reply to this request is known."""
+    collection, *id = target.partition("?")[0].split("/")[2:]
+    if (method, collection) == ("POST", "links"):
+        return "watermark", "links"
+    if (method, collection) == ("PUT", "watches"):
+        return ("watch",)
+    if collection in _JOBS:
+        return ("state", "scope") if id else (collection,)
+    return _MEMBERS.get(collection, ("watermark", "stale"))
+
+
+def _decode(response, members):
+    """None if a proxy or another service replied, which says nothing of the outcome."""
     try:
-        return json.loads(text)
+        reply = json.loads(response.read())
     except ValueError:
-        if response.status // 100 == 2:
-            raise http.client.HTTPException("it did not reply as a node does") from None
-        return {}  # A proxy's page.
+        return None
+    if not isinstance(reply, dict):
+        return None
+    if response.status // 100 == 2:
+        return reply if all(reply.get(member) is not None for member in members) else None
+    is_problem = (reply.get("type"), reply.get("status")) == ("about:blank", response.status)
+    return reply if is_problem and isinstance(reply.get("code"), str) else None
 
 
 def _query_string(query):

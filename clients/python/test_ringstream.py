@@ -16,7 +16,10 @@ import ssl
 import subprocess
 import tempfile
 import threading
+import time
+import types
 import unittest
+import unittest.mock
 
 import networkx
 import pandas
@@ -31,6 +34,13 @@ class Relay(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.server.own_replies:
+            status, text = self.server.own_replies.pop(0)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(text)
+            return
+        time.sleep(self.server.delay_seconds)
         with contextlib.closing(http.client.HTTPConnection(NODE.split("//")[1])) as node:
             node.request(self.command, self.path, body or None, dict(self.headers))
             reply = node.getresponse()
@@ -262,10 +272,60 @@ class ClientTest(unittest.TestCase):
             self.assertIn("whole", Client(url, ca_file=certificate).status())
             with self.assertRaises(ssl.SSLCertVerificationError):
                 Client(url).status()
+            one_of_two = Client([url, NODE])
+            self.assertEqual([one_of_two.send([("a", "b")]) for _ in range(4)], [1] * 4)
+
+    def test_a_reply_that_no_node_gave_is_neither_a_receipt_nor_a_refusal(self):
+        relay = self.relay()
+        relay.own_replies = [(200, b'{"status":"maintenance"}'), (409, b"<html>"), (422, b"{}")]
+
+        Client(f"http://127.0.0.1:{relay.server_port}").send_body(f"{self.hub},b", "csv")
+
+        self.assertEqual(len(list(self.client.links(self.hub))), 1)
+
+    def test_a_refusal_after_a_try_without_a_reply_is_in_doubt(self):
+        relay = self.relay(replies_to_lose=-1)
+        relay.own_replies = [(504, b"")]
+        client = Client(f"http://127.0.0.1:{relay.server_port}", token="retired")
+        for in_doubt in 1, 0:
+            with self.assertRaises(Refusal) as refused:
+                client.send([("a", "b")])
+            refusal = refused.exception
+            self.assertEqual((refusal.status, refusal.is_in_doubt), (401, in_doubt))
+            self.assertEqual((refusal.links_saved, refusal.links_in_doubt), (0, in_doubt))
+
+    def test_a_large_batch_gets_longer_on_a_slow_link(self):
+        relay = self.relay()
+        relay.delay_seconds = 1.5
+        links = [(self.hub, "x" * 500)] * 1000
+
+        with unittest.mock.patch("ringstream._REPLY_SECONDS", 1):
+            self.assertEqual(Client(f"http://127.0.0.1:{relay.server_port}").send(links), 1000)
+
+    def test_links_are_read_by_the_names_of_their_fields(self):
+        table = pandas.DataFrame({"dst": ["b"], "src": [self.hub]})
+        rows = [types.MappingProxyType({"src": self.hub, "dst": "b"}), next(table.iterrows())[1]]
+
+        self.client.send([*rows, *table.itertuples()], tags=(tag for tag in ["x"]))
+
+        stored = [(link["src"], link["dst"], link["tags"]) for link in self.client.links(self.hub)]
+        self.assertEqual(stored, [(self.hub, "b", ["x"])] * 3)
+        self.assertRaises(TypeError, self.client.send, ["ab"])
+
+    def test_a_frame_may_lack_a_time_or_have_it_as_its_index(self):
+        table = pandas.DataFrame({"src": self.hub, "dst": "b", "time": [1767225600000, None]})
+
+        for form in table, table.astype({"time": "Int64"}), table.set_index("time"):
+            self.client.send(form)
+
+        times = [link["time"] for link in self.client.links(self.hub)]
+        self.assertEqual((len(times), times.count("2026-01-01T00:00:00Z")), (6, 3))
 
     def relay(self, replies_to_lose=0, tls=None):
         server = http.server.HTTPServer(("127.0.0.1", 0), Relay)
         server.seen, server.replies_to_lose = [], replies_to_lose
+        server.own_replies, server.delay_seconds = [], 0
+        server.handle_error = lambda *_: None  # A client that gave up has closed its end.
         if tls:
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()

@@ -64,6 +64,10 @@ final class Request {
   }
 
   private static String escape(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      // The encoder would write a question mark, and so name something else.
+      throw new IllegalArgumentException("Half of a surrogate pair has no UTF-8: " + text);
+    }
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

@@ -2,11 +2,9 @@ package io.ringstream.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
-import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -124,15 +123,23 @@ final class Transport implements AutoCloseable {
     URI node = rotation.next(System.nanoTime());
     try {
       HttpResponse<byte[]> reply = exchange(request.to(node));
+      int status = reply.statusCode();
+      Optional<Outcome<T>> outcome =
+          status / 100 == 2
+              ? Replies.result(reply.body(), type).map(Outcome.Served::new)
+              : Replies.refusal(status, reply.body())
+                  .map(refusal -> new Outcome.Refused<>(refusal, retryAfter(reply)));
+      if (outcome.isEmpty()) {
+        rotation.shun(node, System.nanoTime());
+        String detail = "%s did not reply as a node does (HTTP %d).".formatted(node, status);
+        return new Outcome.Refused<>(Refusal.unavailable(detail), retryAfter(reply));
+      }
       rotation.replied(node);
       if (reply.headers().firstValue(Status.SLOW_HEADER).isPresent()) {
         rotation.shun(node, System.nanoTime());
       }
-      return reply.statusCode() / 100 == 2
-          ? new Outcome.Served<>(Json.MAPPER.readValue(reply.body(), type))
-          : new Outcome.Refused<>(
-              Problems.read(reply.statusCode(), reply.body()), retryAfter(reply));
-    } catch (IOException | ExecutionException | TimeoutException silence) {
+      return outcome.get();
+    } catch (ExecutionException | TimeoutException silence) {
       rotation.shun(node, System.nanoTime());
       if (isUntrusted(silence)) {
         rotation.untrusted(node);
@@ -158,7 +165,6 @@ final class Transport implements AutoCloseable {
   private static String explain(Exception silence) {
     return switch (silence) {
       case TimeoutException _ -> " did not reply in time.";
-      case IOException _ -> " did not reply as a node does.";
       case Exception _ when silence.getCause() instanceof ConnectException ->
           " accepts no connection.";
       case Exception _ when isUntrusted(silence) ->

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.ringstream.api.Code;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /** An HTTP server that notes what it hears, and replies as a test tells it to. */
 final class FakeNode implements AutoCloseable {
@@ -32,8 +34,18 @@ final class FakeNode implements AutoCloseable {
       return new Reply(200, Map.of(), json.replace('\'', '"'));
     }
 
+    /** A node's refusal, with these members. Without a code, it gets the first of its status. */
     static Reply problem(int status, String json) {
-      return new Reply(status, Map.of(), json.replace('\'', '"'));
+      Code code =
+          Stream.of(Code.values()).filter(it -> it.status() == status).findFirst().orElseThrow();
+      String standard = "{'type':'about:blank','status':%d,'code':'%s'".formatted(status, code);
+      String whole = standard + (json.equals("{}") ? "" : ",") + json.substring(1);
+      return new Reply(status, Map.of(), whole.replace('\'', '"'));
+    }
+
+    /** What a proxy says in a node's place. */
+    static Reply foreign(int status, String body) {
+      return new Reply(status, Map.of(), body.replace('\'', '"'));
     }
   }
 

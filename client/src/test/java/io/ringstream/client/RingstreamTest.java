@@ -23,11 +23,16 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class RingstreamTest {
-  private static final Reply AT_7 = Reply.ok("{'watermark':7}");
+  private static final Reply AT_7 = Reply.ok("{'watermark':7,'stale':false}");
 
   @Test
   void everyQuestionCarriesTheHighestWatermarkSeenSoFar() throws IOException {
-    try (var node = replying(AT_7, Reply.ok("{'scope':9}"), Reply.ok("{'watermark':12}"), AT_7);
+    try (var node =
+            replying(
+                AT_7,
+                Reply.ok("{'state':'queued','scope':9}"),
+                Reply.ok("{'watermark':12,'stale':false}"),
+                AT_7);
         var cluster = Ringstream.connect(List.of(node.url()))) {
       cluster.summary();
       cluster.cut("c", "true");
@@ -45,7 +50,7 @@ class RingstreamTest {
 
   @Test
   void laterPagesStayAtTheWatermarkOfTheFirst() throws IOException {
-    try (var node = replying(Reply.ok("{'watermark':7,'next':'c1'}"), AT_7);
+    try (var node = replying(Reply.ok("{'watermark':7,'stale':false,'next':'c1'}"), AT_7);
         var cluster = Ringstream.connect(List.of(node.url()))) {
       Answer.Members first = cluster.members("a", 2);
       cluster.require(50);
@@ -57,7 +62,7 @@ class RingstreamTest {
 
   @Test
   void waitsAsLongAsRetryAfterSays() throws IOException {
-    var busy = new Reply(429, Map.of("Retry-After", "1"), "{}");
+    var busy = new Reply(429, Map.of("Retry-After", "1"), Reply.problem(429, "{}").body());
     try (var node = replying(busy, AT_7);
         var cluster = Ringstream.connect(List.of(node.url()))) {
       cluster.summary();
@@ -136,13 +141,13 @@ class RingstreamTest {
   @Test
   void proxysErrorPageIsTriedAgainUntilTimeoutEnds() throws IOException {
     var retries = new ArrayList<Refusal>();
-    try (var node = new FakeNode(_ -> Reply.problem(502, "<html>"));
+    try (var node = new FakeNode(_ -> Reply.foreign(502, "<html>"));
         var cluster =
             Ringstream.at(List.of(node.url()))
                 .timeout(Duration.ofSeconds(2))
                 .onRetry(retries::add)
                 .connect()) {
-      assertThatThrownBy(cluster::status).hasMessage("The reply was HTTP 502.");
+      assertThatThrownBy(cluster::status).hasMessageContaining("HTTP 502");
       assertThat(retries).isNotEmpty().hasSize(node.heard.size() - 1);
     }
   }
