@@ -206,6 +206,7 @@ final class Investigators {
           List<String> all =
               filter.of(graph).entities().stream().filter(one -> one.startsWith(prefix)).toList();
           assertThat(answer.entities()).isSorted().doesNotHaveDuplicates().isSubsetOf(all);
+          assertThat(answer.entities()).isEqualTo(all.subList(0, answer.entities().size()));
           assertThat(answer.entities()).hasSizeLessThanOrEqualTo(limit);
           if (answer.complete()) {
             assertThat(answer.entities()).isEqualTo(all);

@@ -18,13 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NamePattern {
   private static final List<String> KINDS = List.of("", "account:", "domain:", "host:");
-  private static final Pattern DOMAIN = Pattern.compile("(?:domain:)?\\*(\\..*)");
+  private static final Pattern DOMAIN = Pattern.compile("(?:domain:)?\\*(\\..*)", Pattern.DOTALL);
+  private static final Pattern END_OF_IPV4 = Pattern.compile(".*\\.\\d{1,3}", Pattern.DOTALL);
   private static final Pattern NETWORK = Pattern.compile("(?:host:)?([0-9A-Fa-f.:]+)/(\\d{1,3})");
 
   private final List<Range> ranges = new ArrayList<>();
+  private final boolean hasSecondKeys;
 
-  /** The keys from {@code low} up to, but not including, {@code high}. */
-  public record Range(byte[] low, byte[] high) {
+  /**
+   * The keys from {@code low} up to, but not including, {@code high}, of the names that end in
+   * {@code suffix}.
+   */
+  public record Range(byte[] low, byte[] high, byte[] suffix) {
     static Range between(byte[] firstPrefix, byte[] lastPrefix) {
       // Every key begins with a byte below 0xff, so some byte can be incremented.
       int last = lastPrefix.length - 1;
@@ -33,7 +38,13 @@ public final class NamePattern {
       }
       byte[] high = Arrays.copyOf(lastPrefix, last + 1);
       high[last]++;
-      return new Range(firstPrefix, high);
+      return new Range(firstPrefix, high, new byte[0]);
+    }
+
+    /** Whether the name in {@code bytes[from..to)} matches, given that one of its keys is here. */
+    public boolean accepts(byte[] bytes, int from, int to) {
+      return to - from >= suffix.length
+          && Arrays.equals(bytes, to - suffix.length, to, suffix, 0, suffix.length);
     }
 
     boolean contains(byte[] bytes, int from, int to) {
@@ -56,11 +67,17 @@ public final class NamePattern {
       byte[] suffix = domain.group(1).getBytes(UTF_8);
       byte[] prefix = requireNonNull(SearchKeys.suffixKey(suffix, 0, suffix.length));
       ranges.add(Range.between(prefix, prefix));
+      if (END_OF_IPV4.matcher(domain.group(1)).matches()) {
+        // An IPv4 address has no key for its suffix, which would be a third entry for every host.
+        byte[] family = {SearchKeys.IPV4};
+        ranges.add(new Range(family, Range.between(family, family).high(), suffix));
+      }
     }
     Matcher network = NETWORK.matcher(text);
     if (network.matches()) {
       addNetwork(SearchKeys.address(network.group(1)), Integer.parseInt(network.group(2)));
     }
+    hasSecondKeys = ranges.stream().anyMatch(range -> Byte.toUnsignedInt(range.low()[0]) < ' ');
     ranges.sort(Comparator.comparing(Range::low, Arrays::compareUnsigned));
   }
 
@@ -71,10 +88,13 @@ public final class NamePattern {
 
   /** The lowest key by which the name in {@code bytes[from..to)} matches, or null if none does. */
   public byte @Nullable [] match(byte[] bytes, int from, int to) {
-    if (ranges.size() > KINDS.size()) {
-      byte[] second = SearchKeys.secondKey(bytes, from, to);
-      if (second != null && ranges.getFirst().contains(second, 0, second.length)) {
-        return second;
+    if (hasSecondKeys) {
+      for (byte[] second : SearchKeys.secondKeys(bytes, from, to)) {
+        for (Range range : ranges) {
+          if (range.contains(second, 0, second.length) && range.accepts(bytes, from, to)) {
+            return second;
+          }
+        }
       }
     }
     for (Range range : ranges) {
@@ -85,20 +105,29 @@ public final class NamePattern {
     return null;
   }
 
-  /** The order in which matching names are listed. */
-  public Comparator<String> order() {
-    return Comparator.comparing(
-        name -> {
-          byte[] bytes = name.getBytes(UTF_8);
-          return requireNonNull(match(bytes, 0, bytes.length));
-        },
-        Arrays::compareUnsigned);
+  /** The key by which a matching name is listed. Keys are in unsigned order. */
+  public byte[] keyOf(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    return requireNonNull(match(bytes, 0, bytes.length));
   }
 
+  /** An IPv4 address and the IPv6 address that maps it are in the same networks. */
   private void addNetwork(byte @Nullable [] address, int bits) {
     if (address == null || bits > Byte.SIZE * address.length) {
       return;
     }
+    addRange(address, bits);
+    byte[] mapped = SearchKeys.mapped(new byte[0]);
+    int mappedBits = Byte.SIZE * mapped.length;
+    if (address.length == 4) {
+      addRange(SearchKeys.mapped(address), mappedBits + bits);
+    } else if (bits >= mappedBits
+        && Arrays.equals(address, 0, mapped.length, mapped, 0, mapped.length)) {
+      addRange(Arrays.copyOfRange(address, mapped.length, address.length), bits - mappedBits);
+    }
+  }
+
+  private void addRange(byte[] address, int bits) {
     byte[] first = address.clone();
     byte[] last = address.clone();
     for (int i = 0; i < address.length; i++) {

@@ -6,11 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys under which a name is indexed. Its first key is the name itself. A host or a domain has
- * a second one, which sorts it next to the others of its network or parent domain.
+ * a second one, which sorts it next to the others of its network or parent domain. An IPv6 address
+ * that ends in a dotted quad has one for each of the two networks.
  *
  * <pre>
  * domain = 1 | the name, last byte first
@@ -31,17 +33,19 @@ public final class SearchKeys {
 
   private SearchKeys() {}
 
-  /** The second key of the name in {@code bytes[from..to)}, or null if it has none. */
-  public static byte @Nullable [] secondKey(byte[] bytes, int from, int to) {
+  /** The second keys of the name in {@code bytes[from..to)}, lowest first. */
+  public static List<byte[]> secondKeys(byte[] bytes, int from, int to) {
     if (startsWith(bytes, from, to, ACCOUNT)) {
-      return null;
+      return List.of();
     }
-    byte[] address = null;
-    if (!startsWith(bytes, from, to, DOMAIN)) {
-      address = ipv4Key(bytes, from, to);
-      address = address != null ? address : ipv6Key(bytes, from, to);
+    boolean isDomain = startsWith(bytes, from, to, DOMAIN);
+    byte[] first = isDomain ? null : ipv4Key(bytes, from, to);
+    first = first != null ? first : suffixKey(bytes, from, to);
+    byte[] ipv6 = isDomain ? null : ipv6Key(bytes, from, to);
+    if (first == null) {
+      return ipv6 == null ? List.of() : List.of(ipv6);
     }
-    return address != null ? address : suffixKey(bytes, from, to);
+    return ipv6 == null ? List.of(first) : List.of(first, ipv6);
   }
 
   /** The name that has this key. */
@@ -77,9 +81,17 @@ public final class SearchKeys {
   /** The 4 or 16 bytes of an address, or null if the text is none. */
   static byte @Nullable [] address(String text) {
     // Guava would look a zone up among this machine's interfaces.
-    return text.indexOf('%') < 0 && InetAddresses.isInetAddress(text)
-        ? InetAddresses.forString(text).getAddress()
-        : null;
+    if (text.indexOf('%') >= 0 || !InetAddresses.isInetAddress(text)) {
+      return null;
+    }
+    byte[] address = InetAddresses.forString(text).getAddress();
+    // Java makes four bytes of a mapped address.
+    return address.length == 4 && text.indexOf(':') >= 0 ? mapped(address) : address;
+  }
+
+  /** Those bytes after {@code ::ffff:}, the prefix of the IPv6 addresses that map IPv4. */
+  static byte[] mapped(byte[] ipv4) {
+    return Bytes.concat(new byte[10], new byte[] {-1, -1}, ipv4);
   }
 
   /** The address must end the name, follow a colon or a slash, and have no leading zeros. */
@@ -112,6 +124,7 @@ public final class SearchKeys {
     return key;
   }
 
+  /** The address may follow a slash or one word and a colon, and may be followed by a zone. */
   private static byte @Nullable [] ipv6Key(byte[] bytes, int from, int to) {
     int start = startsWith(bytes, from, to, HOST) ? from + HOST.length : from;
     int colons = 0;
@@ -123,7 +136,16 @@ public final class SearchKeys {
         colons++;
       }
     }
-    byte[] address = colons < 2 ? null : address(new String(bytes, start, to - start, UTF_8));
+    if (colons < 2) {
+      return null;
+    }
+    String text = new String(bytes, start, to - start, UTF_8);
+    int zone = text.indexOf('%');
+    text = zone < 0 ? text : text.substring(0, zone);
+    byte[] address = address(text);
+    if (address == null && start == from) {
+      address = address(text.substring(text.indexOf(':') + 1));
+    }
     return address == null || address.length != 16
         ? null
         : Bytes.concat(new byte[] {IPV6}, address, Arrays.copyOfRange(bytes, from, to));

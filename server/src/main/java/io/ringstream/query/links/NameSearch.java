@@ -10,29 +10,35 @@ import io.ringstream.shard.scan.ScanMessages.FindNames;
 import io.ringstream.shard.scan.ScanMessages.FoundNames;
 import io.ringstream.shard.scan.ScanMessages.Scan;
 import io.ringstream.shard.scan.ScanMessages.Scope;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Merges the names that each shard finds, and settles those that no shard could verify quickly. */
+/**
+ * Merges the names that each shard finds, and settles those that no shard could verify quickly. The
+ * list ends before the first key about which anything is in doubt, so it has no holes.
+ */
 final class NameSearch {
   private final LinkQueryContext context;
   private final String pattern;
   private final int limit;
-  private final Comparator<String> order;
-  private final NavigableSet<String> names;
-  private boolean complete;
+  private final NamePattern keys;
+  private final NavigableMap<byte[], String> names = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Names from this key on may be missing. */
+  private byte @Nullable [] endKey;
 
   NameSearch(LinkQueryContext context, String pattern, int limit) {
     this.context = context;
     this.pattern = pattern;
     this.limit = limit;
-    order = new NamePattern(pattern).order();
-    names = new TreeSet<>(order);
+    keys = new NamePattern(pattern);
   }
 
   /** {@code forest} looks names up at the search's watermark or a later one. */
@@ -54,8 +60,8 @@ final class NameSearch {
                   at.watermark(),
                   at.stale(),
                   at.mutes(),
-                  names.stream().limit(limit).toList(),
-                  complete && names.size() <= limit);
+                  beforeEnd(names).limit(limit).toList(),
+                  endKey == null && names.size() <= limit);
             });
   }
 
@@ -72,17 +78,30 @@ final class NameSearch {
   }
 
   private List<String> merge(List<FoundNames> shards) {
-    shards.forEach(shard -> names.addAll(shard.names()));
-    complete = shards.stream().allMatch(shard -> shard.finished() && !shard.truncated());
-    List<String> unverified =
-        shards.stream()
-            .flatMap(shard -> shard.unverified().stream())
-            .filter(name -> !names.contains(name))
-            .distinct()
-            .sorted(order)
-            .toList();
-    complete &= unverified.size() <= FindNames.MAX_UNVERIFIED;
+    var doubtful = new TreeMap<byte[], String>(Arrays::compareUnsigned);
+    for (FoundNames shard : shards) {
+      shard.names().forEach(name -> names.put(keys.keyOf(name), name));
+      shard.unverified().forEach(name -> doubtful.put(keys.keyOf(name), name));
+      if (shard.endKey() != null) {
+        endBefore(shard.endKey());
+      }
+    }
+    doubtful.keySet().removeIf(names::containsKey);
+    List<String> unverified = beforeEnd(doubtful).toList();
+    if (unverified.size() > FindNames.MAX_UNVERIFIED) {
+      endBefore(keys.keyOf(unverified.get(FindNames.MAX_UNVERIFIED)));
+    }
     return unverified.stream().limit(FindNames.MAX_UNVERIFIED).toList();
+  }
+
+  private void endBefore(byte[] key) {
+    if (endKey == null || Arrays.compareUnsigned(key, endKey) < 0) {
+      endKey = key;
+    }
+  }
+
+  private Stream<String> beforeEnd(NavigableMap<byte[], String> byKey) {
+    return (endKey == null ? byKey : byKey.headMap(endKey)).values().stream();
   }
 
   /**
@@ -99,17 +118,23 @@ final class NameSearch {
   }
 
   private CompletableFuture<Boolean> verify(List<String> unverified) {
-    if (unverified.isEmpty() || !context.hasTime()) {
-      complete &= unverified.isEmpty();
+    if (unverified.isEmpty()) {
+      return completedFuture(true);
+    }
+    byte[] key = keys.keyOf(unverified.getFirst());
+    if (!context.hasTime()) {
+      endBefore(key);
       return completedFuture(true);
     }
     return context
         .anyLink(unverified.subList(0, 1), List.of())
         .thenCompose(
             probe -> {
-              complete &= probe.finished();
               if (probe.link() != null) {
-                names.add(unverified.getFirst());
+                names.put(key, unverified.getFirst());
+              } else if (!probe.finished()) {
+                endBefore(key);
+                return completedFuture(true);
               }
               return verify(unverified.subList(1, unverified.size()));
             });

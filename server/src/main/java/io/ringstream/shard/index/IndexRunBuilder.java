@@ -61,8 +61,7 @@ final class IndexRunBuilder {
   void writeTo(IndexRunWriter writer) throws IOException {
     int nameCount = names.size();
     for (int name = 0; name < nameCount; name++) {
-      byte[] key = SearchKeys.secondKey(names.bytes(), names.start(name), names.end(name));
-      if (key != null) {
+      for (byte[] key : SearchKeys.secondKeys(names.bytes(), names.start(name), names.end(name))) {
         names.append(key, 0, key.length);
       }
     }

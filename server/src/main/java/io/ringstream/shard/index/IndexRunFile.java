@@ -28,8 +28,9 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * A long list of buckets continues in further entries with the same key. A second key (see {@link
- * io.ringstream.model.search.SearchKeys}) has no buckets. A file of another version counts as
- * damaged, since the index can always be built again.
+ * io.ringstream.model.search.SearchKeys}) has no buckets. Version 1 has the same layout, but lacks
+ * the second keys of some IPv6 addresses, so a node builds such a run again. A file of any other
+ * version counts as damaged, since the index can always be built again.
  */
 public final class IndexRunFile implements AutoCloseable {
   static final String SUFFIX = ".index";
@@ -42,7 +43,7 @@ public final class IndexRunFile implements AutoCloseable {
   static final int MAX_BLOCK_BYTES = BLOCK_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + 16;
 
   private static final int MAGIC = 0x52534958; // "RSIX"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int FOOTER_BYTES = 68;
   private static final int MAX_STORED_BYTES = MAX_BLOCK_BYTES + 512;
 
@@ -58,6 +59,7 @@ public final class IndexRunFile implements AutoCloseable {
   private final long rootOffset;
   private final int rootBytes;
   private final int height;
+  private final boolean isCurrentVersion;
 
   private IndexRunFile(Path path, FileChannel channel) throws IOException {
     this.path = path;
@@ -67,10 +69,12 @@ public final class IndexRunFile implements AutoCloseable {
     if (footerOffset < 0
         || !FileIo.read(channel, footerOffset, footer)
         || footer.getInt(FOOTER_BYTES - 4) != FileIo.checksum(footer, 0, FOOTER_BYTES - 4)
-        || footer.getInt(FOOTER_BYTES - 8) != VERSION
+        || footer.getInt(FOOTER_BYTES - 8) < 1
+        || footer.getInt(FOOTER_BYTES - 8) > VERSION
         || footer.getInt(FOOTER_BYTES - 12) != MAGIC) {
       throw new CorruptFileException(path, "its footer is wrong");
     }
+    isCurrentVersion = footer.getInt(FOOTER_BYTES - 8) == VERSION;
     footer.flip();
     run =
         new IndexRun(
@@ -124,6 +128,10 @@ public final class IndexRunFile implements AutoCloseable {
     out.putInt(run.purgedThrough()).putLong(run.earliestMillis()).putLong(run.latestMillis());
     out.putLong(rootOffset).putInt(height).putInt(MAGIC).putInt(VERSION);
     out.putInt(FileIo.checksum(out, start, out.position()));
+  }
+
+  boolean isCurrentVersion() {
+    return isCurrentVersion;
   }
 
   IndexRun run() {

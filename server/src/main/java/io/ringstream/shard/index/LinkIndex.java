@@ -292,7 +292,7 @@ public final class LinkIndex implements AutoCloseable {
       return null;
     }
     try (IndexRunFile opened = IndexRunFile.open(file)) {
-      return fileOf(opened.run()).equals(file) ? opened.run() : null;
+      return opened.isCurrentVersion() && fileOf(opened.run()).equals(file) ? opened.run() : null;
     } catch (CorruptFileException damage) {
       LOG.warn("{}. That part of the index is built again.", damage.getMessage());
       return null;

@@ -43,8 +43,10 @@ public final class NameHashSet {
     return table;
   }
 
-  public static long hash(long seed, byte[] name, int from, int to) {
-    long hash = seed + to - from;
+  /** Only for finding a slot: it is too weak to stand for the name. */
+  private static long hash(long seed, byte[] name, int from, int to) {
+    // Unless it is mixed first, a change of the length can cancel a change of the first byte.
+    long hash = mix(seed + to - from, seed);
     int at = from;
     for (; at + Long.BYTES < to; at += Long.BYTES) {
       hash = mix(hash ^ (long) WORDS.get(name, at), seed);

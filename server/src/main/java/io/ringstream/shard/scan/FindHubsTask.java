@@ -2,7 +2,6 @@ package io.ringstream.shard.scan;
 
 import io.ringstream.model.Chunk;
 import io.ringstream.model.StringDictionary;
-import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.shard.read.HeavyHitters;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.FindHubs;
@@ -18,7 +17,7 @@ final class FindHubsTask implements ScanTask<FoundHubs> {
   private static final int RECENT_PAIRS = 1 << 17;
 
   private final FindHubs request;
-  private final long seed;
+  private final NameFingerprints fingerprints;
   private final LinkSample sample;
   private final HeavyHitters counter = new HeavyHitters();
 
@@ -27,7 +26,7 @@ final class FindHubsTask implements ScanTask<FoundHubs> {
 
   FindHubsTask(ScopedLinkSource source, FindHubs request) {
     this.request = request;
-    seed = source.reader().seed();
+    fingerprints = new NameFingerprints(source);
     sample = new LinkSample(source);
   }
 
@@ -51,8 +50,7 @@ final class FindHubsTask implements ScanTask<FoundHubs> {
     Chunk chunk = rows.chunk();
     StringDictionary names = chunk.names();
     long[] hashes = new long[names.size()];
-    Arrays.setAll(
-        hashes, word -> NameHashSet.hash(seed, names.bytes(), names.start(word), names.end(word)));
+    Arrays.setAll(hashes, word -> fingerprints.of(names, word));
     BitSet fresh = rows.rows();
     for (int row = fresh.nextSetBit(0); row >= 0; row = fresh.nextSetBit(row + 1)) {
       long pair = hashes[chunk.src()[row]] + hashes[chunk.dst()[row]];

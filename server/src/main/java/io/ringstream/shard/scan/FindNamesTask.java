@@ -1,7 +1,6 @@
 package io.ringstream.shard.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.ringstream.model.Chunk;
 import io.ringstream.model.StringDictionary;
@@ -20,15 +19,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@link FindNames}. It takes the index's runs in turn, and scans what they do not cover. A
+ * Serves {@link FindNames}. It scans what the index does not cover, and then reads all runs side by
+ * side in the order of their keys, so that it has a list without holes whenever it is stopped. A
  * name from a run counts only once a link in the scope has been found for it, unless no cut, mute
  * or predicate could have left it without one.
  */
@@ -47,98 +49,134 @@ final class FindNamesTask implements ScanTask<FoundNames> {
   /** The lowest names so far, by their keys. */
   private final NavigableMap<byte[], String> found = new TreeMap<>(Arrays::compareUnsigned);
 
-  private final Set<String> unverified = new TreeSet<>();
+  private final NavigableMap<byte[], String> unverified = new TreeMap<>(Arrays::compareUnsigned);
+  private final Queue<Unread> unread =
+      new PriorityQueue<>(Comparator.comparing(Unread::nextKey, Arrays::compareUnsigned));
   private long bytes;
-  private boolean overflowed;
 
   /** Names from this key on did not fit. */
   private byte @Nullable [] ceiling;
 
-  private long position;
-  private @Nullable IndexRun run;
-
-  /** The lowest key of that run that is still to be looked at, or null if none is. */
-  private byte @Nullable [] nextKey;
+  /**
+   * Positions whose names have been looked at only below {@code nextKey}.
+   *
+   * @param run the one that covers them, or null if the index has yet to be asked
+   */
+  private record Unread(long from, long to, @Nullable IndexRun run, byte[] nextKey) {}
 
   FindNamesTask(ScopedLinkSource source, FindNames request) {
     this.source = source;
     this.index = source.reader().index();
     this.request = request;
     this.pattern = new NamePattern(request.pattern());
+    readLater(new Unread(0, request.scope().end(), null, new byte[0]));
   }
 
   @Override
   public boolean isDone() {
-    return position >= request.scope().end();
+    return unread.isEmpty() || !isBelowCeiling(unread.element().nextKey());
   }
 
   @Override
   public void step() {
-    if (run == null) {
-      LinkIndex.Source next = index.sourceAt(position);
-      run = next.run();
-      nextKey = new byte[0];
-      if (run == null) {
-        var scan = scan(position, next.span().to());
-        scan.step(this::takeNames);
-        position = scan.position();
-        return;
-      }
+    Unread next = unread.remove();
+    IndexRun run = next.run();
+    if (run != null) {
+      readSome(next, run);
+      return;
     }
-    IndexRun current = run;
-    var names = new ArrayList<byte[]>();
-    int atMost =
-        source.includesAllOf(current) ? Math.min(STEP_KEYS, request.limit() + 1) : STEP_NAMES;
-    if (!index.read(current, cursor -> listSome(cursor, atMost, names))
-        || !verify(current, names)) {
-      run = null;
-    } else if (nextKey == null) {
-      position = current.span().to();
-      run = null;
+    LinkIndex.Source first = index.sourceAt(next.from());
+    long end = Math.min(next.to(), first.span().to());
+    if (first.run() == null) {
+      LinkScan scan = scan(next.from(), end);
+      scan.step(this::takeNames);
+      end = scan.position();
+    } else {
+      readSome(new Unread(next.from(), end, first.run(), next.nextKey()), first.run());
     }
+    readLater(new Unread(end, next.to(), null, next.nextKey()));
   }
 
   @Override
   public FoundNames result() {
-    return new FoundNames(
-        List.copyOf(found.values()),
-        List.copyOf(unverified),
-        isDone(),
-        ceiling != null || overflowed);
+    byte[] end = isDone() ? ceiling : unread.element().nextKey();
+    return new FoundNames(below(end, found), below(end, unverified), isDone(), end);
   }
 
-  private void listSome(IndexRunCursor cursor, int atMost, List<byte[]> names) throws IOException {
-    int keys = 0;
-    byte[] from = requireNonNull(nextKey);
-    byte[] previous = null;
-    for (NamePattern.Range range : pattern.ranges()) {
-      boolean more =
-          cursor.seek(Arrays.compareUnsigned(range.low(), from) > 0 ? range.low() : from);
-      for (; more; more = cursor.next()) {
-        byte[] key = cursor.key();
-        if (Arrays.compareUnsigned(key, range.high()) >= 0 || !isBelowCeiling(key)) {
-          break;
+  private static List<String> below(byte @Nullable [] end, NavigableMap<byte[], String> names) {
+    return List.copyOf((end == null ? names : names.headMap(end)).values());
+  }
+
+  private void readLater(Unread positions) {
+    if (positions.from() < positions.to()) {
+      unread.add(positions);
+    }
+  }
+
+  private void readSome(Unread part, IndexRun run) {
+    var listing =
+        new KeyListing(
+            part.nextKey(),
+            source.includesAllOf(run) ? Math.min(STEP_KEYS, request.limit() + 1) : STEP_NAMES);
+    if (!index.read(run, listing) || !verify(run, listing.names)) {
+      readLater(new Unread(part.from(), part.to(), null, part.nextKey()));
+    } else if (listing.nextKey != null) {
+      readLater(new Unread(part.from(), part.to(), run, listing.nextKey));
+    }
+  }
+
+  /** Reads the next few matching names from one run. */
+  private final class KeyListing implements LinkIndex.Reading {
+    final List<byte[]> names = new ArrayList<>();
+
+    /** The lowest key that is still to be looked at, or null if none is. */
+    byte @Nullable [] nextKey;
+
+    private final byte[] firstKey;
+    private final int atMost;
+
+    KeyListing(byte[] firstKey, int atMost) {
+      this.firstKey = firstKey;
+      this.atMost = atMost;
+    }
+
+    @Override
+    public void from(IndexRunCursor cursor) throws IOException {
+      int keys = 0;
+      byte[] from = firstKey;
+      byte[] previous = null;
+      for (NamePattern.Range range : pattern.ranges()) {
+        for (boolean more = cursor.seek(higher(range.low(), from)); more; more = cursor.next()) {
+          byte[] key = cursor.key();
+          if (Arrays.compareUnsigned(key, range.high()) >= 0 || !isBelowCeiling(key)) {
+            break;
+          }
+          if (Arrays.equals(key, previous)) {
+            continue;
+          }
+          if (names.size() == atMost || keys++ == STEP_KEYS) {
+            nextKey = key;
+            return;
+          }
+          byte[] name = SearchKeys.nameOf(key);
+          if (!found.containsKey(key) && range.accepts(name, 0, name.length)) {
+            names.add(name);
+          }
+          previous = key;
         }
-        if (Arrays.equals(key, previous)) {
-          continue;
-        }
-        if (names.size() == atMost || keys++ == STEP_KEYS) {
-          nextKey = key;
-          return;
-        }
-        if (!found.containsKey(key)) {
-          names.add(SearchKeys.nameOf(key));
-        }
-        previous = key;
+        from = higher(range.high(), from);
       }
     }
-    nextKey = null;
+
+    private static byte[] higher(byte[] one, byte[] other) {
+      return Arrays.compareUnsigned(one, other) > 0 ? one : other;
+    }
   }
 
   /** Returns false if the run is no longer in the index. */
   private boolean verify(IndexRun current, List<byte[]> names) {
     if (source.includesAllOf(current)) {
-      names.forEach(name -> offer(name, 0, name.length));
+      names.forEach(name -> offer(found, name, 0, name.length));
       return true;
     }
     names.sort(Arrays::compareUnsigned);
@@ -161,13 +199,9 @@ final class FindNamesTask implements ScanTask<FoundNames> {
       byte[] name = names.get(i);
       String text = new String(name, UTF_8);
       if (spans.get(i).stream().limit(MAX_SPANS).anyMatch(span -> hasLink(text, span))) {
-        offer(name, 0, name.length);
+        offer(found, name, 0, name.length);
       } else if (spans.get(i).size() > MAX_SPANS) {
-        if (unverified.size() < FindNames.MAX_UNVERIFIED && bytes < request.budget().replyBytes()) {
-          bytes += unverified.add(text) ? ScanMessages.bytesOf(text) : 0;
-        } else {
-          overflowed = true;
-        }
+        offer(unverified, name, 0, name.length);
       }
     }
     return true;
@@ -200,23 +234,33 @@ final class FindNamesTask implements ScanTask<FoundNames> {
               used.set(chunk.dst()[row]);
             });
     StringDictionary words = chunk.names();
-    used.stream().forEach(word -> offer(words.bytes(), words.start(word), words.end(word)));
+    used.stream().forEach(word -> offer(found, words.bytes(), words.start(word), words.end(word)));
     return LinkScan.Visitor.ALL_ROWS;
   }
 
-  private void offer(byte[] name, int from, int to) {
+  private void offer(NavigableMap<byte[], String> into, byte[] name, int from, int to) {
     byte[] key = pattern.match(name, from, to);
     if (key == null || !isBelowCeiling(key) || found.containsKey(key)) {
       return;
     }
     String text = new String(name, from, to - from, UTF_8);
-    found.put(key, text);
-    bytes += ScanMessages.bytesOf(text);
+    bytes += unverified.remove(key) == null ? ScanMessages.bytesOf(text) : 0;
+    into.put(key, text);
     while (found.size() > request.limit()
-        || (found.size() > 1 && bytes > request.budget().replyBytes())) {
-      ceiling = found.lastKey();
-      bytes -= ScanMessages.bytesOf(found.pollLastEntry().getValue());
+        || unverified.size() > FindNames.MAX_UNVERIFIED
+        || (found.size() + unverified.size() > 1 && bytes > request.budget().replyBytes())) {
+      dropHighest();
     }
+  }
+
+  private void dropHighest() {
+    boolean isFound =
+        unverified.isEmpty()
+            || (!found.isEmpty()
+                && Arrays.compareUnsigned(found.lastKey(), unverified.lastKey()) > 0);
+    Map.Entry<byte[], String> highest = (isFound ? found : unverified).pollLastEntry();
+    ceiling = highest.getKey();
+    bytes -= ScanMessages.bytesOf(highest.getValue());
   }
 
   private boolean isBelowCeiling(byte[] key) {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Serves {@link MeasureHubs}. */
 final class MeasureHubsTask implements ScanTask<MeasuredHubs> {
-  private final long seed;
+  private final NameFingerprints fingerprints;
   private final NameHashSet names;
   private final LinkSample sample;
   private final long[] links;
@@ -18,7 +18,7 @@ final class MeasureHubsTask implements ScanTask<MeasuredHubs> {
   private long sampledLinks;
 
   MeasureHubsTask(ScopedLinkSource source, MeasureHubs request) {
-    seed = source.reader().seed();
+    fingerprints = new NameFingerprints(source);
     names = source.table(request.names());
     sample = new LinkSample(source);
     links = new long[names.size()];
@@ -52,9 +52,7 @@ final class MeasureHubsTask implements ScanTask<MeasuredHubs> {
         names,
         (_, name, other) -> {
           links[name]++;
-          sketches
-              .get(name)
-              .add(NameHashSet.hash(seed, words.bytes(), words.start(other), words.end(other)));
+          sketches.get(name).add(fingerprints.of(words, other));
         });
   }
 }

@@ -130,10 +130,11 @@ public final class ScanMessages {
    * @param names each has a link in the scope
    * @param unverified each has many links, of which the first few are muted or cut
    * @param finished otherwise the time ran out
-   * @param truncated further names match, and did not fit
+   * @param endKey the two lists have every matching name below this key, and no other. It is null
+   *     if they have all.
    */
   public record FoundNames(
-      List<String> names, List<String> unverified, boolean finished, boolean truncated) {}
+      List<String> names, List<String> unverified, boolean finished, byte @Nullable [] endKey) {}
 
   /** Asks for the names with the most distinct neighbours in a sample of the links. */
   public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}

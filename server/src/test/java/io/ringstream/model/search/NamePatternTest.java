@@ -3,6 +3,8 @@ package io.ringstream.model.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,8 +59,8 @@ class NamePatternTest {
   void aSecondKeyGivesItsNameBack() {
     for (String name : NAMES) {
       byte[] bytes = name.getBytes(UTF_8);
-      byte[] key = SearchKeys.secondKey(bytes, 0, bytes.length);
-      assertThat(SearchKeys.nameOf(key == null ? bytes : key)).isEqualTo(bytes);
+      assertThat(SearchKeys.secondKeys(bytes, 0, bytes.length))
+          .allSatisfy(key -> assertThat(SearchKeys.nameOf(key)).isEqualTo(bytes));
     }
   }
 
@@ -66,7 +68,7 @@ class NamePatternTest {
     var pattern = new NamePattern(text);
     return NAMES.stream()
         .filter(name -> pattern.match(name.getBytes(UTF_8), 0, name.getBytes(UTF_8).length) != null)
-        .sorted(pattern.order())
+        .sorted(Comparator.comparing(pattern::keyOf, Arrays::compareUnsigned))
         .toList();
   }
 }

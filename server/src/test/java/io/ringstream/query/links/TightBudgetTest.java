@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Questions whose answers do not fit their budgets, which the simulation's small graphs never ask.
@@ -48,6 +51,7 @@ class TightBudgetTest {
   private static final String HUB = name(0);
 
   private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualEventLoop indexLoop = new ManualEventLoop();
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Link> links = new ArrayList<>();
   private final Rpc peers = new Loopback();
@@ -60,7 +64,6 @@ class TightBudgetTest {
   @BeforeEach
   void fill(@TempDir Path folder) {
     metadataCache = TestMetadata.metadataCache(folder, TestMetadata.founding(SHARDS));
-    var indexLoop = new ManualEventLoop();
     shards = new LocalShards(folder, metadataCache, indexLoop);
     for (int batch = 0; batch < 450; batch++) {
       List<Link> some = IntStream.range(0, 100).mapToObj(_ -> randomLink()).toList();
@@ -194,6 +197,64 @@ class TightBudgetTest {
   }
 
   @Test
+  void aSearchHasNoHolesHoweverLittleMemoryOrTimeItGets() {
+    // One shard has a long run of early names, and the others have later ones.
+    shards.append(0, linksOf(IntStream.range(0, 500).mapToObj("domain:a%03d"::formatted).toList()));
+    shards.append(1, linksOf(List.of("domain:b")));
+    shards.append(2, linksOf(List.of("domain:c")));
+    Answer.Search cutByMemory =
+        await(new NameSearch(context(ANY, 20_000), "domain:", 1_000).find(_ -> null, true));
+    assertThat(cutByMemory.complete()).isFalse();
+    assertThat(cutByMemory.entities()).isNotEmpty().allMatch(name -> name.startsWith("domain:a"));
+
+    where = new Formula.Constant(true);
+    List<String> all = await(search("10.0.", 10_000)).entities();
+    var lengths = new HashSet<Integer>();
+    for (long millis = 0; millis < 20_000; millis = 2 * millis + 500) {
+      Answer.Search some =
+          await(new NameSearch(context(millis, 2 << 20), "10.0.", 10_000).find(_ -> null, true));
+      assertThat(some.entities()).isEqualTo(all.subList(0, some.entities().size()));
+      assertThat(some.complete()).isEqualTo(some.entities().size() == all.size());
+      lengths.add(some.entities().size());
+    }
+    assertThat(lengths).hasSizeGreaterThan(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "64:ff9b::/96, host:64:ff9b::10.1.2.3",
+    "10.1.2.0/24, host:64:ff9b::10.1.2.3",
+    "::/0, host:fe80::5efe:10.1.2.5",
+    "10.1.2.0/24, host:::ffff:a01:207",
+    "::ffff:a01:200/120, host:::ffff:a01:207",
+    "::ffff:10.1.2.0/120, host:10.1.2.7",
+    "2001:db8::/32, ip:2001:db8::1",
+    "fe80::/10, host:fe80::1%eth0",
+    "*.200.10, host:10.1.200.10",
+    "*.a\u2028b, domain:x.a\u2028b"
+  })
+  void anAddressIsFoundHoweverItIsSpelled(String pattern, String name) {
+    shards.append(0, linksOf(List.of(name)));
+    assertThat(await(search(pattern, 5)).entities()).as("by a scan").containsExactly(name);
+
+    shards.append(0, Collections.nCopies(4_000, new Link("x", "y", Instant.EPOCH, "", List.of())));
+    indexLoop.runFor(100_000);
+    assertThat(await(search(pattern, 5)).entities()).as("in the index").containsExactly(name);
+  }
+
+  @Test
+  void namesThatDifferInLengthAndFirstByteAreDistinctNeighbours() {
+    List<String> names = List.of("200000000", "3000000000", "20000000000");
+    shards.append(
+        0, names.stream().map(n -> new Link("hub", n, Instant.EPOCH, "s", List.of())).toList());
+    where = PredicateCompiler.compile("sensor == 's'", Instant.EPOCH);
+
+    Answer.Hubs hubs = await(new HubRanking(context(ANY, 1 << 20), 9).find());
+
+    assertThat(hubs.hubs()).hasSize(4).startsWith(new Answer.Hub("hub", 3, 3));
+  }
+
+  @Test
   void aBusyNameIsFoundByItsOneMatchingLinkAndNotWithout() {
     shards.append(0, List.of(new Link(HUB, "x", Instant.EPOCH, "rare", List.of())));
     where = PredicateCompiler.compile("sensor == 'rare'", Instant.EPOCH);
@@ -283,6 +344,10 @@ class TightBudgetTest {
     int dst = random.nextInt(3) == 0 ? 0 : (src + random.nextInt(6)) % ENTITIES;
     return new Link(
         name(src), name(dst), Instant.ofEpochMilli(random.nextInt(1_000)), "", List.of());
+  }
+
+  private static List<Link> linksOf(List<String> names) {
+    return names.stream().map(name -> new Link(name, "x", Instant.EPOCH, "", List.of())).toList();
   }
 
   private static String name(int entity) {

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -134,6 +136,22 @@ class LinkIndexTest {
 
     assertThat(index.unindexed(3_500)).isEqualTo(500);
     assertThat(IndexFiles.namesUnder(folder)).contains("early-0").doesNotContain("late-0");
+  }
+
+  @Test
+  void aRunOfVersionOneIsSoundButIsBuiltAgain() throws IOException {
+    append(1_000, i -> "name-" + i);
+    loop.runFor(10_000);
+    Path run = onlyRun();
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(run));
+    int end = bytes.limit();
+    bytes.putInt(end - 8, 1).putInt(end - 4, FileIo.checksum(bytes, end - 68, end - 4));
+    Files.write(run, bytes.array());
+
+    IndexRunFile.check(run);
+    reopenIndex(store.end());
+
+    assertThat(index.unindexed(store.end())).isEqualTo(1_000);
   }
 
   private void reopenIndex(long end) {
