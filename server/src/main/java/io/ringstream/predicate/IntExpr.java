@@ -1,6 +1,7 @@
 package io.ringstream.predicate;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A whole number within a {@link Formula}. */
 public sealed interface IntExpr extends FormulaNode {
@@ -17,11 +18,15 @@ public sealed interface IntExpr extends FormulaNode {
    */
   record TagCount(int variable, Formula where) implements IntExpr {}
 
-  /** A part of the link's time, as read in a {@link java.time.ZoneId}. */
-  record TimePart(Part part, String zone) implements IntExpr {}
+  /**
+   * A part of the link's time, as read in a {@link java.time.ZoneId}.
+   *
+   * @param offsets null if the zone is itself an offset, and in formulas from before version 0.2.1
+   */
+  record TimePart(Part part, String zone, @Nullable ZoneOffsets offsets) implements IntExpr {}
 
   /** A part of the time at which the link was received, as read in a time zone. */
-  record ReceivedPart(Part part, String zone) implements IntExpr {}
+  record ReceivedPart(Part part, String zone, @Nullable ZoneOffsets offsets) implements IntExpr {}
 
   /** An arithmetic operation. The compiler has shown that it cannot overflow. */
   record Arithmetic(IntExpr left, Operator operator, IntExpr right) implements IntExpr {}

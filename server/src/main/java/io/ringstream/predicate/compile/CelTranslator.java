@@ -143,6 +143,9 @@ final class CelTranslator {
       long instructions = RegexValidator.instructions(regex);
       int chars = arguments.getFirst() instanceof Known(String text) ? text.length() : 0;
       budget.spend(10 * RegexValidator.compileSteps(regex) + instructions * (1 + chars));
+      if (arguments.getFirst() instanceof Known text) {
+        return constant(call, List.of(text, new Known(regex)));
+      }
     }
     if (arguments.stream().allMatch(Known.class::isInstance)) {
       return constant(call, arguments);

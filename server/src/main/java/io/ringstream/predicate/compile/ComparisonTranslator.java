@@ -12,6 +12,9 @@ final class ComparisonTranslator {
 
   static Formula less(SymbolicValue left, SymbolicValue right) {
     if (LinearTime.describes(left)) {
+      if (LinearTime.of(left).isTimestamp() != LinearTime.of(right).isTimestamp()) {
+        throw new UnsupportedExpression("A timestamp cannot be compared with a duration.");
+      }
       LinearTime difference = LinearTime.of(left).minus(LinearTime.of(right));
       return difference.axis().threshold(millis -> difference.nanosAt(millis).signum() < 0);
     }

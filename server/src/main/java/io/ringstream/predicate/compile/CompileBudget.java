@@ -8,9 +8,11 @@ import io.ringstream.predicate.FormulaTree;
 import io.ringstream.predicate.IntExpr;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.Utf8Slice;
+import io.ringstream.predicate.ZoneOffsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one predicate may cost to compile, to keep and to run. A short expression can double its
@@ -93,6 +95,8 @@ public final class CompileBudget {
     long nodes =
         switch (part) {
           case String text -> 1 + text.length() / CHARS_PER_NODE;
+          case IntExpr.TimePart time -> nodes(time.offsets());
+          case IntExpr.ReceivedPart received -> nodes(received.offsets());
           case CelByteString bytes -> 1 + bytes.size() / CHARS_PER_NODE;
           default -> 1;
         };
@@ -102,6 +106,11 @@ public final class CompileBudget {
       }
     }
     return nodes;
+  }
+
+  /** Two changes of offset take about as many bytes as one node. */
+  private static long nodes(@Nullable ZoneOffsets zone) {
+    return zone == null ? 1 : 1 + zone.changes().size() / 2 + 4L * zone.yearly().size();
   }
 
   private static Collection<?> within(Object part) {

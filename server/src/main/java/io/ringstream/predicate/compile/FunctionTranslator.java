@@ -84,10 +84,10 @@ final class FunctionTranslator {
 
   private Formula equalArms(SymbolicValue left, SymbolicValue right) {
     if (left instanceof Tags) {
-      return right instanceof Tags ? BooleanSimplifier.TRUE : tagsEqual(right.elements());
+      return right instanceof Tags ? BooleanSimplifier.TRUE : tagsEqual(right.listElements());
     }
     if (right instanceof Tags) {
-      return tagsEqual(left.elements());
+      return tagsEqual(left.listElements());
     }
     if (left.isList() && right.isList()) {
       return listsEqual(left.elements(), right.elements());
@@ -156,7 +156,7 @@ final class FunctionTranslator {
           new StringExpr.Joined(concat(parts(left.text()), parts(right.text()))));
     }
     if (left.isList()) {
-      return SymbolicValue.list(concat(left.elements(), right.elements()));
+      return SymbolicValue.list(concat(left.elements(), right.listElements()));
     }
     return arithmetic(left, Operator.PLUS, right);
   }

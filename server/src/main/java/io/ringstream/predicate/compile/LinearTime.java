@@ -7,15 +7,19 @@ import java.time.Instant;
 /**
  * A timestamp or duration of {@code timeSlope * timeMillis + receivedSlope * receivedMillis +
  * offset} nanoseconds. The arithmetic is exact, so it neither rounds nor overflows.
+ *
+ * @param isTimestamp CEL's checker cannot tell this from a duration once the type is {@code dyn}
  */
-record LinearTime(BigInteger timeSlope, BigInteger receivedSlope, BigInteger offset) {
+record LinearTime(
+    BigInteger timeSlope, BigInteger receivedSlope, BigInteger offset, boolean isTimestamp) {
   static final BigInteger NANOS_PER_SECOND = BigInteger.valueOf(1_000_000_000);
 
   private static final BigInteger NANOS_PER_MILLI = BigInteger.valueOf(1_000_000);
 
-  static final LinearTime TIME = new LinearTime(NANOS_PER_MILLI, BigInteger.ZERO, BigInteger.ZERO);
+  static final LinearTime TIME =
+      new LinearTime(NANOS_PER_MILLI, BigInteger.ZERO, BigInteger.ZERO, true);
   static final LinearTime RECEIVED =
-      new LinearTime(BigInteger.ZERO, NANOS_PER_MILLI, BigInteger.ZERO);
+      new LinearTime(BigInteger.ZERO, NANOS_PER_MILLI, BigInteger.ZERO, true);
 
   static boolean describes(SymbolicValue value) {
     return value instanceof SymbolicValue.Timed
@@ -26,29 +30,44 @@ record LinearTime(BigInteger timeSlope, BigInteger receivedSlope, BigInteger off
   static LinearTime of(SymbolicValue value) {
     return switch (value) {
       case SymbolicValue.Timed(LinearTime line) -> line;
-      case SymbolicValue.Known(Instant instant) -> of(Duration.between(Instant.EPOCH, instant));
-      case SymbolicValue.Known(Duration duration) -> of(duration);
+      case SymbolicValue.Known(Instant instant) ->
+          of(Duration.between(Instant.EPOCH, instant), true);
+      case SymbolicValue.Known(Duration duration) -> of(duration, false);
       default -> throw new UnsupportedExpression("This needs a timestamp or a duration.");
     };
   }
 
-  private static LinearTime of(Duration duration) {
+  private static LinearTime of(Duration duration, boolean isTimestamp) {
     BigInteger nanos = BigInteger.valueOf(duration.toSeconds()).multiply(NANOS_PER_SECOND);
     return new LinearTime(
-        BigInteger.ZERO, BigInteger.ZERO, nanos.add(BigInteger.valueOf(duration.toNanosPart())));
+        BigInteger.ZERO,
+        BigInteger.ZERO,
+        nanos.add(BigInteger.valueOf(duration.toNanosPart())),
+        isTimestamp);
   }
 
   LinearTime plus(LinearTime other) {
+    requireDefined(!isTimestamp || !other.isTimestamp);
     return new LinearTime(
         timeSlope.add(other.timeSlope),
         receivedSlope.add(other.receivedSlope),
-        offset.add(other.offset));
+        offset.add(other.offset),
+        isTimestamp || other.isTimestamp);
   }
 
   LinearTime minus(LinearTime other) {
-    return plus(
-        new LinearTime(
-            other.timeSlope.negate(), other.receivedSlope.negate(), other.offset.negate()));
+    requireDefined(isTimestamp || !other.isTimestamp);
+    return new LinearTime(
+        timeSlope.subtract(other.timeSlope),
+        receivedSlope.subtract(other.receivedSlope),
+        offset.subtract(other.offset),
+        isTimestamp && !other.isTimestamp);
+  }
+
+  private static void requireDefined(boolean isDefined) {
+    if (!isDefined) {
+      throw new UnsupportedExpression("This gives neither a timestamp nor a duration.");
+    }
   }
 
   /** Returns the one quantity of a link on which this expression depends. */

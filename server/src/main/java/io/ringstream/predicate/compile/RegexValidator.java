@@ -35,6 +35,7 @@ public final class RegexValidator {
 
   private RegexValidator() {}
 
+  /** The pattern to store and to run in place of the one that was written. */
   static String checked(SymbolicValue value) {
     if (!(value.text() instanceof StringExpr.Literal(String regex))) {
       throw new UnsupportedExpression(
@@ -58,7 +59,7 @@ public final class RegexValidator {
           "This regular expression is too large. Write + or * for counted repetitions, or test"
               + " against a list with in.");
     }
-    return regex;
+    return AlternativeSeparator.separated(regex);
   }
 
   static int instructions(String regex) {

@@ -117,6 +117,14 @@ sealed interface SymbolicValue {
     };
   }
 
+  /** Returns the elements of a list of known length. */
+  default List<SymbolicValue> listElements() {
+    if (this instanceof Known(Map<?, ?> _)) {
+      throw new UnsupportedExpression("This needs a list, and not a map.");
+    }
+    return elements();
+  }
+
   /** Returns the elements of a list of known length, or the keys of a map. */
   default List<SymbolicValue> elements() {
     return switch (this) {

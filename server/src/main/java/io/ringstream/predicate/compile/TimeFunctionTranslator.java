@@ -2,9 +2,11 @@ package io.ringstream.predicate.compile;
 
 import io.ringstream.predicate.IntExpr;
 import io.ringstream.predicate.IntExpr.Part;
+import io.ringstream.predicate.ZoneOffsets;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +56,13 @@ final class TimeFunctionTranslator {
     }
     Part part = PARTS.get(function);
     if (part != null) {
-      String zone = arguments.size() == 1 ? "UTC" : zone(arguments.getLast());
+      ZoneId zone = arguments.size() == 1 ? ZoneId.of("UTC") : zone(arguments.getLast());
+      boolean isOffset = zone instanceof ZoneOffset || zone.getId().equals("UTC");
+      ZoneOffsets offsets = isOffset ? null : ZoneOffsets.of(zone.getRules());
       return SymbolicValue.of(
-          isReceived ? new IntExpr.ReceivedPart(part, zone) : new IntExpr.TimePart(part, zone));
+          isReceived
+              ? new IntExpr.ReceivedPart(part, zone.getId(), offsets)
+              : new IntExpr.TimePart(part, zone.getId(), offsets));
     }
     if (function.equals("int")) {
       return new SymbolicValue.Monotone(line.axis(), millis -> Math.floorDiv(millis, 1000));
@@ -85,9 +91,9 @@ final class TimeFunctionTranslator {
     return (split[1].signum() < 0 ? seconds - 1 : seconds) / unit.getDuration().toSeconds();
   }
 
-  private static String zone(SymbolicValue name) {
+  private static ZoneId zone(SymbolicValue name) {
     try {
-      return ZoneId.of(name.constant().toString()).getId();
+      return ZoneId.of(name.constant().toString());
     } catch (DateTimeException unknown) {
       throw new UnsupportedExpression(
           "Unknown time zone. Write one like \"Europe/Paris\" or \"+02:00\".");

@@ -8,16 +8,19 @@ import io.ringstream.predicate.IntExpr;
 import io.ringstream.predicate.RowCursor;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.Utf8Slice;
+import io.ringstream.predicate.ZoneOffsets;
 import io.ringstream.predicate.compile.RegexValidator;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a formula for a single link. {@link VectorEvaluator} keeps the number of such
@@ -151,9 +154,9 @@ final class RowEvaluator {
       case IntExpr.Count count -> count(count.formulas().stream().map(RowEvaluator::of).toList());
       case IntExpr.TagCount count -> tagCount(count.variable(), of(count.where()));
       case IntExpr.TimePart part ->
-          timePart(RowCursor::timeMillis, part.part(), ZoneId.of(part.zone()));
+          timePart(RowCursor::timeMillis, part.part(), rules(part.zone(), part.offsets()));
       case IntExpr.ReceivedPart part ->
-          timePart(RowCursor::receivedMillis, part.part(), ZoneId.of(part.zone()));
+          timePart(RowCursor::receivedMillis, part.part(), rules(part.zone(), part.offsets()));
       case IntExpr.Arithmetic sum ->
           arithmetic(quantity(sum.left()), sum.operator(), quantity(sum.right()));
     };
@@ -186,11 +189,16 @@ final class RowEvaluator {
     };
   }
 
+  private static ZoneRules rules(String zone, @Nullable ZoneOffsets offsets) {
+    return offsets == null ? ZoneId.of(zone).getRules() : offsets.toRules();
+  }
+
   private static ToLongFunction<RowCursor> timePart(
-      ToLongFunction<RowCursor> column, IntExpr.Part part, ZoneId zone) {
+      ToLongFunction<RowCursor> column, IntExpr.Part part, ZoneRules zone) {
     return row -> {
       long millis = column.applyAsLong(row);
-      var time = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), zone);
+      Instant instant = Instant.ofEpochMilli(millis);
+      var time = LocalDateTime.ofInstant(instant, zone.getOffset(instant));
       return switch (part) {
         case YEAR -> time.getYear();
         case MONTH -> time.getMonthValue() - 1;

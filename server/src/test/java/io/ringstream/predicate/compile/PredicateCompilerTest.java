@@ -51,6 +51,12 @@ class PredicateCompilerTest {
           src.matches('(?=a)');                        12; RE2
           bytes(src) == b'a';                          6;  constants only
           src in ['a', 1];                             5;  needs a string
+          tags == dyn({'x': 1});                       6;  needs a list
+          size([src] + dyn({'x': 1})) == 2;            12; needs a list
+          time == dyn(duration('1s'));                 6;  with a duration
+          [time, duration('1s')].exists(x, x > duration('2s')); 36; with a duration
+          time + dyn(now) > now;                       6;  neither a timestamp
+          [time, 1].exists(x, duration('1s') - x < duration('1s')); 36; neither a timestamp
           """)
   void refusesWithThePlaceAndWhatToDo(String cel, int column, String advice) {
     Refusal refusal = refusalOf(cel);

@@ -1,0 +1,113 @@
+package io.ringstream.predicate.compile;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Link;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.Chunks;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.StringExpr;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares {@code matches} with a second engine, the JDK's. */
+class PatternMeaningTest {
+  private static final List<String> ATOMS =
+      List.of(
+          ("a a A A b B 1 [Aa] [aA] [Bb] [A] [a] [ab] [^a] [A-B] (?i:a) (?i:A) (?i:ab) (?i:[ab])"
+                  + " \\d \\D \\w \\x41 . \\| [|] [a|] \\Q|\\E")
+              .split(" "));
+  private static final List<String> REPEATS = List.of("", "", "", "", "", "?", "*", "+", "{2}");
+  private static final List<String> NAMES = names();
+  private static final Chunk LINKS =
+      Chunks.of(
+          NAMES.stream().map(src -> new Link(src, "x", Instant.EPOCH, "", List.of())).toList());
+
+  private final Random random = new Random(1);
+
+  @Test
+  void randomAlternationsAndClassesMeanWhatAnotherEngineSays() {
+    for (int i = 0; i < Integer.getInteger("patterns", 3_000); i++) {
+      assertSameMeaning(
+          oneOf(List.of("^(%s)$", "^(?:%s)$", "^(?i:%s)$", "%s")).formatted(alternation(1)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"^(A|[aA]b)$", "^([Aa]\\d|A[b|])$", "^(?:(?:a|A)b+|A\\d)$"})
+  void aLetterIsNotTakenForTheSameInBothCases(String regex) {
+    assertSameMeaning(regex);
+  }
+
+  @Test
+  void constantsAreMatchedLikeLinks() {
+    assertThat(PredicateCompiler.compile("'ab'.matches('^(A|[aA]b)$')", Instant.EPOCH))
+        .isEqualTo(new Formula.Constant(true));
+  }
+
+  @Test
+  void aBarInsideAClassStaysALiteral() {
+    assertThat(matching(compile("^(?:[]|]|[[:upper:]|]1|[^]|][(])$")))
+        .containsExactlyInAnyOrder("|", "A1", "B1", "|1");
+  }
+
+  @Test
+  void aFormulaThatVersion02StoredKeepsItsMeaning() {
+    var src = new StringExpr.Field(StringExpr.Name.SRC);
+
+    assertThat(matching(new Formula.Matches(src, "^(A|[aA]b)$"))).containsExactly("A", "Ab");
+  }
+
+  private static void assertSameMeaning(String regex) {
+    assertThat(matching(compile(regex)))
+        .as(regex)
+        .isEqualTo(NAMES.stream().filter(Pattern.compile(regex).asPredicate()).toList());
+  }
+
+  private static Formula compile(String regex) {
+    return PredicateCompiler.compile("src.matches(r'" + regex + "')", Instant.EPOCH);
+  }
+
+  private static List<String> matching(Formula formula) {
+    return LinkPredicate.of(formula).matches(LINKS).stream().mapToObj(NAMES::get).toList();
+  }
+
+  private String alternation(int depth) {
+    return some(() -> some(() -> atom(depth) + oneOf(REPEATS), ""), "|");
+  }
+
+  private String atom(int depth) {
+    return depth > 0 && random.nextInt(8) == 0
+        ? oneOf(List.of("(", "(?:", "(?:", "(?i:")) + alternation(depth - 1) + ")"
+        : oneOf(ATOMS);
+  }
+
+  private String some(Supplier<String> part, String between) {
+    return Stream.generate(part).limit(random.nextInt(1, 4)).collect(joining(between));
+  }
+
+  private String oneOf(List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** All of up to three letters. */
+  private static List<String> names() {
+    var names = new ArrayList<>(List.of(""));
+    for (int i = 0; names.get(i).length() < 3; i++) {
+      for (char letter : "aAbB1|".toCharArray()) {
+        names.add(names.get(i) + letter);
+      }
+    }
+    return names.subList(1, names.size());
+  }
+}
