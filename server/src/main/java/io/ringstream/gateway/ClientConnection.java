@@ -24,11 +24,10 @@ final class ClientConnection extends ChannelDuplexHandler {
   private static final int REPLY_TICKS = 30;
   private static final int LINGER_TICKS = 2;
 
-  /** A client may pipeline requests, but not without reading the replies. */
-  private static final int MAX_UNWRITTEN_REPLIES = 64;
-
   private final ConnectionLimiter all;
   private final Channel channel;
+  private final PipelinedRequests pipelined;
+  private @Nullable String token;
   private ByteBuf undecoded = Unpooled.EMPTY_BUFFER;
   private @Nullable HttpExchange arriving;
   private @Nullable ChannelPromise unflushed;
@@ -43,6 +42,11 @@ final class ClientConnection extends ChannelDuplexHandler {
   ClientConnection(ConnectionLimiter all, Channel channel) {
     this.all = all;
     this.channel = channel;
+    this.pipelined = new PipelinedRequests(this, all.pipelinedBudget());
+  }
+
+  PipelinedRequests pipelined() {
+    return pipelined;
   }
 
   EventLoop loop() {
@@ -60,7 +64,9 @@ final class ClientConnection extends ChannelDuplexHandler {
     if (!readWasUnderstood && isOpen() && all.markBulkyHead(this) && unwrittenReplies == 0) {
       allow(HEAD_TICKS);
     }
-    all.noteRemnant(this, undecoded.isReadable() && isOpen());
+    BoundedRequestDecoder decoder = context.pipeline().get(BoundedRequestDecoder.class);
+    all.noteRemnant(
+        this, isOpen() && (undecoded.isReadable() || (decoder != null && decoder.isBulky())));
   }
 
   /**
@@ -112,7 +118,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   /** Returns false if the request is not to be served. */
   boolean requestBegan(HttpExchange exchange) {
-    if (closing || !isOpen() || unwrittenReplies == MAX_UNWRITTEN_REPLIES) {
+    if (closing || !isOpen()) {
       close();
       return false;
     }
@@ -120,32 +126,34 @@ final class ClientConnection extends ChannelDuplexHandler {
     readWasUnderstood = true;
     unwrittenReplies++;
     all.markBusy(this);
-    all.markArriving(this, "");
+    token = null;
     if (exchange.hasLongHead()) {
       all.markBulkyHead(this);
     }
     return true;
   }
 
-  void requestAdmitted(String token) {
-    all.markArriving(this, token);
+  void tokenShown(String name) {
+    token = name;
+    if (isOpen()) {
+      all.markArriving(this, name);
+    }
   }
 
   void requestEnded(HttpExchange exchange) {
     if (arriving == exchange) {
       arriving = null;
       all.unmarkBulkyHead(this);
-      all.unmarkArriving(this);
+      if (token != null && isOpen()) {
+        all.markWaiting(this, token);
+      }
       settle();
     }
   }
 
-  boolean hasUnwrittenReplies() {
-    return unwrittenReplies > 0;
-  }
-
   void replyWritten() {
     unwrittenReplies--;
+    pipelined.replyWritten();
     settle();
   }
 

@@ -1,7 +1,6 @@
 package io.ringstream.gateway;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.ringstream.gateway.admission.TlsHandshakeLimiter;
 import io.ringstream.platform.rpc.TlsContexts;
@@ -29,7 +28,8 @@ public final class ConnectionLimiter {
 
   /**
    * A read that ends in the middle of a line, be it a chunk's size or the start of the next
-   * request, stays in direct memory until the rest has come.
+   * request, stays in direct memory until the rest has come. So does the heap that the lines before
+   * it take.
    */
   public static final int MAX_REMNANTS = 128;
 
@@ -43,6 +43,8 @@ public final class ConnectionLimiter {
   private static final int MAX_HANDSHAKES = 512;
 
   private static final int MIN_HOARD = 8;
+  private static final int IDLE_SHARE = 8;
+  private static final long MAX_PIPELINED_BYTES = 16 << 20;
 
   private final int limit;
   private final @Nullable TlsContexts tls;
@@ -54,13 +56,17 @@ public final class ConnectionLimiter {
   private final EvictOldestSet handshakes = new EvictOldestSet(MAX_HANDSHAKES);
   private final TlsHandshakeLimiter handshakeLimiter;
 
-  /**
-   * The connections with a request that is still arriving, by its token; under "" if it has shown
-   * none.
-   */
-  private final Map<String, SequencedSet<ClientConnection>> arriving = new HashMap<>();
+  private final PipelinedRequests.Budget pipelined =
+      new PipelinedRequests.Budget(MAX_PIPELINED_BYTES);
 
-  private final Map<ClientConnection, String> tokens = new HashMap<>();
+  /** The connections whose request has shown no valid token, from its head to its reply. */
+  private final SequencedSet<ClientConnection> strangers = new LinkedHashSet<>();
+
+  /** The other connections with a request that is still arriving. */
+  private final ConnectionsByToken arriving = new ConnectionsByToken();
+
+  /** The other connections that wait for a reply. */
+  private final ConnectionsByToken waiting = new ConnectionsByToken();
 
   ConnectionLimiter(int limit, @Nullable TlsContexts tls, Runnable onCrowd) {
     this.tls = tls;
@@ -72,7 +78,8 @@ public final class ConnectionLimiter {
   void accept(HttpConnection http) {
     Channel channel = ((ConnectionBase) http).channel();
     ClientConnection connection = new ClientConnection(this, channel);
-    channel.pipeline().get(HttpRequestDecoder.class).setCumulator(connection::gather);
+    BoundedRequestDecoder.install(channel.pipeline(), connection);
+    channel.pipeline().addAfter(BoundedRequestDecoder.NAME, null, connection.pipelined());
     if (tls != null) {
       shakeHands(connection, tls.acceptClient(channel));
       channel.pipeline().addFirst(handshakeLimiter.newHandler());
@@ -95,23 +102,24 @@ public final class ConnectionLimiter {
     List.copyOf(open.values()).forEach(ClientConnection::tick);
   }
 
+  PipelinedRequests.Budget pipelinedBudget() {
+    return pipelined;
+  }
+
   void markBusy(ClientConnection connection) {
+    strangers.add(connection);
     idle.remove(connection);
     bulkyHeads.remove(connection);
   }
 
   void markArriving(ClientConnection connection, String token) {
-    unmarkArriving(connection);
-    tokens.put(connection, token);
-    arriving.computeIfAbsent(token, _ -> new LinkedHashSet<>()).add(connection);
+    strangers.remove(connection);
+    arriving.put(connection, token);
   }
 
-  void unmarkArriving(ClientConnection connection) {
-    String token = tokens.remove(connection);
-    if (token != null) {
-      arriving.computeIfPresent(
-          token, (_, its) -> its.remove(connection) && its.isEmpty() ? null : its);
-    }
+  void markWaiting(ClientConnection connection, String token) {
+    arriving.remove(connection);
+    waiting.put(connection, token);
   }
 
   boolean isShakingHands(ClientConnection connection) {
@@ -119,6 +127,7 @@ public final class ConnectionLimiter {
   }
 
   void markIdle(ClientConnection connection) {
+    unmarkBusy(connection);
     idle.add(connection);
   }
 
@@ -141,15 +150,23 @@ public final class ConnectionLimiter {
 
   /**
    * Chooses the connection to close, so that hoarding sockets locks nobody out, whether they are
-   * idle or send slowly. A token that keeps half of them busy loses its oldest; otherwise the
-   * longest idle one is chosen.
+   * idle, send slowly or wait. Callers without a token go first, and then a token that keeps half
+   * of them sending. An eighth is kept for connections that are new or idle, so that newcomers have
+   * time to ask. Of those that wait, the newest goes, since the least work has been spent on it.
    */
   private ClientConnection mostExpendable() {
-    return arriving.values().stream()
-        .filter(its -> its.size() > Math.max(MIN_HOARD, limit / 2))
-        .findAny()
-        .orElse(idle)
-        .removeFirst();
+    if (strangers.size() > MIN_HOARD) {
+      return strangers.getFirst();
+    }
+    SequencedSet<ClientConnection> sending = arriving.largestGroup();
+    SequencedSet<ClientConnection> served = waiting.largestGroup();
+    if (sending.size() > Math.max(MIN_HOARD, limit / 2)) {
+      return sending.getFirst();
+    }
+    if (idle.size() <= limit / IDLE_SHARE && Math.max(sending.size(), served.size()) > MIN_HOARD) {
+      return sending.size() >= served.size() ? sending.getFirst() : served.getLast();
+    }
+    return idle.getFirst();
   }
 
   private void shakeHands(ClientConnection connection, SslHandler handler) {
@@ -164,8 +181,14 @@ public final class ConnectionLimiter {
             });
   }
 
+  private void unmarkBusy(ClientConnection connection) {
+    strangers.remove(connection);
+    arriving.remove(connection);
+    waiting.remove(connection);
+  }
+
   private void forget(HttpConnection http, ClientConnection connection) {
-    unmarkArriving(connection);
+    unmarkBusy(connection);
     open.remove(http);
     remnants.remove(connection);
     idle.remove(connection);

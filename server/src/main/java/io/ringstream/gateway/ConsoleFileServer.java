@@ -29,15 +29,8 @@ final class ConsoleFileServer {
       return false;
     }
     underWay.add(connection);
-    exchange.replyAtOnce(reply(asset.get(), request)).onComplete(_ -> replyEnded(connection));
+    exchange.replyAtOnce(reply(asset.get(), request)).onComplete(_ -> underWay.remove(connection));
     return true;
-  }
-
-  /** The reply to a pipelined request can begin before the one before it has been written. */
-  private void replyEnded(ClientConnection connection) {
-    if (!connection.hasUnwrittenReplies()) {
-      underWay.remove(connection);
-    }
   }
 
   private static HttpReply reply(Site.Asset asset, HttpServerRequest request) {

@@ -28,12 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
-  /** Two names of 512 bytes and a cursor of 4 KiB, with every byte escaped. */
-  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
-
-  /** As much as one read brings, so that a body comes in few pieces. */
-  private static final int MAX_BODY_BUFFER_BYTES = 64 << 10;
-
   private static final int ACCEPT_BACKLOG = 4096;
 
   static {
@@ -185,8 +179,6 @@ public final class Gateway implements AutoCloseable {
         .setHttp2ClearTextEnabled(false)
         .setPerFrameWebSocketCompressionSupported(false)
         .setPerMessageWebSocketCompressionSupported(false)
-        .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-        .setMaxChunkSize(MAX_BODY_BUFFER_BYTES)
         .setAcceptBacklog(ACCEPT_BACKLOG);
   }
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpExchange {
   private static final long MAX_DRAINED_BYTES = 8L * GatewayLimits.MAX_BODY_BYTES;
-  private static final int HEADER_OVERHEAD_BYTES = 64;
+
   private static final int FREE_REPLY_BYTES = 32 << 10;
 
   private final HttpServerRequest request;
@@ -104,11 +104,8 @@ final class HttpExchange {
 
   /** Whether the head takes more memory than admission allows for a request. */
   boolean hasLongHead() {
-    long bytes = request.uri().length();
-    for (var header : request.headers()) {
-      bytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
-    }
-    return bytes > AdmissionControl.REQUEST_BYTES;
+    return AdmittedRequest.headBytes(request.uri(), request.headers())
+        > AdmissionControl.REQUEST_BYTES;
   }
 
   /** Called once a tick until the request has all arrived. */
@@ -156,8 +153,11 @@ final class HttpExchange {
 
   private void enter(Route route, CompletableFuture<Caller> token, AdmissionControl admission) {
     try {
-      arriving = new AdmittedRequest(request, route, token.join(), admission);
-      connection.requestAdmitted(arriving.caller());
+      Caller caller = token.join();
+      if (caller.secretSha256() != null) {
+        connection.tokenShown(caller.name());
+      }
+      arriving = new AdmittedRequest(request, route, caller, admission);
       if (waitsToSend()) {
         request.response().writeContinue();
       }

@@ -45,12 +45,21 @@ public final class AdmissionControl {
   }
 
   /** Opens an empty claim, unless a body of the declared length would be refused anyway. */
-  public synchronized Claim admit(ClientKey sender, Cost cost, long declaredBytes) {
+  public Claim admit(ClientKey sender, Cost cost, long declaredBytes) {
+    return admit(sender, cost, 0, declaredBytes);
+  }
+
+  /** A head that takes more than {@link #REQUEST_BYTES} is charged at once, and until the reply. */
+  public synchronized Claim admit(ClientKey sender, Cost cost, long headBytes, long declaredBytes) {
     requireAllowedLength(declaredBytes);
     if (declaredBytes > 0) {
       requireMemory(sender, 0, declaredBytes + REQUEST_BYTES);
     }
-    return new Claim(sender, cost);
+    var claim = new Claim(sender, cost, Math.max(REQUEST_BYTES, headBytes));
+    if (headBytes > REQUEST_BYTES) {
+      claim.growTo(0);
+    }
+    return claim;
   }
 
   public synchronized long heldBytes() {
@@ -78,11 +87,13 @@ public final class AdmissionControl {
   public final class Claim implements AutoCloseable {
     private final ClientKey sender;
     private final Cost cost;
+    private final long ownBytes;
     private long heldBytes;
     private boolean placed;
     private boolean closed;
 
-    private Claim(ClientKey sender, Cost cost) {
+    private Claim(ClientKey sender, Cost cost, long ownBytes) {
+      this.ownBytes = ownBytes;
       this.sender = sender;
       this.cost = cost;
     }
@@ -93,16 +104,16 @@ public final class AdmissionControl {
         if (closed) {
           throw Refusal.unavailable("This request took too long. Send it again.");
         }
-        if (bytes + REQUEST_BYTES > heldBytes) {
-          requireMemory(sender, heldBytes, bytes + REQUEST_BYTES);
-          hold(bytes + REQUEST_BYTES);
+        if (bytes + ownBytes > heldBytes) {
+          requireMemory(sender, heldBytes, bytes + ownBytes);
+          hold(bytes + ownBytes);
         }
       }
     }
 
     public void shrinkTo(long bytes) {
       synchronized (AdmissionControl.this) {
-        hold(Math.min(heldBytes, bytes + REQUEST_BYTES));
+        hold(Math.min(heldBytes, bytes + ownBytes));
       }
     }
 

@@ -2,6 +2,7 @@ package io.ringstream.gateway.request;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import io.ringstream.api.Link;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.AdmissionControl;
@@ -9,6 +10,7 @@ import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.Author;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ public final class AdmittedRequest {
   public static final String SEQUENCE = "Ringstream-Sequence";
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
   private static final Pattern JOB_ID = Pattern.compile(ID + "(~[0-9]{1,10})?");
+
+  /** What a header or a parameter takes as objects, beyond its text. */
+  private static final int ENTRY_BYTES = 64;
 
   private final HttpServerRequest request;
   private final Route route;
@@ -40,7 +45,21 @@ public final class AdmittedRequest {
     // A producer is the default sensor of its links, so it has a sensor's limits.
     this.producer =
         named == null ? null : StrictDecoding.label(PRODUCER, named, 1, Link.MAX_SENSOR_BYTES);
-    this.claim = admission.admit(sender(), route.costOf(query), declaredBytes());
+    this.claim =
+        admission.admit(
+            sender(),
+            route.costOf(query),
+            headBytes(request.uri(), request.headers()),
+            declaredBytes());
+  }
+
+  /** About what a head takes on the heap, with its query parsed. */
+  public static long headBytes(String uri, Iterable<Map.Entry<String, String>> headers) {
+    long bytes = 2L * uri.length() + (long) ENTRY_BYTES * CharMatcher.is('&').countIn(uri);
+    for (var header : headers) {
+      bytes += ENTRY_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
   }
 
   /** The request has all arrived, and its time begins to run. */

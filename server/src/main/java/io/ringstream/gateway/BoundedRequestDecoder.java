@@ -1,0 +1,91 @@
+package io.ringstream.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+import io.vertx.core.http.Http1ServerConfig;
+import io.vertx.core.http.impl.http1.VertxHttpRequestDecoder;
+import java.util.List;
+
+/**
+ * Vert.x's HTTP decoder, with bounds on what it keeps. Its own limits are in bytes, but a header of
+ * four bytes becomes a hundred as objects, and its buffer for lines never shrinks.
+ */
+final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
+  static final String NAME = "httpDecoder";
+  static final int MAX_HEADERS = 100;
+
+  /** Two names of 512 bytes and a cursor of 4 KiB, with every byte escaped. */
+  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+
+  /** As much as one read brings, so that a body comes in few pieces. */
+  private static final int MAX_BODY_BUFFER_BYTES = 64 << 10;
+
+  /** Every open connection may keep a buffer for lines of this size. */
+  private static final int USUAL_LINE_BYTES = 1 << 10;
+
+  private static final Http1ServerConfig LIMITS =
+      new Http1ServerConfig()
+          .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+          .setMaxChunkSize(MAX_BODY_BUFFER_BYTES);
+
+  private final ClientConnection connection;
+
+  /** The lines so far of a head, or of trailers, that have not ended. */
+  private int lines;
+
+  private boolean hasGrown;
+
+  private BoundedRequestDecoder(ClientConnection connection) {
+    super(LIMITS);
+    this.connection = connection;
+    setCumulator(connection::gather);
+  }
+
+  /** Replaces the pipeline's decoder with a new one, which gets what the old has left unread. */
+  static void install(ChannelPipeline pipeline, ClientConnection connection) {
+    pipeline.replace(NAME, NAME, new BoundedRequestDecoder(connection));
+  }
+
+  /** Whether it holds more than an idle connection's decoder does. */
+  boolean isBulky() {
+    return lines > 0 || hasGrown;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out)
+      throws Exception {
+    int unread = bytes.readableBytes();
+    super.decode(context, bytes, out);
+    int lineBytes = unread - bytes.readableBytes();
+    boolean hasEnded = false;
+    for (Object decoded : out) {
+      lines = 0;
+      lineBytes -= decoded instanceof HttpContent content ? content.content().readableBytes() : 0;
+      hasEnded = decoded instanceof LastHttpContent last && last.decoderResult().isSuccess();
+    }
+    hasGrown |= lineBytes > USUAL_LINE_BYTES;
+    if (hasEnded && hasGrown && connection.isOpen()) {
+      install(context.pipeline(), connection);
+    }
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] initialLine) {
+    lines = 1;
+    return super.createMessage(initialLine);
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (lines++ > MAX_HEADERS) {
+      throw new TooLongHttpHeaderException("a request may have " + MAX_HEADERS + " headers");
+    }
+    return super.splitHeaderName(line, start, length);
+  }
+}

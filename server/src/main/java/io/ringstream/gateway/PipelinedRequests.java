@@ -1,0 +1,156 @@
+package io.ringstream.gateway;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.ringstream.gateway.request.AdmittedRequest;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a connection's further requests until the reply before them has been written, and stops
+ * reading meanwhile. Vert.x would queue them too, but without a bound and out of admission's sight.
+ * Only the event loop uses it.
+ */
+final class PipelinedRequests extends ChannelInboundHandlerAdapter {
+  private static final int MESSAGE_BYTES = 256;
+
+  private final ClientConnection connection;
+  private final Budget budget;
+  private Queue<Object> waiting = new ArrayDeque<>(0);
+  private long waitingBytes;
+  private boolean awaitsReply;
+  private @Nullable ChannelHandlerContext place;
+
+  /** What all connections together may hold. Beyond that, the one that holds the most is closed. */
+  static final class Budget {
+    private final long limitBytes;
+    private final Set<PipelinedRequests> holders = new HashSet<>();
+    private long heldBytes;
+
+    Budget(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
+
+    private void charge(PipelinedRequests holder, long bytes) {
+      holder.waitingBytes += bytes;
+      heldBytes += bytes;
+      if (holder.waitingBytes == 0) {
+        holders.remove(holder);
+      } else {
+        holders.add(holder);
+      }
+      while (heldBytes > limitBytes) {
+        PipelinedRequests largest = Collections.max(holders, comparingLong(it -> it.waitingBytes));
+        largest.discard();
+        largest.connection.close();
+      }
+    }
+  }
+
+  PipelinedRequests(ClientConnection connection, Budget budget) {
+    this.connection = connection;
+    this.budget = budget;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    place = context;
+    if (!connection.isOpen()) {
+      ReferenceCountUtil.release(message);
+    } else if (waiting.isEmpty() && isDue(message)) {
+      passOn(context, message);
+    } else {
+      Object kept = onHeap(message);
+      waiting.add(kept);
+      context.channel().config().setAutoRead(false);
+      budget.charge(this, bytesOf(kept));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    discard();
+    context.fireChannelInactive();
+  }
+
+  void replyWritten() {
+    awaitsReply = false;
+    if (!waiting.isEmpty()) {
+      connection.loop().execute(this::release);
+    }
+  }
+
+  private void release() {
+    ChannelHandlerContext context = requireNonNull(place);
+    while (!waiting.isEmpty() && isDue(waiting.element())) {
+      Object message = waiting.remove();
+      budget.charge(this, -bytesOf(message));
+      if (waiting.isEmpty()) {
+        discard();
+        context.channel().config().setAutoRead(true);
+      }
+      passOn(context, message);
+    }
+    context.fireChannelReadComplete();
+  }
+
+  private boolean isDue(Object message) {
+    return !awaitsReply || !(message instanceof HttpRequest);
+  }
+
+  private void passOn(ChannelHandlerContext context, Object message) {
+    awaitsReply |= message instanceof HttpRequest;
+    context.fireChannelRead(message);
+  }
+
+  /** A new queue, because an emptied one keeps its array. */
+  private void discard() {
+    waiting = new ArrayDeque<>(0);
+    budget.heldBytes -= waitingBytes;
+    budget.holders.remove(this);
+    waitingBytes = 0;
+  }
+
+  /** One byte of a body would otherwise pin a whole read buffer. */
+  private static Object onHeap(Object message) {
+    if (!(message instanceof HttpContent content)
+        || message instanceof HttpRequest
+        || message == LastHttpContent.EMPTY_LAST_CONTENT) {
+      return message;
+    }
+    ByteBuf bytes = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content.content()));
+    HttpContent copy =
+        content instanceof LastHttpContent
+            ? new DefaultLastHttpContent(bytes)
+            : new DefaultHttpContent(bytes);
+    copy.setDecoderResult(content.decoderResult());
+    content.release();
+    return copy;
+  }
+
+  private static long bytesOf(Object message) {
+    return MESSAGE_BYTES
+        + switch (message) {
+          case HttpRequest head ->
+              MESSAGE_BYTES + AdmittedRequest.headBytes(head.uri(), head.headers());
+          case HttpContent content -> content.content().readableBytes();
+          default -> 0;
+        };
+  }
+}
