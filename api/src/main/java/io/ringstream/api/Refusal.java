@@ -39,7 +39,12 @@ public final class Refusal extends RuntimeException {
    * been good then, but what is invalid always was.
    */
   public Refusal afterDoubt() {
-    return new Refusal(code, detail(), where, code.status() != 422);
+    return withDoubt(code.status() != 422);
+  }
+
+  /** A copy of this refusal that is, or is not, in doubt. */
+  public Refusal withDoubt(boolean isInDoubt) {
+    return new Refusal(code, detail(), where, isInDoubt);
   }
 
   /** Whether the request may have had its effect all the same. */

@@ -1,31 +1,57 @@
 package io.ringstream.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /**
  * Sends batches that count once, however often they are tried. Up to 64 batches and 16 MiB are
  * under way at a time; beyond that, sending blocks, which is how backpressure reaches the caller.
+ * The time that a batch waits under backpressure does not count against the client's timeout.
  */
 public final class Producer implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
   private static final Duration LINGER = Duration.ofMillis(20);
 
+  /** These pass by themselves. */
+  private static final Set<Code> PASSING = Set.of(Code.BACKPRESSURE, Code.RATE_LIMITED);
+
+  /** Some need an operator. A caller that still has its body is told, but gathered links wait. */
+  private static final Set<Code> ALL_BACKPRESSURE =
+      Set.of(Code.BACKPRESSURE, Code.RATE_LIMITED, Code.DISK_FULL, Code.TOO_MANY_PRODUCERS);
+
+  /** Bound while code runs that was chained to a batch's future. */
+  private static final ScopedValue<Boolean> REPORTING = ScopedValue.newInstance();
+
   private final Transport transport;
   private final String name;
   private final Duration timeout;
   private final SequenceWindow window = new SequenceWindow();
-  private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
+  private final List<Unsaved> unsaved = new CopyOnWriteArrayList<>();
   private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
+  private final List<Link> gatheredLinks = new ArrayList<>();
   private boolean lingering;
+  private boolean closed;
+  private volatile boolean hasThrownFailure;
+
+  /** Links that {@link #send(Link)} accepted, and whose batch failed. */
+  public record Unsaved(List<Link> links, RuntimeException failure) {
+    /** Whether the links may have been saved all the same. */
+    public boolean isInDoubt() {
+      return !(failure instanceof Refusal refusal) || refusal.isInDoubt();
+    }
+  }
 
   /** The fields that a client sets. With any others, a node would use its slower parser. */
   private record NewLink(
@@ -48,11 +74,13 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Adds the link to a batch, which leaves when it is full or 20 ms old. Once such a batch has
-   * failed, this and {@link #flush} throw its refusal, so that no link is lost unnoticed.
+   * failed, this and {@link #flush} throw its refusal, and {@link #unsaved} has its links. If this
+   * throws, the link was not accepted.
    */
   public void send(Link link) {
     throwFirstFailure();
     gather(
+        link,
         Request.encode(
             new NewLink(
                 link.src(), link.dst(), link.time(), link.sensor(), link.tags(), link.kind())));
@@ -62,36 +90,74 @@ public final class Producer implements AutoCloseable {
    * Sends a body as one batch; it must not be changed afterwards. A refusal goes to the future
    * alone. If that {@link Refusal#isInDoubt is in doubt}, the batch may or may not be saved.
    */
-  public CompletableFuture<Receipt> send(byte[] body, BodyOptions options) {
-    var receipt = new CompletableFuture<Receipt>();
-    dispatch(body, options, receipt);
-    return receipt;
+  public synchronized CompletableFuture<Receipt> send(byte[] body, BodyOptions options) {
+    requireOpen();
+    return dispatch(body, options, List.of());
   }
 
   /** Waits for all that was sent so far. Returns a watermark that covers what was saved. */
   public long flush() {
-    dispatchGathered();
-    try {
-      window.drain();
-    } catch (InterruptedException interrupt) {
-      throw Transport.cancelled();
-    }
+    awaitOutcomes();
     throwFirstFailure();
     return transport.watermark();
   }
 
-  @Override
-  public void close() {
-    flush();
+  /** After {@link #flush} or {@link #close} has thrown, every accepted link that is not saved. */
+  public List<Unsaved> unsaved() {
+    return List.copyOf(unsaved);
   }
 
-  private synchronized void gather(byte[] line) {
-    gathered.writeBytes(line);
-    gathered.write('\n');
+  /** Accepts nothing more, and flushes, even on a thread that was interrupted before. */
+  @Override
+  public void close() {
+    finish();
+    throwFirstFailure();
+  }
+
+  /** The caller left this open, and must still hear of a failure once. */
+  void closeWithClient() {
+    finish();
+    if (!hasThrownFailure) {
+      throwFirstFailure();
+    }
+  }
+
+  private void finish() {
+    synchronized (this) {
+      closed = true;
+    }
+    transport.gathering().remove(this);
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      awaitOutcomes();
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Chained code must not wait for chained code, as that could be itself. */
+  private void awaitOutcomes() {
+    dispatchGathered();
+    try {
+      window.drain(!REPORTING.isBound());
+    } catch (InterruptedException interrupt) {
+      throw Transport.cancelled();
+    }
+  }
+
+  private synchronized void gather(Link link, byte[] line) {
+    requireOpen();
     if (gathered.size() >= BATCH_BYTES) {
       dispatchGathered();
-    } else if (!lingering) {
+    }
+    gathered.writeBytes(line);
+    gathered.write('\n');
+    gatheredLinks.add(link);
+    if (!lingering) {
       lingering = true;
+      transport.gathering().add(this);
       Thread.startVirtualThread(this::linger);
     }
   }
@@ -110,39 +176,70 @@ public final class Producer implements AutoCloseable {
 
   private synchronized void dispatchGathered() {
     if (gathered.size() > 0) {
-      var receipt = new CompletableFuture<Receipt>();
-      receipt.whenComplete(
-          (_, failure) -> firstFailure.compareAndSet(null, (RuntimeException) failure));
-      dispatch(gathered.toByteArray(), BodyOptions.LINKS, receipt);
+      var _ = dispatch(gathered.toByteArray(), BodyOptions.LINKS, List.copyOf(gatheredLinks));
       gathered.reset();
+      gatheredLinks.clear();
     }
   }
 
-  private void dispatch(byte[] body, BodyOptions options, CompletableFuture<Receipt> receipt) {
+  /** {@code links} are those that were gathered into the body, if any. */
+  private CompletableFuture<Receipt> dispatch(byte[] body, BodyOptions options, List<Link> links) {
     try {
       long sequence = window.enter(body.length);
-      Thread.startVirtualThread(() -> deliver(sequence, body, options, receipt));
+      var future = new CompletableFuture<Receipt>();
+      Thread.startVirtualThread(
+          () -> report(sequence, deliver(sequence, body, options, links), future));
+      return future;
     } catch (InterruptedException interrupt) {
       throw Transport.cancelled();
     }
   }
 
-  /** The future completes before the batch leaves the window, so a flush sees every outcome. */
-  private void deliver(
-      long sequence, byte[] body, BodyOptions options, CompletableFuture<Receipt> receipt) {
+  /** Returns how to complete the future, which is done only once the batch has left the window. */
+  private Consumer<CompletableFuture<Receipt>> deliver(
+      long sequence, byte[] body, BodyOptions options, List<Link> links) {
     try {
-      receipt.complete(transport.save(name, sequence, body, options, timeout));
-    } catch (RuntimeException failure) {
-      receipt.completeExceptionally(failure);
+      Set<Code> waitedOut = links.isEmpty() ? PASSING : ALL_BACKPRESSURE;
+      Receipt receipt = transport.save(name, sequence, body, options, timeout, waitedOut);
+      return future -> future.complete(receipt);
+    } catch (RuntimeException | Error thrown) {
+      var failure = thrown instanceof RuntimeException it ? it : new IllegalStateException(thrown);
+      if (!links.isEmpty()) {
+        unsaved.add(new Unsaved(links, failure));
+      }
+      return future -> future.completeExceptionally(failure);
     } finally {
       window.leave(sequence, body.length);
     }
   }
 
-  private void throwFirstFailure() {
-    RuntimeException failure = firstFailure.get();
-    if (failure != null) {
-      throw failure;
+  private void report(
+      long sequence,
+      Consumer<CompletableFuture<Receipt>> outcome,
+      CompletableFuture<Receipt> future) {
+    try {
+      ScopedValue.where(REPORTING, true).run(() -> outcome.accept(future));
+    } finally {
+      window.reported(sequence);
     }
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("The producer is closed.");
+    }
+    transport.requireOpen();
+  }
+
+  /** A new exception each time, because Java cannot add one to itself as suppressed. */
+  private void throwFirstFailure() {
+    if (unsaved.isEmpty()) {
+      return;
+    }
+    hasThrownFailure = true;
+    RuntimeException first = unsaved.getFirst().failure();
+    throw first instanceof Refusal refusal
+        ? refusal.withDoubt(unsaved.stream().anyMatch(Unsaved::isInDoubt))
+        : new IllegalStateException(first.getMessage(), first);
   }
 }

@@ -15,6 +15,7 @@ final class Request {
   private final HttpRequest.Builder draft = HttpRequest.newBuilder();
   private final String method;
   private final StringBuilder target;
+  private int uploadBytes;
 
   Request(String method, String path) {
     this.method = method;
@@ -42,13 +43,20 @@ final class Request {
     return this;
   }
 
+  /** A body of links, which takes its turn in the {@link UploadWindow}. */
   Request body(byte[] body) {
+    uploadBytes = body.length;
     draft.method(method, BodyPublishers.ofByteArray(body));
     return this;
   }
 
+  int uploadBytes() {
+    return uploadBytes;
+  }
+
   Request json(Object value) {
-    return header("Content-Type", "application/json").body(encode(value));
+    draft.method(method, BodyPublishers.ofByteArray(encode(value)));
+    return header("Content-Type", "application/json");
   }
 
   HttpRequest.Builder to(URI node) {

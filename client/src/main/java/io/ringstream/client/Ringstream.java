@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -143,7 +144,7 @@ public final class Ringstream implements AutoCloseable {
    * Others want a {@link #producer}.
    */
   public Receipt save(String producer, long sequence, byte[] body, BodyOptions options) {
-    return transport.save(producer, sequence, body, options, timeout);
+    return transport.save(producer, sequence, body, options, timeout, Set.of());
   }
 
   /** Look at the answer's {@code unknown} before you trust a "no": see {@link #suggestions}. */

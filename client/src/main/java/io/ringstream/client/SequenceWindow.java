@@ -11,6 +11,7 @@ final class SequenceWindow {
   static final long MAX_BYTES = 16 << 20;
 
   private final TreeSet<Long> underWay = new TreeSet<>();
+  private final TreeSet<Long> unreported = new TreeSet<>();
   private long next;
   private long bytes;
 
@@ -22,6 +23,7 @@ final class SequenceWindow {
     }
     bytes += bodyBytes;
     underWay.add(next);
+    unreported.add(next);
     return next++;
   }
 
@@ -31,10 +33,17 @@ final class SequenceWindow {
     notifyAll();
   }
 
+  /** The code that was chained to the batch's future has run. */
+  synchronized void reported(long sequence) {
+    unreported.remove(sequence);
+    notifyAll();
+  }
+
   /** Waits for the batches that are under way now, and not for later ones. */
-  synchronized void drain() throws InterruptedException {
+  synchronized void drain(boolean untilReported) throws InterruptedException {
+    TreeSet<Long> open = untilReported ? unreported : underWay;
     long end = next;
-    while (!underWay.isEmpty() && underWay.first() < end) {
+    while (!open.isEmpty() && open.first() < end) {
       wait();
     }
   }

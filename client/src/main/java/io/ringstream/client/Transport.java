@@ -2,6 +2,7 @@ package io.ringstream.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
@@ -14,7 +15,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -36,6 +39,9 @@ final class Transport implements AutoCloseable {
   private final @Nullable String token;
   private final Duration replyLimit;
   private final Consumer<Refusal> onRetry;
+  private final UploadWindow uploads;
+  private final Set<Producer> gathering = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
   private final AtomicLong watermark = new AtomicLong();
 
   private sealed interface Outcome<T> {
@@ -55,32 +61,45 @@ final class Transport implements AutoCloseable {
     this.token = token;
     this.replyLimit = replyLimit;
     this.onRetry = onRetry;
+    this.uploads = new UploadWindow(replyLimit);
   }
 
   /** Starts no new try once {@code timeout} is used up, and then throws the last refusal. */
   <T> T call(Request request, Class<T> type, Duration timeout) {
-    long startNanos = System.nanoTime();
+    return call(request, type, timeout, Set.of());
+  }
+
+  /** Each refusal with one of the codes in {@code waitedOut} starts the timeout anew. */
+  private <T> T call(Request request, Class<T> type, Duration timeout, Set<Code> waitedOut) {
+    var deadline = new RetryDeadline(timeout);
     long backoffMillis = FIRST_BACKOFF_MILLIS;
     boolean hasHadDoubt = false;
     try {
       while (true) {
-        switch (attempt(request, type)) {
+        requireOpen();
+        switch (request.uploadBytes() > 0
+            ? upload(request, type, deadline)
+            : attempt(request, type, replyLimit.toNanos())) {
           case Outcome.Served<T>(T reply) -> {
             return reply;
           }
           case Outcome.Refused<T>(Refusal refusal, Duration retryAfter) -> {
             Duration pause =
                 retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(backoffMillis));
-            Duration spent = pause.plusNanos(System.nanoTime() - startNanos);
+            boolean isWaitedOut = waitedOut.contains(refusal.code());
             if (!refusal.code().isTemporary()
                 || rotation.trustsNone()
-                || spent.compareTo(timeout) >= 0) {
+                || closed
+                || (!isWaitedOut && pause.toNanos() >= deadline.leftNanos())) {
               throw hasHadDoubt ? refusal.afterDoubt() : refusal;
             }
             hasHadDoubt |= refusal.isInDoubt();
             onRetry.accept(refusal);
             Thread.sleep(pause);
             backoffMillis = Math.min(2 * backoffMillis, LONGEST_BACKOFF_MILLIS);
+            if (isWaitedOut) {
+              deadline.restart();
+            }
           }
         }
       }
@@ -89,14 +108,20 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  Receipt save(String producer, long sequence, byte[] body, BodyOptions options, Duration timeout) {
+  Receipt save(
+      String producer,
+      long sequence,
+      byte[] body,
+      BodyOptions options,
+      Duration timeout,
+      Set<Code> waitedOut) {
     Request request =
         options
             .addTo(new Request("POST", "/v1/links"))
             .header("Ringstream-Producer", producer)
             .header("Ringstream-Sequence", Long.toString(sequence))
             .body(body);
-    Receipt receipt = call(request, Receipt.class, timeout);
+    Receipt receipt = call(request, Receipt.class, timeout, waitedOut);
     saw(receipt.watermark());
     return receipt;
   }
@@ -109,9 +134,25 @@ final class Transport implements AutoCloseable {
     watermark.accumulateAndGet(seen, Math::max);
   }
 
+  /** The producers that have gathered links, which must be sent before this closes. */
+  Set<Producer> gathering() {
+    return gathering;
+  }
+
+  void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("The client is closed.");
+    }
+  }
+
   @Override
   public void close() {
-    http.shutdownNow();
+    try {
+      gathering.forEach(Producer::closeWithClient);
+    } finally {
+      closed = true;
+      http.shutdownNow();
+    }
   }
 
   static CancellationException cancelled() {
@@ -119,10 +160,36 @@ final class Transport implements AutoCloseable {
     return new CancellationException("Interrupted.");
   }
 
-  private <T> Outcome<T> attempt(Request request, Class<T> type) throws InterruptedException {
+  private <T> Outcome<T> upload(Request request, Class<T> type, RetryDeadline deadline)
+      throws InterruptedException {
+    int bytes = request.uploadBytes();
+    if (!uploads.enter(bytes, deadline)) {
+      return new Outcome.Refused<>(
+          Refusal.unavailable("No node has taken a batch in time."), Duration.ZERO);
+    }
+    try {
+      long limitNanos =
+          Math.max(replyLimit.toNanos(), Math.min(uploads.tryNanos(bytes), deadline.leftNanos()));
+      long startNanos = System.nanoTime();
+      Outcome<T> outcome = attempt(request, type, limitNanos);
+      long tookNanos = System.nanoTime() - startNanos;
+      Code code = outcome instanceof Outcome.Refused<T>(Refusal refusal, _) ? refusal.code() : null;
+      if (code == Code.REQUEST_TIMEOUT || (code != null && tookNanos >= limitNanos)) {
+        uploads.timedOut(tookNanos);
+      } else if (code == null || code.status() == 429) {
+        uploads.gotThrough(bytes, tookNanos);
+      }
+      return outcome;
+    } finally {
+      uploads.leave(bytes);
+    }
+  }
+
+  private <T> Outcome<T> attempt(Request request, Class<T> type, long limitNanos)
+      throws InterruptedException {
     URI node = rotation.next(System.nanoTime());
     try {
-      HttpResponse<byte[]> reply = exchange(request.to(node));
+      HttpResponse<byte[]> reply = exchange(request.to(node), limitNanos);
       int status = reply.statusCode();
       Optional<Outcome<T>> outcome =
           status / 100 == 2
@@ -149,14 +216,14 @@ final class Transport implements AutoCloseable {
   }
 
   /** The limit is on the future, so that it also covers a node that stops amid its reply. */
-  private HttpResponse<byte[]> exchange(HttpRequest.Builder request)
+  private HttpResponse<byte[]> exchange(HttpRequest.Builder request, long limitNanos)
       throws InterruptedException, ExecutionException, TimeoutException {
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
     var reply = http.sendAsync(request.build(), BodyHandlers.ofByteArray());
     try {
-      return reply.get(replyLimit.toNanos(), NANOSECONDS);
+      return reply.get(limitNanos, NANOSECONDS);
     } finally {
       reply.cancel(true);
     }
