@@ -10,6 +10,9 @@ import java.util.Arrays;
  * another's, so searching the bytes is the same as searching the characters.
  */
 public record Utf8Slice(byte[] bytes, int start, int end) {
+  /** Up to this length, comparing at one place takes a few instructions. */
+  private static final int MAX_NAIVE_BYTES = 64;
+
   public static Utf8Slice of(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     return new Utf8Slice(bytes, 0, bytes.length);
@@ -43,6 +46,9 @@ public record Utf8Slice(byte[] bytes, int start, int end) {
     if (other.length() == 0) {
       return true;
     }
+    if (other.length() > MAX_NAIVE_BYTES) {
+      return other.length() <= length() && containsLong(other);
+    }
     byte first = other.bytes[other.start];
     for (int at = start, last = end - other.length(); at <= last; at++) {
       if (bytes[at] == first && has(other, at)) {
@@ -50,6 +56,28 @@ public record Utf8Slice(byte[] bytes, int start, int end) {
       }
     }
     return false;
+  }
+
+  /** Knuth, Morris and Pratt's search, whose time is linear in both lengths. */
+  private boolean containsLong(Utf8Slice sought) {
+    int[] fallback = new int[sought.length()];
+    for (int at = 1; at < fallback.length; at++) {
+      fallback[at] = sought.extend(fallback[at - 1], sought.bytes[sought.start + at], fallback);
+    }
+    int matched = 0;
+    for (int at = start; at < end && matched < fallback.length; at++) {
+      matched = sought.extend(matched, bytes[at], fallback);
+    }
+    return matched == fallback.length;
+  }
+
+  /** How many of the first bytes match after {@code next}, if {@code matched} did before it. */
+  private int extend(int matched, byte next, int[] fallback) {
+    int length = matched;
+    while (length > 0 && bytes[start + length] != next) {
+      length = fallback[length - 1];
+    }
+    return bytes[start + length] == next ? length + 1 : 0;
   }
 
   /** Orders as dev.cel does, which is by UTF-16 units. */

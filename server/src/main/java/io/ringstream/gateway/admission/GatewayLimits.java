@@ -24,6 +24,7 @@ public record GatewayLimits(
     long backpressureDelayMillis) {
 
   public static final int MAX_BODY_BYTES = 16 << 20;
+  public static final long USUAL_REPLY_MILLIS = 4_500;
   private static final int ROOM_BYTES_PER_CONNECTION = 8 << 10;
 
   /** 9 KiB when idle, and a record that has not all arrived behind the read that began it. */
@@ -49,7 +50,7 @@ public record GatewayLimits(
     long room = budget.gatewayBytes();
     long each = tls ? ROOM_BYTES_PER_TLS_CONNECTION : ROOM_BYTES_PER_CONNECTION;
     long connections = Math.min(room / each, spareDescriptors());
-    return new GatewayLimits(room, (int) connections, 1024, 16, 1000, 4500, 1500);
+    return new GatewayLimits(room, (int) connections, 1024, 16, 1000, USUAL_REPLY_MILLIS, 1500);
   }
 
   /** A chain has at most a tenth of the rows of another long answer, so more of them fit. */

@@ -7,6 +7,7 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.AdaptiveIngestWindow;
 import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.RawBody;
@@ -54,6 +55,11 @@ public final class IngestEndpoint implements AutoCloseable {
 
   private static final long REVIEW_EVERY_MILLIS = 50;
 
+  /**
+   * After such a parse, all that other tokens have waiting goes first, and not just one body each.
+   */
+  private static final long LONG_PARSE_MILLIS = 400;
+
   private final ClusterApi cluster;
   private final FairQueue<ParseTask> queue = new FairQueue<>();
   private final AdaptiveIngestWindow ingestWindow = new AdaptiveIngestWindow();
@@ -95,7 +101,12 @@ public final class IngestEndpoint implements AutoCloseable {
 
   private void work() {
     while (ingestWindow.isOpen() && hasWaiting()) {
-      takeNext().start();
+      ParseTask task = takeNext();
+      task.start();
+      if (task.cpuMillis >= LONG_PARSE_MILLIS) {
+        takeWhile(other -> !other.sender.token().equals(task.sender.token()))
+            .forEach(ParseTask::start);
+      }
       if (System.nanoTime() - expiredNanos >= MILLISECONDS.toNanos(REVIEW_EVERY_MILLIS)) {
         expire();
       }
@@ -184,6 +195,7 @@ public final class IngestEndpoint implements AutoCloseable {
     private final int rawBytes;
     private final AdmissionControl.Claim claim;
     private long packedBytes;
+    private long cpuMillis;
 
     ParseTask(AdmittedRequest call) {
       deadline = call.deadline();
@@ -229,9 +241,11 @@ public final class IngestEndpoint implements AutoCloseable {
     }
 
     private ParsedBody parse() {
+      var timer = new ParseTimer(deadline::leftMillis, GatewayLimits.USUAL_REPLY_MILLIS);
       try (raw) {
-        return reader.read(raw, encoding, reading, this::countPacked);
+        return reader.read(raw, encoding, reading, this::countPacked, timer::requireTimeLeft);
       } finally {
+        cpuMillis = timer.cpuMillis();
         claim.shrinkTo(packedBytes);
       }
     }

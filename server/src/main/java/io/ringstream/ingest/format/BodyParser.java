@@ -43,9 +43,22 @@ public final class BodyParser {
       @Nullable String contentEncoding,
       ParseOptions reading,
       LongConsumer onPacked) {
+    return read(raw, contentEncoding, reading, onPacked, () -> {});
+  }
+
+  /**
+   * The same, but {@code beforeEachRead} runs once for each buffer of the plain body, and may
+   * refuse.
+   */
+  public ParsedBody read(
+      InputStream raw,
+      @Nullable String contentEncoding,
+      ParseOptions reading,
+      LongConsumer onPacked,
+      Runnable beforeEachRead) {
     beginHash(reading);
     var packer = new ParsedBodyBuilder(builder, reading, onPacked);
-    try (var plain = new DecompressedBody(raw, contentEncoding, hash)) {
+    try (var plain = new DecompressedBody(raw, contentEncoding, hash, beforeEachRead)) {
       readAll(new RecordBuffer(plain, buffer), reading, packer);
       return packer.finish(hash.getAsLong());
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package io.ringstream.ingest.format;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Ascii;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.ingest.format.field.BadRecordException;
@@ -11,7 +12,6 @@ import io.ringstream.ingest.format.field.TimestampParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,7 @@ final class CsvFormat implements LineSplitter.Reader {
    * time, an address or a port stays a link.
    */
   static boolean isLaterHeader(String line) {
-    String lower = line.toLowerCase(Locale.ROOT);
+    String lower = Ascii.toLowerCase(line);
     if (!lower.contains("src") && !lower.contains("source") && !lower.contains("orig_h")) {
       return false;
     }

@@ -1,8 +1,9 @@
 package io.ringstream.ingest.format;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ final class CsvHeader {
   static final String SERVER_PORT = "server port";
 
   private static final String OF_ADDRESS = "(ip|addr|address|ipaddr|ipaddress|host|hostname|name)?";
-  private static final Pattern PUNCTUATION = Pattern.compile("[ ._@-]");
+  private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(" ._@-");
 
   /** What other tools call each field, in lower case and without punctuation. */
   private static final List<Alias> ALIASES =
@@ -39,8 +40,11 @@ final class CsvHeader {
     for (Alias alias : ALIASES) {
       // A column that has the field's own name wins over any alias, and the first alias over
       // others.
-      for (int at = 0; at < columns.size() && !columns.contains(alias.field()); at++) {
-        if (alias.titles().matcher(PUNCTUATION.matcher(columns.get(at)).replaceAll("")).matches()) {
+      boolean found = columns.contains(alias.field());
+      for (int at = 0; at < columns.size() && !found; at++) {
+        String title = columns.get(at);
+        found = !title.isEmpty() && alias.titles().matcher(PUNCTUATION.removeFrom(title)).matches();
+        if (found) {
           columns.set(at, alias.field());
         }
       }
@@ -49,7 +53,7 @@ final class CsvHeader {
   }
 
   private static String field(String title) {
-    String plain = title.strip().toLowerCase(Locale.ROOT);
+    String plain = Ascii.toLowerCase(title.strip());
     return switch (plain) {
       case "source" -> "src";
       case "target", "destination" -> "dst";

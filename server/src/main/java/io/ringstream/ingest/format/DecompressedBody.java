@@ -24,17 +24,21 @@ final class DecompressedBody implements AutoCloseable {
 
   private final InputStream plain;
   private final HashStream64 hash;
+  private final Runnable beforeEachRead;
   private int bytesRead;
 
-  DecompressedBody(InputStream raw, @Nullable String contentEncoding, HashStream64 hash)
+  DecompressedBody(
+      InputStream raw, @Nullable String contentEncoding, HashStream64 hash, Runnable beforeEachRead)
       throws IOException {
     this.plain = decompressed(raw, contentEncoding);
     this.hash = hash;
+    this.beforeEachRead = beforeEachRead;
   }
 
   /** Reads at least one byte, or returns -1 at the end. */
   int read(byte[] into, int offset, int length) throws IOException {
-    int count = plain.read(into, offset, length);
+    beforeEachRead.run();
+    int count = plain.read(into, offset, Math.min(length, RecordBuffer.USUAL_BYTES));
     if (count > 0) {
       bytesRead += count;
       if (bytesRead > MAX_BYTES) {

@@ -13,10 +13,15 @@ public final class RegexValidator {
   private static final int MAX_INSTRUCTIONS = 600;
   private static final int MAX_ESTIMATE = 250_000;
   private static final int MAX_COMPILE_STEPS = 5_000;
+  private static final long MAX_CACHED_BYTES = 8 << 20;
 
   /** Each change of the metadata makes every mute and tagging ready to run again. */
   private static final Cache<String, Pattern> COMPILED =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(128).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher(RegexValidator::bytesOf)
+          .build();
 
   private static final java.util.regex.Pattern UNICODE_CLASS =
       java.util.regex.Pattern.compile("\\\\[pP]");
@@ -68,7 +73,15 @@ public final class RegexValidator {
 
   public static Pattern compiled(String regex) {
     try {
-      return COMPILED.asMap().computeIfAbsent(regex, Pattern::compile);
+      Pattern pattern = COMPILED.getIfPresent(regex);
+      if (pattern == null) {
+        pattern = Pattern.compile(regex);
+        // A larger one is about to be refused.
+        if (pattern.programSize() <= MAX_INSTRUCTIONS) {
+          COMPILED.put(regex, pattern);
+        }
+      }
+      return pattern;
     } catch (PatternSyntaxException bad) {
       throw new UnsupportedExpression(
           "This is not a regular expression in RE2's syntax: " + bad.getMessage());
@@ -101,6 +114,11 @@ public final class RegexValidator {
       steps += count(regex, '-') * (mayBeWide ? 150 : 16);
     }
     return steps;
+  }
+
+  /** A pattern keeps its matchers' queues too, and a Unicode class has hundreds of ranges. */
+  private static int bytesOf(String regex, Pattern pattern) {
+    return Math.toIntExact(4_096 + 192L * pattern.programSize() + 64 * compileSteps(regex));
   }
 
   private static long count(String regex, char sought) {

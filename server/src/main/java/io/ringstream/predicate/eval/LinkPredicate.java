@@ -38,6 +38,11 @@ public final class LinkPredicate {
     return selector.get().select(chunk, rows);
   }
 
+  /** Those of {@code rows} of which the predicate is true, in a new set. */
+  public BitSet matchesAmong(Chunk chunk, BitSet rows) {
+    return selector.get().select(chunk, rows);
+  }
+
   /** What is sure of any links whose times lie in this range, both ends included. */
   public RangeMatch over(long earliestMillis, long latestMillis) {
     return new TimeRange(earliestMillis, latestMillis).judge(formula);

@@ -80,6 +80,7 @@ final class LinkScan {
 
   /** Continues the scan for a few chunks, or until the visitor leaves a row unprocessed. */
   void step(Visitor visitor) {
+    int tried = 0;
     for (int work = 0; work < STEP_LINKS && !isDone(); work += CALL_LINKS) {
       PositionRange next = candidates.next(position);
       position = Math.min(end, next.from());
@@ -89,14 +90,19 @@ final class LinkScan {
       }
       for (StoredChunk stored : source.reader().read(span, STEP_LINKS - work)) {
         // The rest of the chunk is taken too, so that no later span unpacks it again.
-        Rows rows = source.rows(stored, new PositionRange(position, end));
+        ScopedLinkSource.Slice slice = source.slice(stored, new PositionRange(position, end));
+        Rows rows = slice.rows();
         int left = rows == null ? Visitor.ALL_ROWS : visitor.visit(rows);
         if (rows != null && left != Visitor.ALL_ROWS) {
           position = rows.positions()[left];
           return;
         }
-        position = Math.min(end, stored.to());
+        position = Math.min(end, slice.end());
         work += stored.links();
+        tried += rows == null ? 0 : stored.links();
+        if (tried >= source.linksPerTurn()) {
+          return;
+        }
       }
     }
   }

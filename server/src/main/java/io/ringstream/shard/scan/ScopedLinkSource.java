@@ -9,16 +9,25 @@ import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.Scope;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The links in a request's scope, on this replica. */
-record ScopedLinkSource(WatermarkLinkReader reader, Scope scope, @Nullable LinkPredicate where) {
+record ScopedLinkSource(
+    WatermarkLinkReader reader, Scope scope, @Nullable LinkPredicate where, long stepsPerLink) {
+  /** How much of a predicate's work is done before the loop goes on to other requests. */
+  private static final long STEPS_PER_TURN = 500_000;
+
+  /** The rows that pass, of those before the position {@code end}. */
+  record Slice(@Nullable Rows rows, long end) {}
+
   static ScopedLinkSource open(WatermarkLinkReader.Factory readers, Scope scope) {
     return new ScopedLinkSource(
         readers.open(scope.shard(), scope.watermark(), scope.metadataVersion()),
         scope,
-        scope.where() == null ? null : LinkPredicate.of(scope.where()));
+        scope.where() == null ? null : LinkPredicate.of(scope.where()),
+        scope.where() == null ? 1 : Math.max(1, LinkPredicate.stepsPerLink(scope.where())));
   }
 
   NameHashSet table(List<String> names) {
@@ -36,16 +45,28 @@ record ScopedLinkSource(WatermarkLinkReader reader, Scope scope, @Nullable LinkP
         && (where == null || where.over(earliestMillis, latestMillis) != RangeMatch.NONE);
   }
 
-  /** The links of a chunk that are in the span and the scope, or null if it plainly has none. */
-  @Nullable Rows rows(StoredChunk stored, PositionRange span) {
+  /** How many links the predicate may be tried on in one turn. */
+  int linksPerTurn() {
+    return Math.toIntExact(Math.max(1, STEPS_PER_TURN / stepsPerLink));
+  }
+
+  /** The links of a chunk that are in the span and the scope, as far as one turn gets. */
+  Slice slice(StoredChunk stored, PositionRange span) {
     if (stored.links() == 0
         || !mayMatch(stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
-      return null;
+      return new Slice(null, stored.to());
     }
     Rows rows = reader.rows(stored, span, scope.muted());
+    long end = stored.to();
     if (where != null) {
-      rows.rows().and(where.matches(rows.chunk()));
+      BitSet live = rows.rows();
+      if (live.cardinality() > linksPerTurn()) {
+        int next = live.stream().skip(linksPerTurn()).findFirst().orElseThrow();
+        end = rows.positions()[next];
+        live.clear(next, live.length());
+      }
+      live.and(where.matchesAmong(rows.chunk(), live));
     }
-    return rows;
+    return new Slice(rows, end);
   }
 }

@@ -154,6 +154,23 @@ class TightBudgetTest {
   }
 
   @Test
+  void aCostlyPredicateGivesUpTheLoopWithinAChunkAndLosesNoLink() {
+    List<String> names = IntStream.range(0, 4_000).mapToObj("costly-%d"::formatted).toList();
+    shards.append(
+        0, names.stream().map(n -> new Link("busy", n, Instant.EPOCH, "", List.of())).toList());
+    where = PredicateCompiler.compile("dst.matches('^c.{1,200}$')", Instant.EPOCH);
+    stepMillis = 200;
+
+    List<List<Link>> pages =
+        pages(
+            (context, at) ->
+                new LinkPageBuilder(context, List.of("busy"), List.of(), 10_000, at).fill());
+
+    assertThat(pages).allMatch(page -> page.size() < 1_000);
+    assertThat(pages.stream().flatMap(List::stream).map(Link::dst).toList()).isEqualTo(names);
+  }
+
+  @Test
   void aDirectLinkBetweenTwoHubsNeedsNoMemory() {
     assertThat(await(new ShortestPathSearch(context(ANY, 1), HUB, name(1), 100).find(1)))
         .isInstanceOfSatisfying(

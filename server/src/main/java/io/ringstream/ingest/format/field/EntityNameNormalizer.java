@@ -14,6 +14,9 @@ public final class EntityNameNormalizer {
   /** What a NetBIOS status query asks for, of any host. It may be padded with escaped zeros. */
   private static final Pattern WILDCARD = Pattern.compile("\\*(?:\\\\x00|\\x00)*+");
 
+  private static final int MAX_CHARS_FOR_JDK = 128;
+  private static final Pattern FINAL_SIGMA = Pattern.compile("(?<=\\p{L})Σ(?![.']?\\p{L})");
+
   private EntityNameNormalizer() {}
 
   /** IPv6 is spelled as in RFC 5952, without a zone; a mapped IPv4 address is spelled as IPv4. */
@@ -51,7 +54,7 @@ public final class EntityNameNormalizer {
   public static @Nullable String account(String user, String realm) {
     if (user.startsWith("arn:")) {
       // What follows the last slash of an AWS name is no realm, and its dots tell people apart.
-      return "account:" + user.toLowerCase(Locale.ROOT);
+      return "account:" + lowerCase(user);
     }
     int backslash = user.indexOf('\\');
     if (backslash >= 0) {
@@ -69,7 +72,24 @@ public final class EntityNameNormalizer {
     if (isBlank(name)) {
       return null;
     }
-    return ("account:" + name + (isBlank(label) ? "" : "@" + label)).toLowerCase(Locale.ROOT);
+    return lowerCase("account:" + name + (isBlank(label) ? "" : "@" + label));
+  }
+
+  /**
+   * The JDK takes quadratic time on a capital sigma, whose small form depends on where its word
+   * ends, and on a dotted capital I. So a long name has those two replaced first, by a simpler
+   * rule.
+   */
+  private static String lowerCase(String name) {
+    if (name.length() <= MAX_CHARS_FOR_JDK) {
+      return name.toLowerCase(Locale.ROOT);
+    }
+    return FINAL_SIGMA
+        .matcher(name)
+        .replaceAll("ς")
+        .replace('Σ', 'σ')
+        .replace("İ", "i\u0307")
+        .toLowerCase(Locale.ROOT);
   }
 
   private static String withoutPort(String authority) {

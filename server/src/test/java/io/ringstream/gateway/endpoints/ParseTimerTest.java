@@ -1,0 +1,48 @@
+package io.ringstream.gateway.endpoints;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.ParseOptions;
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParseTimerTest {
+  private long leftMillis = 4_500;
+  private long cpuMillis;
+  private final ParseTimer timer =
+      new ParseTimer(() -> leftMillis, 4_500, () -> cpuMillis * 1_000_000);
+
+  @ParameterizedTest
+  @CsvSource({"4400, TOO_LARGE", "1000, BACKPRESSURE"})
+  void anOverdueParseEndsAndIsRefusedForGoodOnlyIfItUsedTheTimeItself(long usedMillis, Code code) {
+    var body = new ByteArrayInputStream("a b\n".repeat(1_000_000).getBytes(UTF_8));
+    var options = new ParseOptions(BodyFormat.EDGES, false, "", null, List.of(), Set.of(), 0);
+
+    Refusal refusal =
+        catchThrowableOfType(
+            Refusal.class,
+            () ->
+                new BodyParser()
+                    .read(
+                        body,
+                        null,
+                        options,
+                        _ -> {
+                          leftMillis = 0;
+                          cpuMillis = usedMillis;
+                        },
+                        timer::requireTimeLeft));
+
+    assertThat(refusal.code()).isEqualTo(code);
+    assertThat(body.available()).isGreaterThan(3_000_000);
+  }
+}
