@@ -24,7 +24,9 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.AlertLog;
+import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.StoredWatch;
+import io.ringstream.watch.WatchChangeBarrier;
 import io.ringstream.watch.WatchEnvironment;
 import io.ringstream.watch.WatchEvaluator;
 import io.ringstream.watch.WatchLists;
@@ -41,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -65,6 +68,8 @@ final class WatchCoordinator implements WatchLog {
   private final CommitBatcher rounds;
   private final InstantSource calendar;
   private final RandomGenerator random;
+  private final EventLoop loop;
+  private final GroupLookup lookup;
   private final WatchEvaluator evaluator;
   private final WebhookDispatcher dispatcher;
   private final WatchSwitchGuard switchGuard;
@@ -78,6 +83,8 @@ final class WatchCoordinator implements WatchLog {
     this.rounds = rounds;
     this.calendar = calendar;
     this.random = world.random();
+    this.loop = loop;
+    this.lookup = world.lookup();
     this.evaluator = new WatchEvaluator(this, world.lookup(), loop, calendar);
     this.dispatcher = new WebhookDispatcher(this, world.sender(), loop, calendar);
     this.switchGuard = new WatchSwitchGuard(evaluator, world.lookup(), loop);
@@ -107,8 +114,10 @@ final class WatchCoordinator implements WatchLog {
   }
 
   @Override
-  public CompletableFuture<?> commit(List<WatchLogRecord> changes) {
-    return decide(pendingState -> changes.forEach(pendingState::change), _ -> true);
+  public CompletableFuture<?> commit(Function<WatchState, List<WatchLogRecord>> changes) {
+    return decide(
+        pendingState -> changes.apply(pendingState.watches()).forEach(pendingState::change),
+        _ -> true);
   }
 
   @Override
@@ -159,11 +168,12 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private CompletableFuture<Watch.Saved> put(PutWatch request) {
+    WatchChangeBarrier barrier = barrierFor(request.id(), request.lists());
     return inTurn(
         request.lists().bytes(),
         () ->
             read(state -> changesFor(request, state))
-                .thenCompose(changes -> commitInOrder(request, changes))
+                .thenCompose(changes -> commitInOrder(request, changes, barrier))
                 .thenApply(_ -> saved(request)));
   }
 
@@ -196,26 +206,52 @@ final class WatchCoordinator implements WatchLog {
     return changes;
   }
 
-  private CompletableFuture<?> commitInOrder(PutWatch request, List<WatchLogRecord> changes) {
+  private CompletableFuture<?> commitInOrder(
+      PutWatch request, List<WatchLogRecord> changes, WatchChangeBarrier barrier) {
     CompletableFuture<?> done = completedFuture(true);
     for (WatchLogRecord change : changes) {
+      Consumer<NextControllerState> decision =
+          pendingState -> {
+            AuthorCheck.require(pendingState, request.author());
+            requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
+            pendingState.change(change);
+            if (change instanceof WatchLogRecord.Put) {
+              pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
+            }
+          };
       done =
           done.thenCompose(
               _ ->
-                  decide(
-                      pendingState -> {
-                        AuthorCheck.require(pendingState, request.author());
-                        requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
-                        pendingState.change(change);
-                        if (change instanceof WatchLogRecord.Put) {
-                          pendingState
-                              .audit()
-                              .record(request.by(), "watch.set", request.id(), detail(request));
-                        }
-                      },
-                      _ -> true));
+                  change instanceof WatchLogRecord.Put
+                      ? decideWhenChecked(barrier, decision)
+                      : decide(decision, _ -> true));
     }
     return done;
+  }
+
+  private WatchChangeBarrier barrierFor(String id, @Nullable WatchLists next) {
+    return new WatchChangeBarrier(id, next, this, evaluator, lookup, loop);
+  }
+
+  /** An alert or a job that is committed first can void the checks, which are then made again. */
+  private CompletableFuture<Boolean> decideWhenChecked(
+      WatchChangeBarrier barrier, Consumer<NextControllerState> decision) {
+    var decided = new AtomicBoolean();
+    Consumer<NextControllerState> ifPermitted =
+        pendingState ->
+            barrier
+                .permit(pendingState.watches(), pendingState.metadata().serving().id())
+                .ifPresent(
+                    endedMatches -> {
+                      decision.accept(pendingState);
+                      endedMatches.forEach(pendingState::change);
+                      decided.set(true);
+                    });
+    return barrier
+        .check()
+        .thenCompose(_ -> switchGuard.afterHold())
+        .thenCompose(_ -> decide(ifPermitted, _ -> decided.get()))
+        .thenCompose(done -> done ? completedFuture(true) : decideWhenChecked(barrier, decision));
   }
 
   /**
@@ -295,7 +331,9 @@ final class WatchCoordinator implements WatchLog {
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
           }
         };
-    return inTurn(0, () -> decide(deletion, this::summaries));
+    WatchChangeBarrier barrier = barrierFor(request.id(), null);
+    return inTurn(
+        0, () -> decideWhenChecked(barrier, deletion).thenApply(_ -> summaries(view().state())));
   }
 
   private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {

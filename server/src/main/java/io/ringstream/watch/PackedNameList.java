@@ -38,6 +38,35 @@ public record PackedNameList(byte[] utf8, int[] ends) {
     return new String(utf8, start, ends[index] - start, UTF_8);
   }
 
+  /** The index of that name, or -1 if the list lacks it. */
+  int indexOf(String name) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (get(middle).compareTo(name) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < size() && get(low).equals(name) ? low : -1;
+  }
+
+  boolean containsAll(PackedNameList other) {
+    int at = 0;
+    for (int i = 0; i < other.size(); i++) {
+      String name = other.get(i);
+      while (at < size() && get(at).compareTo(name) < 0) {
+        at++;
+      }
+      if (at == size() || !get(at).equals(name)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof PackedNameList list

@@ -3,12 +3,13 @@ package io.ringstream.watch;
 import io.ringstream.api.Watch;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One watch as the controller replicates it.
  *
- * @param revision changes whenever the watch does, so that findings about an earlier one are void
+ * @param revision changes whenever the watch does, because findings are indexes into its lists
  * @param alerted a bit for each name in list {@code a}: it has alerted, and has not been seen to
  *     stop matching
  * @param lastAlert the number of its newest alert, or 0
@@ -58,6 +59,30 @@ public record StoredWatch(
       kept.set(at, at < next.size() && next.get(at).equals(name));
     }
     return kept;
+  }
+
+  /** Those findings about an earlier revision, as far as their names are still in the lists. */
+  WatchLogRecord.Matched adopt(WatchLogRecord.Matched found, WatchLists earlier) {
+    IntStream.Builder names = IntStream.builder();
+    IntStream.Builder targets = IntStream.builder();
+    for (int i = 0; i < found.a().length; i++) {
+      int name = lists.a().indexOf(earlier.a().get(found.a()[i]));
+      int target =
+          lists.b() == null || earlier.b() == null
+              ? -1
+              : lists.b().indexOf(earlier.b().get(found.b()[i]));
+      if (name >= 0 && (target >= 0 || lists.b() == null)) {
+        names.add(name);
+        targets.add(target);
+      }
+    }
+    return new WatchLogRecord.Matched(
+        id,
+        revision,
+        names.build().toArray(),
+        targets.build().toArray(),
+        found.watermark(),
+        found.atMillis());
   }
 
   /** This watch, with those names free to alert again. */

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class WatchEvaluator {
   private final InstantSource calendar;
   private Map<String, WatchMatcher> matchers = Map.of();
   private Checked checked = new Checked(-1, -1, false);
+
+  /** By a watch's revision, a watermark up to which each of its matches has a committed alert. */
+  private Map<Long, Long> checkedThrough = Map.of();
 
   /** No name that the matchers have as unknown is in these stages. */
   private SearchedStages searched = SearchedStages.NONE;
@@ -83,6 +87,20 @@ public final class WatchEvaluator {
         || (checked.revision() == state.revision()
             && checked.exact()
             && checked.watermark() >= watermark);
+  }
+
+  /** Whether every name of that watch that matched at that watermark has a committed alert. */
+  boolean hasChecked(StoredWatch watch, long watermark) {
+    return checkedThrough.getOrDefault(watch.revision(), -1L) >= watermark;
+  }
+
+  /**
+   * Starts the next pass without a pause. It gives up an older pass only if one has ended since it
+   * last did, so that frequent callers cannot keep every pass from ending.
+   */
+  void expedite(long watermark) {
+    nextPassMillis = Long.MIN_VALUE;
+    hurry(checked.watermark() >= hurryThrough ? watermark : hurryThrough);
   }
 
   /** Whether every name that matched at that watermark has a committed alert. */
@@ -209,13 +227,34 @@ public final class WatchEvaluator {
     }
     CompletableFuture<?> committed = completedFuture(true);
     for (List<WatchLogRecord> entry : entries.all) {
-      committed = committed.thenCompose(_ -> log.commit(entry));
+      committed =
+          committed.thenCompose(
+              _ ->
+                  log.commit(
+                      state ->
+                          entry.stream().map(it -> updated(it, view.state(), state)).toList()));
     }
     return committed;
   }
 
+  /**
+   * A watch may have been set again during the pass, which must not cost its names their alerts.
+   */
+  private static WatchLogRecord updated(WatchLogRecord finding, WatchState then, WatchState now) {
+    if (finding instanceof WatchLogRecord.Matched matched) {
+      StoredWatch watch = now.watches().get(matched.id());
+      if (watch != null && watch.revision() != matched.revision()) {
+        return watch.adopt(matched, requireNonNull(then.watches().get(watch.id())).lists());
+      }
+    }
+    return finding;
+  }
+
   private void finish(WatchLog.View view, WatchLookupPass pass) {
     checked = new Checked(view.state().revision(), pass.lowestWatermark(), pass.isAtOneWatermark());
+    checkedThrough =
+        matchers.values().stream()
+            .collect(Collectors.toMap(WatchMatcher::revision, WatchMatcher::checkedThrough));
     searched = pass.searched();
     currentAtMillis = loop.nowMillis();
     running = false;

@@ -10,6 +10,11 @@ public record WatchLists(PackedNameList a, @Nullable PackedNameList b) {
     return a.size() + (b == null ? 0 : b.size());
   }
 
+  /** Whether a name that matches the targets of {@code old} is sure to match these too. */
+  boolean keepsTargetsOf(WatchLists old) {
+    return b == null || (old.b != null && b.containsAll(old.b));
+  }
+
   public long bytes() {
     return a.utf8().length + (b == null ? 0L : b.utf8().length);
   }

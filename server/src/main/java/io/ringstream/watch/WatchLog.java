@@ -3,6 +3,7 @@ package io.ringstream.watch;
 import io.ringstream.model.Label;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The controller's log, as the evaluator and the dispatcher see it during one leader's term. */
 public interface WatchLog {
@@ -18,7 +19,12 @@ public interface WatchLog {
   View view();
 
   /** Commits the changes in one entry. It fails only if the term has ended. */
-  CompletableFuture<?> commit(List<WatchLogRecord> changes);
+  default CompletableFuture<?> commit(List<WatchLogRecord> changes) {
+    return commit(_ -> changes);
+  }
+
+  /** The same, for changes that depend on the state to which they are applied. */
+  CompletableFuture<?> commit(Function<WatchState, List<WatchLogRecord>> changes);
 
   /** Completes once a majority has confirmed that this node still led when this was called. */
   CompletableFuture<?> confirmLeadership();

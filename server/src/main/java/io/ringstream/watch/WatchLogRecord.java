@@ -35,7 +35,8 @@ public sealed interface WatchLogRecord {
 
   /**
    * The names that stop matching as a job takes effect. It is part of the entry that switches to
-   * the job's generation, so no link can restore a match before its end has been recorded.
+   * the job's generation, so no link can restore a match before its end has been recorded. A change
+   * of a watch's targets records the matches that it ends in the same way.
    *
    * @param names for each watch, a bit for each name in its first list
    */

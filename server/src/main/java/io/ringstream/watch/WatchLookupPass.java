@@ -40,6 +40,8 @@ final class WatchLookupPass {
   private SearchedStages searched = SearchedStages.NONE;
   private long lowest = Long.MAX_VALUE;
   private long highest;
+  private long lowestOfGroups = Long.MAX_VALUE;
+  private long highestOfGroups;
   private boolean abandoned;
 
   /** A pass that has nothing to ask counts as answered at {@code startWatermark}. */
@@ -126,6 +128,11 @@ final class WatchLookupPass {
     return lowest == highest;
   }
 
+  /** Whether all labels are of the same graph, so that unequal ones mean different groups. */
+  boolean hasComparableLabels() {
+    return lowestOfGroups >= highestOfGroups;
+  }
+
   private CompletableFuture<?> searchForUnknown(GroupLookup lookup, SearchedStages earlier) {
     int[] slots = IntStream.range(0, labels.size()).filter(slot -> !forRing.get(slot)).toArray();
     if (slots.length == 0) {
@@ -165,6 +172,8 @@ final class WatchLookupPass {
     for (int i = 0; i < slots.length; i++) {
       EntityLookup group = answer.groups().get(i);
       if (group.isKnown()) {
+        lowestOfGroups = Math.min(lowestOfGroups, answer.watermark());
+        highestOfGroups = Math.max(highestOfGroups, answer.watermark());
         known.set(slots[i]);
         labels.set(slots[i], group.label());
       }

@@ -2,6 +2,7 @@ package io.ringstream.watch;
 
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Unequal labels prove less, because a group's label may change between two batches. A name is
- * known not to match only if it is no entity, or all answers have one watermark, or its label was
+ * known not to match only if it is no entity, or all labels have one watermark, or its label was
  * the same in the passes before and after one in which it did not match.
  */
 final class WatchMatcher {
@@ -34,6 +35,11 @@ final class WatchMatcher {
   private final BitSet unmatched = new BitSet();
   private BitSet asked = new BitSet();
   private final BitSet keptLabelLastPass = new BitSet();
+
+  /** For each name, the highest watermark at which it is known not to match, or -1. */
+  private final long[] unmatchedAt;
+
+  private long lastPassWatermark = -1;
 
   /**
    * What one pass found, as indexes into the watch's lists.
@@ -74,13 +80,23 @@ final class WatchMatcher {
   }
 
   WatchMatcher(StoredWatch watch, Label key, long generation) {
+    this(watch.lists(), watch.revision(), key, generation);
+  }
+
+  WatchMatcher(WatchLists lists, long revision, Label key, long generation) {
     var fingerprints = new NameHasher(key);
-    PackedNameList b = watch.lists().b();
-    this.revision = watch.revision();
+    PackedNameList b = lists.b();
+    this.revision = revision;
     this.generation = generation;
-    this.names = new Tracked(watch.lists().a(), fingerprints);
+    this.names = new Tracked(lists.a(), fingerprints);
     this.targets = b == null ? null : new Tracked(b, fingerprints);
     unmatched.set(0, names.labels.length);
+    unmatchedAt = new long[names.labels.length];
+    Arrays.fill(unmatchedAt, -1);
+  }
+
+  long revision() {
+    return revision;
   }
 
   boolean isFor(StoredWatch watch, long wantedGeneration) {
@@ -90,6 +106,18 @@ final class WatchMatcher {
   /** The names that no pass has seen to match. The caller must not change the set. */
   BitSet unmatched() {
     return unmatched;
+  }
+
+  /** The names that are neither seen to match, nor known not to match at that watermark. */
+  BitSet inDoubtAt(long watermark) {
+    var inDoubt = new BitSet();
+    unmatched.stream().filter(name -> unmatchedAt[name] < watermark).forEach(inDoubt::set);
+    return inDoubt;
+  }
+
+  /** Every name that matched at this watermark has been among the findings. */
+  long checkedThrough() {
+    return unmatched.stream().mapToLong(name -> unmatchedAt[name]).min().orElse(lastPassWatermark);
   }
 
   /** The names of the last pass. The caller must not change the set. */
@@ -124,20 +152,22 @@ final class WatchMatcher {
       Label before = names.known.get(i) ? names.labels[i] : null;
       Label group = names.learn(i, pass);
       boolean keptLabel = group != null && group.equals(before);
+      boolean isExact = group == null || pass.hasComparableLabels();
       if (group != null && (targets == null || targetsByGroup.containsKey(group))) {
         unmatched.clear(i);
         if (!alerted.get(i)) {
           matched.add(i);
           connectedTo.add(targetsByGroup.getOrDefault(group, NO_TARGET));
         }
-      } else if (alerted.get(i)
-          && (group == null
-              || pass.isAtOneWatermark()
-              || (keptLabel && keptLabelLastPass.get(i)))) {
-        ended.add(i);
+      } else if (isExact || (keptLabel && keptLabelLastPass.get(i))) {
+        unmatchedAt[i] = isExact ? pass.lowestWatermark() : lastPassWatermark;
+        if (alerted.get(i)) {
+          ended.add(i);
+        }
       }
       keptLabelLastPass.set(i, keptLabel);
     }
+    lastPassWatermark = pass.lowestWatermark();
     return new Findings(
         matched.build().toArray(), connectedTo.build().toArray(), ended.build().toArray());
   }

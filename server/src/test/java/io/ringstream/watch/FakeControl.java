@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A log that commits at once, and a forest whose groups a test sets by hand. */
 final class FakeControl implements WatchLog, GroupLookup {
@@ -93,8 +94,8 @@ final class FakeControl implements WatchLog, GroupLookup {
   }
 
   @Override
-  public CompletableFuture<?> commit(List<WatchLogRecord> changes) {
-    changes.forEach(change -> state = state.apply(change));
+  public CompletableFuture<?> commit(Function<WatchState, List<WatchLogRecord>> changes) {
+    changes.apply(state).forEach(change -> state = state.apply(change));
     loop.execute(evaluator::wake);
     return completedFuture(true);
   }

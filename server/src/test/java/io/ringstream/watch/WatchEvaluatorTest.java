@@ -1,7 +1,9 @@
 package io.ringstream.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.ringstream.api.Alert;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,6 +115,23 @@ class WatchEvaluatorTest {
     control.loop.runFor(1_000);
 
     assertThat(control.alertedNames()).containsExactly("b", "d", "a", "c");
+  }
+
+  @Test
+  void aWatchThatIsLengthenedDuringEveryPassStillAlerts() {
+    control.lookupMillis = 500;
+    control.join("bad", "vault");
+    for (int length = 1; length <= 20; length++) {
+      List<String> feed = Stream.concat(Stream.of("bad"), names(length).stream()).toList();
+      control.put("seen", feed, null);
+      control.put(
+          "reached", feed, Stream.concat(Stream.of("vault"), names(length).stream()).toList());
+      control.loop.runFor(300);
+    }
+
+    assertThat(control.state.alerts().after(0, 10))
+        .extracting(Alert::watch, Alert::a, Alert::b)
+        .containsExactlyInAnyOrder(tuple("seen", "bad", null), tuple("reached", "bad", "vault"));
   }
 
   private static List<String> names(int count) {
