@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class ShardQuorumRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ShardQuorumRecovery.class);
 
-  /** One replica may be moving. With more, two lists of members might elect a leader each. */
-  private static final int MAX_HOLDERS = ClusterMetadata.REPLICAS + 1;
-
   private final NodeLiveness liveness;
 
   public ShardQuorumRecovery(NodeLiveness liveness) {
@@ -72,32 +69,53 @@ public final class ShardQuorumRecovery {
 
   /**
    * Returns the survivors of a stuck shard. The list is empty unless one holder is down, the others
-   * have no leader, and one is rejoining.
+   * have no leader, and one for which an epoch would vouch is rejoining.
    */
   private static List<MemberElectionState> stuckSurvivors(
       NodeLiveness liveness, ReplicaPlacement placement, int shard) {
     List<Integer> holders = placement.holders();
-    if (holders.size() < ClusterMetadata.REPLICAS
-        || holders.size() > MAX_HOLDERS
-        || holders.stream().noneMatch(liveness::isDown)) {
+    if (holders.size() < ClusterMetadata.REPLICAS || holders.stream().noneMatch(liveness::isDown)) {
       return List.of();
     }
-    List<MemberElectionState> survivors =
-        holders.stream()
-            .flatMap(
-                node ->
-                    liveness.replica(node, shard).map(NodeReport.ReplicaStatus::candidacy).stream())
-            .filter(candidacy -> candidacy.epoch() == placement.epoch().number())
-            .toList();
+    List<MemberElectionState> survivors = candidacies(liveness, placement, shard, holders);
     return survivors.size() == holders.size() - 1
-            && !survivors.stream().allMatch(MemberElectionState::votesFreely)
+            && !candidacies(liveness, placement, shard, toVouchFor(liveness, placement)).stream()
+                .allMatch(MemberElectionState::votesFreely)
         ? survivors
         : List.of();
   }
 
+  private static List<MemberElectionState> candidacies(
+      NodeLiveness liveness, ReplicaPlacement placement, int shard, List<Integer> nodes) {
+    return nodes.stream()
+        .flatMap(
+            node -> liveness.replica(node, shard).map(NodeReport.ReplicaStatus::candidacy).stream())
+        .filter(candidacy -> candidacy.epoch() == placement.epoch().number())
+        .toList();
+  }
+
+  /**
+   * The nodes whose votes count in full in a new epoch, or none if that could elect two leaders
+   * under different lists of members. With one replica moving they are three at most, so any two
+   * pairs of them meet. If a second move has followed, they are the two that it leaves in place,
+   * one of which is in every list.
+   */
+  private static List<Integer> toVouchFor(NodeLiveness liveness, ReplicaPlacement placement) {
+    List<Integer> holders = placement.holders();
+    if (holders.size() <= ClusterMetadata.REPLICAS + 1) {
+      return holders.stream().filter(liveness::isUp).toList();
+    }
+    List<Integer> staying =
+        placement.target().stream().filter(placement.members()::contains).toList();
+    boolean isSecondMove =
+        holders.size() == ClusterMetadata.REPLICAS + 2
+            && placement.members().size() == ClusterMetadata.REPLICAS + 1;
+    return isSecondMove && staying.stream().allMatch(liveness::isUp) ? staying : List.of();
+  }
+
   private void begin(NextControllerState pendingState, int shard, LogEntryId floor) {
     ReplicaPlacement placement = pendingState.metadata().placement(shard);
-    List<Integer> survivors = placement.holders().stream().filter(liveness::isUp).toList();
+    List<Integer> survivors = toVouchFor(liveness, placement);
     var epoch =
         new ShardEpoch(
             placement.epoch().number() + 1,

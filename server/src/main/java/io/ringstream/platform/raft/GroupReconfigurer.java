@@ -1,14 +1,18 @@
 package io.ringstream.platform.raft;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
@@ -64,11 +68,11 @@ final class GroupReconfigurer {
     List<Integer> staying = wanted.stream().filter(members::contains).toList();
     // Ratis can deadlock when a leader removes itself, so it leaves that to its successor.
     if (staying.isEmpty()) {
-      changeTo(Stream.concat(members.stream(), wanted.stream()).toList());
+      changeTowards(members, wanted);
     } else if (!wanted.contains(self)) {
       leave(staying, nowMillis);
     } else if (!members.equals(Set.copyOf(wanted))) {
-      changeTo(wanted);
+      changeTowards(members, wanted);
     } else if (firstIsReady
         && wanted.getFirst() != self
         && sinceHandOver >= HAND_OVER_EVERY_MILLIS) {
@@ -83,10 +87,59 @@ final class GroupReconfigurer {
     }
   }
 
-  private void changeTo(List<Integer> members) {
-    var request =
-        new SetConfigurationRequest(client, server.getId(), group, ++calls, peers(members));
-    take(() -> server.setConfigurationAsync(request));
+  /**
+   * The next list of members. It adds one at most and removes one at most, on which {@link
+   * MembershipElections} relies.
+   *
+   * @param followers the members but for the leader, in the order in which they should leave
+   */
+  static List<Integer> nextStep(int leader, List<Integer> followers, List<Integer> wanted) {
+    var next = new ArrayList<>(followers);
+    next.add(leader);
+    int size = next.size();
+    Optional<Integer> leaver =
+        followers.stream().filter(node -> !wanted.contains(node)).findFirst();
+    Optional<Integer> joiner = wanted.stream().filter(node -> !next.contains(node)).findFirst();
+    // Ratis refuses to replace one member of two.
+    boolean removes =
+        leaver.isPresent() && (joiner.isEmpty() || size >= Math.max(3, wanted.size()));
+    if (removes) {
+      next.removeIf(leaver.get()::equals);
+    }
+    if (!removes || size <= wanted.size()) {
+      joiner.ifPresent(next::add);
+    }
+    return next;
+  }
+
+  private void changeTowards(Set<Integer> members, List<Integer> wanted) {
+    long call = ++calls;
+    take(
+        () -> {
+          List<Integer> next = nextStep(self, longestSilentFirst(members), wanted);
+          return server.setConfigurationAsync(
+              new SetConfigurationRequest(client, server.getId(), group, call, peers(next)));
+        });
+  }
+
+  /** A step that removed a running member and kept a lost one could leave no majority. */
+  private List<Integer> longestSilentFirst(Set<Integer> members) throws IOException {
+    var silentMillis = new HashMap<Integer, Long>();
+    for (var follower :
+        server
+            .getDivision(group)
+            .getInfo()
+            .getRoleInfoProto()
+            .getLeaderInfo()
+            .getFollowerInfoList()) {
+      silentMillis.put(
+          RatisTransport.node(RaftPeerId.valueOf(follower.getId().getId())),
+          follower.getLastRpcElapsedTimeMs());
+    }
+    return members.stream()
+        .filter(node -> node != self)
+        .sorted(Comparator.comparingLong(node -> -silentMillis.getOrDefault(node, 0L)))
+        .toList();
   }
 
   private void handOver(int successor, long nowMillis) {

@@ -39,10 +39,12 @@ final class RaftRpcHandler {
   private final RecoveryEpoch epoch;
   private final FloorCheck floorCheck;
   private final SnapshotEpochGuard snapshotCheck;
+  private final MembershipElections elections;
   private final Supplier<RaftServer.Division> division;
   private final LoopRpc endpoint;
   private final Semaphore following = new Semaphore(1);
   private boolean installed;
+  private volatile long leaderCalledMillis = Long.MIN_VALUE / 2;
   // A commit index that the leader has announced, and since when this member has lagged behind it.
   private volatile long owedIndex = -1;
   private volatile long owedSinceMillis;
@@ -55,6 +57,7 @@ final class RaftRpcHandler {
       RecoveryEpoch epoch,
       FloorCheck floorCheck,
       SnapshotEpochGuard snapshotCheck,
+      MembershipElections elections,
       Supplier<RaftServer.Division> division,
       LoopRpc endpoint) {
     this.group = group;
@@ -64,6 +67,7 @@ final class RaftRpcHandler {
     this.epoch = epoch;
     this.floorCheck = floorCheck;
     this.snapshotCheck = snapshotCheck;
+    this.elections = elections;
     this.division = division;
     this.endpoint = endpoint;
   }
@@ -81,7 +85,13 @@ final class RaftRpcHandler {
       throw new IOException("the candidate may lack entries that were acknowledged");
     }
     boolean free = rejoinGuard.votesFreely(RatisTransport.electionTerm(request));
-    var reply = server.requestVote(request);
+    boolean hasLiveLeader =
+        endpoint.loop().nowMillis() - leaderCalledMillis
+            < RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS;
+    var reply = elections.vote(request, hasLiveLeader).orElse(null);
+    if (reply == null) {
+      reply = server.requestVote(request);
+    }
     machine.syncLogFolder();
     return new Vote(
         reply.toByteArray(), epoch.memoryOf(free, RatisTransport.idOf(reply.getLastEntry())));
@@ -141,6 +151,8 @@ final class RaftRpcHandler {
           case STAND_FOR_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
         };
+    leaderCalledMillis = endpoint.loop().nowMillis();
+    elections.unite();
     machine.syncLogFolder();
     return new RaftReply(reply.toByteArray());
   }

@@ -26,8 +26,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -69,6 +67,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final GroupReconfigurer reconfigurer;
   private final EntryProposer proposer;
   private final RaftRpcHandler responder;
+  private final MembershipElections elections = new MembershipElections(this::division);
   private volatile RaftServer.@Nullable Division division;
 
   RatisLog(
@@ -107,6 +106,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
                         epoch,
                         floorCheck,
                         rejoinGuard,
+                        elections,
                         this::standing,
                         () -> isSound(false))
                     .asParameters())
@@ -123,6 +123,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             epoch,
             floorCheck,
             snapshotCheck,
+            elections,
             this::division,
             endpoint);
   }
@@ -142,6 +143,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       rejoinGuard.vouch();
     }
     snapshotCheck.opened(machine.lastOfSnapshot(), entryNearestFloor());
+    elections.allowStanding();
     endpoint.loop().execute(this::completeRejoin);
   }
 
@@ -306,18 +308,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   RejoinGuard.TermAndConfig standing() {
-    RaftConfiguration conf = division().getRaftConf();
-    List<Set<Integer>> electorates =
-        Stream.of(
-                conf.getCurrentPeers(RaftPeerRole.FOLLOWER),
-                conf.getPreviousPeers(RaftPeerRole.FOLLOWER))
-            .filter(peers -> !peers.isEmpty())
-            .map(
-                peers ->
-                    peers.stream()
-                        .map(peer -> RatisTransport.node(peer.getId()))
-                        .collect(Collectors.toSet()))
-            .toList();
+    RaftConfiguration conf = elections.logged();
+    List<Set<Integer>> electorates = MembershipElections.electorates(conf);
     long term = term();
     return electorates.isEmpty()
         ? new RejoinGuard.TermAndConfig(term, -1, List.of(Set.copyOf(hint)))

@@ -10,10 +10,11 @@ import org.apache.ratis.conf.RaftProperties;
  */
 final class RatisSettings {
   static final int LOG_FILE_BYTES = ReplicatedLog.MAX_ENTRY_BYTES;
+  static final long MIN_ELECTION_TIMEOUT_MILLIS = 600;
 
   private static final Map<String, String> SERVER =
       Map.ofEntries(
-          Map.entry("rpc.timeout.min", "600ms"),
+          Map.entry("rpc.timeout.min", MIN_ELECTION_TIMEOUT_MILLIS + "ms"),
           Map.entry("rpc.timeout.max", "1200ms"),
           Map.entry("rpc.first-election.timeout.min", "200ms"),
           Map.entry("rpc.first-election.timeout.max", "600ms"),

@@ -50,6 +50,8 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final RecoveryEpoch epoch;
   private final FloorCheck floorCheck;
   private final RejoinGuard rejoinGuard;
+  private final MembershipElections elections;
+  private final NextIndexSearch nextIndexSearch = new NextIndexSearch();
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
 
@@ -72,6 +74,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       RecoveryEpoch epoch,
       FloorCheck floorCheck,
       RejoinGuard rejoinGuard,
+      MembershipElections elections,
       Supplier<RejoinGuard.TermAndConfig> standing,
       BooleanSupplier snapshotIsSound) {
     this.group = group;
@@ -79,6 +82,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     this.epoch = epoch;
     this.floorCheck = floorCheck;
     this.rejoinGuard = rejoinGuard;
+    this.elections = elections;
     this.standing = standing;
     this.snapshotIsSound = snapshotIsSound;
   }
@@ -112,11 +116,13 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
    */
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    elections.unite();
     int voter = addressee(request.getServerRequest());
     Vote vote = await(askVote(voter, request));
     RequestVoteReplyProto reply = replyIn(vote);
     if (!reply.getServerReply().getSuccess()) {
-      return reply;
+      // The metadata says when a replica closes. Until then, the others may need its links.
+      return reply.toBuilder().clearShouldShutdown().build();
     }
     // Ratis counts the candidate's own vote unasked, and the voter's floor may be much older.
     LogEntryId last = idOf(request.getCandidateLastEntry());
@@ -143,8 +149,10 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return AppendEntriesReplyProto.parseFrom(
-        call(Verb.APPEND, request.getServerRequest(), request));
+    return nextIndexSearch.corrected(
+        addressee(request.getServerRequest()),
+        request,
+        AppendEntriesReplyProto.parseFrom(call(Verb.APPEND, request.getServerRequest(), request)));
   }
 
   @Override

@@ -128,6 +128,19 @@ class ShardQuorumRecoveryTest {
   }
 
   @Test
+  void anEpochBeginsAfterTheNewReplicaWasLostAndVouchesOnlyForTheTwoThatStay() {
+    moveTo(List.of(3, 1, 2));
+    beat(0, new NodeReport.ReplicaStatus(0, true, false, Set.of(0, 1, 2), null));
+    beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(), null));
+    beat(2, new NodeReport.ReplicaStatus(0, true, false, Set.of(0, 1, 2), null));
+    var moving = pendingState.metadata().placement(0).towards(List.of(4, 1, 2));
+    pendingState.revise(pendingState.metadata().withPlacement(0, moving));
+
+    assertThat(epochAfterRestartOf(0, 1, 2, 4))
+        .isEqualTo(new ShardEpoch(1, ACKNOWLEDGED, List.of(1L, 2L)));
+  }
+
+  @Test
   void noHolderIsDroppedWhileTheReplicasDisagreeAboutTheMembers() {
     moveTo(List.of(3, 1, 2));
     beat(1, new NodeReport.ReplicaStatus(0, true, true, Set.of(1, 2, 3), null));

@@ -1,0 +1,112 @@
+package io.ringstream.platform.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The private methods of Ratis that {@link MembershipElections} needs. Callers hold the member's
+ * monitor, as Ratis does when it calls them.
+ */
+final class RatisInternals {
+  private static final Method GET_STATE = method("RaftServerImpl", "getState");
+  private static final Method START_AS_PEER = method("RaftServerImpl", "startAsPeer");
+  private static final Method CHANGE_TO_FOLLOWER =
+      method("RaftServerImpl", "changeToFollowerAndPersistMetadata");
+  private static final Method GET_LAST_ENTRY = method("ServerState", "getLastEntry");
+  private static final Method GET_VOTED_FOR = method("ServerState", "getVotedFor");
+  private static final Method GRANT_VOTE = method("ServerState", "grantVote");
+  private static final Method PERSIST_VOTE = method("ServerState", "persistMetadata");
+  private static final Method PUT_CONFIGURATION =
+      method("ConfigurationManager", "addRaftConfigurationImpl");
+  private static final Field CONFIGURATIONS = field("ServerState", "configurationManager");
+
+  private RatisInternals() {}
+
+  /** Takes a member out of the state {@code STARTING}, and starts its election timer. */
+  static void startAsFollower(RaftServer.Division member) throws IOException {
+    call(START_AS_PEER, member, RaftPeerRole.FOLLOWER);
+  }
+
+  /** The last entry of the log, or of the snapshot if the log is empty. */
+  static LogEntryId lastEntry(RaftServer.Division member) throws IOException {
+    return RatisStateMachine.idOf((TermIndex) call(GET_LAST_ENTRY, state(member)));
+  }
+
+  static @Nullable RaftPeerId votedFor(RaftServer.Division member) throws IOException {
+    return (RaftPeerId) call(GET_VOTED_FOR, state(member));
+  }
+
+  /** Writes the term and the vote to disk. */
+  static void vote(RaftServer.Division member, long term, RaftPeerId candidate) throws IOException {
+    call(CHANGE_TO_FOLLOWER, member, term, false, "candidate:" + candidate);
+    call(GRANT_VOTE, state(member), candidate);
+    call(PERSIST_VOTE, state(member));
+  }
+
+  /** Replaces the configuration of the same index, in memory only. */
+  static void replace(RaftServer.Division member, RaftConfiguration configuration)
+      throws IOException {
+    try {
+      Object configurations = CONFIGURATIONS.get(state(member));
+      synchronized (configurations) {
+        call(PUT_CONFIGURATION, configurations, configuration.getLogEntryIndex(), configuration);
+      }
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
+  }
+
+  private static Object state(RaftServer.Division member) throws IOException {
+    return requireNonNull(call(GET_STATE, member));
+  }
+
+  private static @Nullable Object call(Method method, Object target, Object... arguments)
+      throws IOException {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException failure) {
+      throw new IOException(failure.getCause());
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
+  }
+
+  private static Method method(String type, String name) {
+    Method method =
+        Stream.of(type(type).getDeclaredMethods())
+            .filter(declared -> declared.getName().equals(name))
+            .findAny()
+            .orElseThrow(() -> new LinkageError("Ratis has no " + type + "." + name));
+    method.setAccessible(true);
+    return method;
+  }
+
+  private static Field field(String type, String name) {
+    try {
+      Field field = type(type).getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException missing) {
+      throw new LinkageError("Ratis has no " + type + "." + name, missing);
+    }
+  }
+
+  private static Class<?> type(String name) {
+    try {
+      return Class.forName("org.apache.ratis.server.impl." + name);
+    } catch (ClassNotFoundException missing) {
+      throw new LinkageError("Ratis has no " + name, missing);
+    }
+  }
+}
