@@ -25,6 +25,11 @@ public record Watch(
   public static final int MAX_NAMES = 250_000;
 
   /**
+   * The most that the names of one watch may have, since it travels between nodes as one message.
+   */
+  public static final long MAX_BYTES = 12 << 20;
+
+  /**
    * What a client sets.
    *
    * @param a the names that can alert

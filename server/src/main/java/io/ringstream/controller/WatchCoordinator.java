@@ -66,6 +66,7 @@ final class WatchCoordinator implements WatchLog {
   private static final int MAX_WEBHOOK_WARNINGS = 10;
 
   private final CommitBatcher rounds;
+  private final LongReadPacer longReads;
   private final InstantSource calendar;
   private final RandomGenerator random;
   private final EventLoop loop;
@@ -81,6 +82,7 @@ final class WatchCoordinator implements WatchLog {
   WatchCoordinator(
       CommitBatcher rounds, EventLoop loop, InstantSource calendar, WatchEnvironment world) {
     this.rounds = rounds;
+    this.longReads = new LongReadPacer(loop::nowMillis);
     this.calendar = calendar;
     this.random = world.random();
     this.loop = loop;
@@ -97,7 +99,7 @@ final class WatchCoordinator implements WatchLog {
     endpoint.serve(DeleteWatch.class, request -> leader.get().delete(request));
     endpoint.serve(SetPrefixes.class, request -> leader.get().setPrefixes(request));
     endpoint.serve(ListWatches.class, _ -> leader.get().list());
-    endpoint.serve(GetWatch.class, get -> leader.get().read(state -> definition(state, get.id())));
+    endpoint.serve(GetWatch.class, get -> leader.get().definition(get.id()));
     endpoint.serve(GetPrefixes.class, _ -> leader.get().read(all -> new Prefixes(all.prefixes())));
     endpoint.serve(ReadAlerts.class, page -> leader.get().read(state -> alerts(state, page)));
   }
@@ -382,9 +384,13 @@ final class WatchCoordinator implements WatchLog {
             .toList());
   }
 
-  private static Definition definition(WatchState state, String id) {
-    StoredWatch watch = find(state, id);
-    return new Definition(watch.lists(), watch.webhook());
+  private CompletableFuture<Definition> definition(String id) {
+    return read(
+        state -> {
+          StoredWatch watch = find(state, id);
+          longReads.charge(watch.lists().bytes());
+          return new Definition(watch.lists(), watch.webhook());
+        });
   }
 
   private static Alert.Page alerts(WatchState state, ReadAlerts request) {

@@ -17,11 +17,11 @@ import io.ringstream.platform.rpc.RpcException;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,7 @@ final class HttpExchange {
   private static final long MAX_DRAINED_BYTES = 8L * GatewayLimits.MAX_BODY_BYTES;
 
   private static final int FREE_REPLY_BYTES = 32 << 10;
+  private static final int DEADLINES_UNTIL_LOST = 12;
 
   private final HttpServerRequest request;
   private final ClientConnection connection;
@@ -265,19 +266,31 @@ final class HttpExchange {
 
   private void giveUp(AdmittedRequest call) {
     refuse(Refusal.unavailable("The cluster gave no answer in time. Send it again, to any node."));
-    // Work that never ends must not keep its memory for ever.
-    connection.loop().schedule(call.claim()::close, limits.replyMillis(), MILLISECONDS);
+    // Work that never ends must not keep its memory for ever. A question's may only be queued.
+    connection
+        .loop()
+        .schedule(
+            call.claim()::close,
+            limits.replyMillis() * (isBatch ? 1 : DEADLINES_UNTIL_LOST),
+            MILLISECONDS);
   }
 
   private HttpReply answer(AdmittedRequest call, Object value) {
     try {
-      HttpReply reply =
-          value instanceof HttpReply ready ? ready : HttpReply.json(call.route().status(), value);
       // The reply's memory is held until the client has read it. Only a request that changed
       // nothing can still be refused.
-      if (reply.body().length > FREE_REPLY_BYTES && request.method().equals(HttpMethod.GET)) {
-        call.claim().growTo(reply.body().length);
-      }
+      LongConsumer reserve =
+          bytes -> {
+            if (bytes > FREE_REPLY_BYTES && call.route().onlyReads()) {
+              call.claim().growTo(bytes);
+            }
+          };
+      HttpReply reply =
+          value instanceof HttpReply ready
+              ? ready
+              : HttpReply.json(call.route().status(), value, reserve);
+      reserve.accept(reply.body().length);
+      call.claim().shrinkTo(reply.body().length);
       watching.served(call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));
       return reply;
     } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package io.ringstream.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
@@ -27,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 /** Records the gateway's metrics, and serves the endpoints that monitoring systems poll. */
 final class MonitoringEndpoints {
   private static final HttpReply YES = HttpReply.json(200, Map.of("ok", true));
+
+  /** A scrape may wait for two lists in turn, and is needed most when the controller gives none. */
+  private static final long MAX_WAIT_FOR_CUTS_MILLIS = 3_000;
 
   private final ClusterApi cluster;
   private final Counters counters;
@@ -66,7 +70,8 @@ final class MonitoringEndpoints {
     CompletableFuture<Optional<List<Job>>> cuts =
         completedFuture(cluster)
             .thenCompose(it -> it.jobs().list(Job.Kind.CUT))
-            .handle((all, _) -> Optional.ofNullable(all));
+            .handle((all, _) -> Optional.ofNullable(all))
+            .completeOnTimeout(Optional.empty(), MAX_WAIT_FOR_CUTS_MILLIS, MILLISECONDS);
     // Writing the page must not hold up the event loop that delivered the status.
     return cluster.status().thenCombineAsync(cuts, this::page);
   }

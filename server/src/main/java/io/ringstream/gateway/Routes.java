@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.BATCH;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.COSTLY;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.LIGHT;
+import static io.ringstream.gateway.admission.AdmissionControl.Cost.LISTING;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.PLAIN_PATH;
 import static io.ringstream.gateway.request.RoutePermission.ADMINISTER;
 import static io.ringstream.gateway.request.RoutePermission.ASK;
@@ -73,37 +74,37 @@ public final class Routes {
     add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), read::hubs);
 
     JobEndpoints jobs = new JobEndpoints(cluster);
-    add(GET, "/v1/cuts", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
-    add(PUT, "/v1/cuts/{id}", OPERATE, 202, LIGHT, NONE, jobs::cut);
-    add(GET, "/v1/cuts/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.CUT));
-    add(DELETE, "/v1/cuts/{id}", OPERATE, 200, LIGHT, NONE, jobs.withdrawing(Kind.CUT));
+    add(GET, "/v1/cuts", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
+    add(PUT, "/v1/cuts/{id}", OPERATE, 202, LISTING, NONE, jobs::cut);
+    add(GET, "/v1/cuts/{id}", ASK, 200, LISTING, NONE, jobs.finding(Kind.CUT));
+    add(DELETE, "/v1/cuts/{id}", OPERATE, 200, LISTING, NONE, jobs.withdrawing(Kind.CUT));
     add(POST, "/v1/dry-runs", OPERATE, 200, COSTLY, NONE, jobs::dryRun);
 
-    add(GET, "/v1/mutes", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.MUTE, "mutes"));
-    add(PUT, "/v1/mutes/{id}", OPERATE, 202, LIGHT, NONE, jobs::mute);
-    add(GET, "/v1/mutes/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.MUTE));
-    add(DELETE, "/v1/mutes/{id}", OPERATE, 202, LIGHT, NONE, jobs.withdrawing(Kind.MUTE));
+    add(GET, "/v1/mutes", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.MUTE, "mutes"));
+    add(PUT, "/v1/mutes/{id}", OPERATE, 202, LISTING, NONE, jobs::mute);
+    add(GET, "/v1/mutes/{id}", ASK, 200, LISTING, NONE, jobs.finding(Kind.MUTE));
+    add(DELETE, "/v1/mutes/{id}", OPERATE, 202, LISTING, NONE, jobs.withdrawing(Kind.MUTE));
 
-    add(GET, "/v1/taggings", ASK, 200, LIGHT, NONE, _ -> jobs.list(Kind.TAGGING, "taggings"));
-    add(PUT, "/v1/taggings/{id}", OPERATE, 202, LIGHT, NONE, jobs::tag);
-    add(GET, "/v1/taggings/{id}", ASK, 200, LIGHT, NONE, jobs.finding(Kind.TAGGING));
-    add(DELETE, "/v1/taggings/{id}", OPERATE, 200, LIGHT, NONE, jobs.withdrawing(Kind.TAGGING));
+    add(GET, "/v1/taggings", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.TAGGING, "taggings"));
+    add(PUT, "/v1/taggings/{id}", OPERATE, 202, LISTING, NONE, jobs::tag);
+    add(GET, "/v1/taggings/{id}", ASK, 200, LISTING, NONE, jobs.finding(Kind.TAGGING));
+    add(DELETE, "/v1/taggings/{id}", OPERATE, 200, LISTING, NONE, jobs.withdrawing(Kind.TAGGING));
 
-    add(GET, "/v1/holds", ASK, 200, LIGHT, NONE, _ -> cluster.jobs().holds());
+    add(GET, "/v1/holds", ASK, 200, LISTING, NONE, _ -> cluster.jobs().holds());
     add(PUT, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setHold);
     add(DELETE, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::liftHold);
 
-    add(GET, "/v1/policies", ASK, 200, LIGHT, NONE, _ -> jobs.policies());
+    add(GET, "/v1/policies", ASK, 200, LISTING, NONE, _ -> jobs.policies());
     add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setPolicy);
     add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::removePolicy);
 
     WatchEndpoints watches = new WatchEndpoints(cluster);
-    add(GET, "/v1/watches", ASK, 200, LIGHT, NONE, _ -> watches.list());
+    add(GET, "/v1/watches", ASK, 200, LISTING, NONE, _ -> watches.list());
     add(PUT, "/v1/watches/{id}", OPERATE, 200, COSTLY, NONE, watches::put);
     add(GET, "/v1/watches/{id}", ASK, 200, COSTLY, NONE, watches::lists);
-    add(DELETE, "/v1/watches/{id}", OPERATE, 200, LIGHT, NONE, watches::delete);
+    add(DELETE, "/v1/watches/{id}", OPERATE, 200, LISTING, NONE, watches::delete);
     add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit"), watches::alerts);
-    add(GET, "/v1/webhook-prefixes", ASK, 200, LIGHT, NONE, _ -> watches.prefixes());
+    add(GET, "/v1/webhook-prefixes", ASK, 200, LISTING, NONE, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
     add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);
 
@@ -151,7 +152,7 @@ public final class Routes {
 
     add(GET, "/v1/status", WATCH, 200, LIGHT, NONE, _ -> cluster.status());
 
-    add(GET, "/metrics", MEASURE, 200, LIGHT, NONE, _ -> watching.metrics());
+    add(GET, "/metrics", MEASURE, 200, LISTING, NONE, _ -> watching.metrics());
     byPath = all.stream().collect(groupingBy(Route::path));
   }
 

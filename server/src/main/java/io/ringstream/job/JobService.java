@@ -34,6 +34,7 @@ import io.ringstream.metadata.StoredHold;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.SharedRead;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -51,6 +52,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -67,6 +69,7 @@ public final class JobService implements ClusterApi.Jobs {
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final JobArchiveReader archive;
+  private final Map<Job.Kind, SharedRead<List<Job>>> listings = new ConcurrentHashMap<>();
   private final InstantSource calendar;
 
   /** {@code compiler} is a loop that may be blocked: the first predicate takes a second or so. */
@@ -219,6 +222,12 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<List<Job>> list(Job.Kind kind) {
+    return listings
+        .computeIfAbsent(kind, _ -> new SharedRead<>(endpoint.loop(), () -> readAll(kind)))
+        .get();
+  }
+
+  private CompletableFuture<List<Job>> readAll(Job.Kind kind) {
     return controller
         .call(new GetJobs(kind, null, JobAndAuditArchive.Lookup.NOTHING), TIMEOUT_MILLIS)
         .thenCompose(

@@ -88,6 +88,11 @@ public interface ClusterApi {
     int MAX_GROUPS = 1_000;
     int MAX_HUBS = 100;
 
+    /**
+     * The same questions, within that token's share of the head's queue, and within that memory.
+     */
+    Questions askedBy(String token, ReplyMemory memory);
+
     CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness);
 
     CompletableFuture<Answer.Group> group(String entity, Freshness freshness);
@@ -119,7 +124,12 @@ public interface ClusterApi {
     int ANY_DEGREE = Integer.MAX_VALUE;
 
     /** What every such question has. {@code sender} is limited to a fair share. */
-    record Options(LinkFilter filter, int limit, Freshness freshness, ClientKey sender) {}
+    record Options(
+        LinkFilter filter, int limit, Freshness freshness, ClientKey sender, ReplyMemory memory) {
+      public Options(LinkFilter filter, int limit, Freshness freshness, ClientKey sender) {
+        this(filter, limit, freshness, sender, ReplyMemory.unlimited());
+      }
+    }
 
     CompletableFuture<Answer.Neighbors> neighbors(
         String entity, @Nullable String cursor, Options options);

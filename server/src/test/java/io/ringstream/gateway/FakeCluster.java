@@ -24,6 +24,7 @@ import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.service.ReplyMemory;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -69,6 +70,8 @@ public final class FakeCluster
   public volatile boolean remembersTokens;
 
   public volatile boolean slow;
+  public volatile int watchedNames = 1;
+  public volatile CompletableFuture<Void> definitionGate = completedFuture(null);
   public volatile boolean removed;
   public volatile boolean revoked;
   public volatile long lastSaveTimeoutMillis;
@@ -93,6 +96,11 @@ public final class FakeCluster
 
   @Override
   public Questions questions() {
+    return this;
+  }
+
+  @Override
+  public Questions askedBy(String token, ReplyMemory memory) {
     return this;
   }
 

@@ -11,26 +11,38 @@ import java.util.concurrent.CompletableFuture;
 /** The watches of a {@link FakeCluster}. */
 record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   static final String SECRET = "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw";
-  private static final Watch WATCH =
-      new Watch(
-          "feed", 1, null, 1, 7, new Watch.Delivery("https://h", true, null), "ann", Instant.EPOCH);
+
+  private static Watch watch(int names) {
+    return new Watch(
+        "feed",
+        names,
+        null,
+        1,
+        7,
+        new Watch.Delivery("https://h", true, null),
+        "ann",
+        Instant.EPOCH);
+  }
 
   @Override
   public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
-    return cluster.answer(new Watch.Saved(WATCH, SECRET), "put", id, watch, author.name());
+    return cluster.answer(new Watch.Saved(watch(1), SECRET), "put", id, watch, author.name());
   }
 
   @Override
   public CompletableFuture<Watch.Definition> definition(String id) {
-    return cluster.answer(
-        new Watch.Definition(List.of("a"), null, "https://h/private", "Splunk private", SECRET),
-        "definition",
-        id);
+    CompletableFuture<Void> gate = cluster.definitionGate;
+    return cluster
+        .answer(
+            new Watch.Definition(List.of("a"), null, "https://h/private", "Splunk private", SECRET),
+            "definition",
+            id)
+        .thenCombine(gate, (watch, _) -> watch);
   }
 
   @Override
   public CompletableFuture<List<Watch>> list() {
-    return cluster.answer(List.of(WATCH), "watches");
+    return cluster.answer(List.of(watch(cluster.watchedNames)), "watches");
   }
 
   @Override

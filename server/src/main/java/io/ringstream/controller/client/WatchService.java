@@ -32,9 +32,6 @@ public record WatchService(ControllerClient controller, EventLoop background)
     implements ClusterApi.Watches {
   private static final long TIMEOUT_MILLIS = 3_500;
 
-  /** A watch travels between nodes as one message. */
-  private static final long MAX_WATCH_BYTES = 12 << 20;
-
   @Override
   public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
     return background.submit(
@@ -42,7 +39,7 @@ public record WatchService(ControllerClient controller, EventLoop background)
           List<String> b = watch.b();
           var lists =
               new WatchLists(PackedNameList.of(watch.a()), b == null ? null : PackedNameList.of(b));
-          if (lists.bytes() > MAX_WATCH_BYTES) {
+          if (lists.bytes() > Watch.MAX_BYTES) {
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }
           return controller.call(

@@ -29,18 +29,24 @@ public final class AdmissionControl {
      * One of the permits kept for paths without a filter, so that no other question can crowd them
      * out. Their answers may be long, so these permits are limited too.
      */
-    PLAIN_PATH
+    PLAIN_PATH,
+    /**
+     * One of the permits for requests about jobs, holds and the like, whose replies may be long.
+     */
+    LISTING
   }
 
   private final FairShareLimiter memory;
   private final FairSemaphore questions;
   private final FairSemaphore costlyQuestions;
   private final FairSemaphore plainPaths;
+  private final FairSemaphore listings;
 
   public AdmissionControl(GatewayLimits limits) {
     this.questions = new FairSemaphore(limits.questions());
     this.costlyQuestions = new FairSemaphore(limits.costlyQuestions());
     this.plainPaths = new FairSemaphore(limits.plainPaths());
+    this.listings = new FairSemaphore(limits.listings());
     this.memory = new FairShareLimiter(limits.roomBytes());
   }
 
@@ -153,6 +159,7 @@ public final class AdmissionControl {
       return switch (cost) {
         case COSTLY -> List.of(questions, costlyQuestions);
         case PLAIN_PATH -> List.of(questions, plainPaths);
+        case LISTING -> List.of(questions, listings);
         case BATCH, LIGHT -> List.of(questions);
       };
     }

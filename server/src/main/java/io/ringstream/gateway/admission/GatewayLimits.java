@@ -53,7 +53,11 @@ public record GatewayLimits(
     return new GatewayLimits(room, (int) connections, 1024, 16, 1000, USUAL_REPLY_MILLIS, 1500);
   }
 
-  /** A chain has at most a tenth of the rows of another long answer, so more of them fit. */
+  public int listings() {
+    return 4 * costlyQuestions;
+  }
+
+  /** Most chains are short, and a long one reserves its memory, so more of them fit. */
   public int plainPaths() {
     return 4 * costlyQuestions;
   }

@@ -27,29 +27,29 @@ public final class GroupQueryEndpoints {
 
   public CompletableFuture<Answer.Connected> connected(AdmittedRequest call) {
     QueryParameters query = call.query();
-    return cluster.questions().connected(query.entity("a"), query.entity("b"), query.freshness());
+    return questions(call).connected(query.entity("a"), query.entity("b"), query.freshness());
   }
 
   public CompletableFuture<Answer.Group> group(AdmittedRequest call) {
-    return cluster.questions().group(call.query().entity("entity"), call.query().freshness());
+    return questions(call).group(call.query().entity("entity"), call.query().freshness());
   }
 
   public CompletableFuture<Answer.Summary> summary(AdmittedRequest call) {
-    return cluster.questions().summary(call.query().freshness());
+    return questions(call).summary(call.query().freshness());
   }
 
   public CompletableFuture<Answer.Members> members(AdmittedRequest call) {
     QueryParameters query = call.query();
     String entity = query.entity("entity");
     int limit = query.limit(DEFAULT_PAGE, MAX_PAGE);
-    return cluster.questions().members(entity, limit, query.cursor(), query.freshness());
+    return questions(call).members(entity, limit, query.cursor(), query.freshness());
   }
 
   public CompletableFuture<Answer.Tree> tree(AdmittedRequest call) {
     QueryParameters query = call.query();
     String entity = query.entity("entity");
     int limit = query.limit(DEFAULT_PAGE, MAX_TREE_PAGE);
-    return cluster.questions().tree(entity, limit, query.cursor(), query.freshness());
+    return questions(call).tree(entity, limit, query.cursor(), query.freshness());
   }
 
   public CompletableFuture<Answer.Groups> groups(AdmittedRequest call) {
@@ -58,16 +58,16 @@ public final class GroupQueryEndpoints {
     String given = query.optional("max_size");
     if (given != null) {
       long maxSize = StrictDecoding.whole("max_size", given, 1, StrictDecoding.MAX_WHOLE);
-      return cluster.questions().smallGroups(maxSize, limit, query.cursor(), query.freshness());
+      return questions(call).smallGroups(maxSize, limit, query.cursor(), query.freshness());
     }
     if (query.cursor() != null) {
       throw StrictDecoding.invalid("cursor", "needs the max_size of the page before");
     }
-    return cluster.questions().largestGroups(limit, query.freshness());
+    return questions(call).largestGroups(limit, query.freshness());
   }
 
   public CompletableFuture<Answer.Histogram> histogram(AdmittedRequest call) {
-    return cluster.questions().histogram(call.query().freshness());
+    return questions(call).histogram(call.query().freshness());
   }
 
   public CompletableFuture<Answer.Lookup> lookup(AdmittedRequest call) {
@@ -75,6 +75,10 @@ public final class GroupQueryEndpoints {
     for (int i = 0; i < entities.size(); i++) {
       StrictDecoding.name("entities[" + i + "]", entities.get(i), 1, Link.MAX_NAME_BYTES);
     }
-    return cluster.questions().lookup(entities, call.query().freshness());
+    return questions(call).lookup(entities, call.query().freshness());
+  }
+
+  private ClusterApi.Questions questions(AdmittedRequest call) {
+    return cluster.questions().askedBy(call.caller(), call.replyMemory());
   }
 }

@@ -73,7 +73,11 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
   private static Options options(AdmittedRequest call, int defaultLimit, int maxLimit) {
     QueryParameters query = call.query();
     return new Options(
-        query.filter(), query.limit(defaultLimit, maxLimit), query.freshness(), call.sender());
+        query.filter(),
+        query.limit(defaultLimit, maxLimit),
+        query.freshness(),
+        call.sender(),
+        call.replyMemory());
   }
 
   private static @Nullable String optionalEntity(QueryParameters query, String name) {

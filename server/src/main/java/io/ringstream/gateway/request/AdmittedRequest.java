@@ -8,6 +8,7 @@ import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.Author;
+import io.ringstream.service.ReplyMemory;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public final class AdmittedRequest {
 
   /** What a header or a parameter takes as objects, beyond its text. */
   private static final int ENTRY_BYTES = 64;
+
+  /** Enough for a page of the usual size, which a node full of batches must still answer. */
+  private static final int UNCHARGED_ANSWER_BYTES = 512 << 10;
 
   private final HttpServerRequest request;
   private final Route route;
@@ -86,6 +90,16 @@ public final class AdmittedRequest {
 
   public AdmissionControl.Claim claim() {
     return claim;
+  }
+
+  /** For what the answer is made of. The first part goes with the question's permit. */
+  public ReplyMemory replyMemory() {
+    return new ReplyMemory(
+        bytes -> {
+          if (bytes > UNCHARGED_ANSWER_BYTES) {
+            claim.growTo(bytes);
+          }
+        });
   }
 
   public RawBody body() {

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,13 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
 
   public static HttpReply json(int status, Object value) {
     return new HttpReply(status, JSON, toJson(value));
+  }
+
+  /**
+   * {@code reserve} is told the body's size before a long one is built, and may throw a refusal.
+   */
+  public static HttpReply json(int status, Object value, LongConsumer reserve) {
+    return new HttpReply(status, JSON, ReservedJson.of(value, reserve));
   }
 
   /** Anything but a refusal is a bug. It is logged, and the client learns only to try again. */

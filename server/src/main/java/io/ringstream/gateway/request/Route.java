@@ -35,6 +35,11 @@ public record Route(
         : cost;
   }
 
+  /** A lookup is a POST only because its names need a body. */
+  public boolean onlyReads() {
+    return method.equals(HttpMethod.GET) || path.equals("/v1/lookup");
+  }
+
   public boolean takesBody() {
     return method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
   }

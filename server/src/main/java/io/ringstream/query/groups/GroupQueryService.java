@@ -18,6 +18,7 @@ import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.ring.protocol.RingMessages.Shape;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ReplyMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -38,10 +39,24 @@ public final class GroupQueryService implements ClusterApi.Questions {
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
+  private final String token;
+  private final ReplyMemory memory;
 
   public GroupQueryService(LoopRpc endpoint, MetadataCache metadataCache) {
+    this(endpoint, metadataCache, LookupRequest.NO_TOKEN, ReplyMemory.unlimited());
+  }
+
+  private GroupQueryService(
+      LoopRpc endpoint, MetadataCache metadataCache, String token, ReplyMemory memory) {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
+    this.token = token;
+    this.memory = memory;
+  }
+
+  @Override
+  public GroupQueryService askedBy(String token, ReplyMemory memory) {
+    return new GroupQueryService(endpoint, metadataCache, token, memory);
   }
 
   @Override
@@ -256,7 +271,7 @@ public final class GroupQueryService implements ClusterApi.Questions {
   private CompletableFuture<LookupResponse> askShape(Freshness freshness, long leftMillis) {
     return endpoint.call(
         metadataCache.metadata().serving().head(),
-        new LookupRequest(List.of(), true, freshness, leftMillis - MARGIN_MILLIS),
+        new LookupRequest(List.of(), true, freshness, leftMillis - MARGIN_MILLIS, token),
         leftMillis);
   }
 
@@ -268,7 +283,7 @@ public final class GroupQueryService implements ClusterApi.Questions {
         entities.stream().map(fingerprints::of).map(EntityLookup::of).toList();
     return endpoint.call(
         metadata.serving().head(),
-        new LookupRequest(entityLookups, false, freshness, leftMillis - MARGIN_MILLIS),
+        new LookupRequest(entityLookups, false, freshness, leftMillis - MARGIN_MILLIS, token),
         leftMillis);
   }
 
@@ -283,7 +298,8 @@ public final class GroupQueryService implements ClusterApi.Questions {
         metadataCache.atLeast(at.metadataVersion()),
         metadataCache.ready(),
         at,
-        new StageClient(endpoint, metadataCache, at.ringEpoch()));
+        new StageClient(endpoint, metadataCache, at.ringEpoch()),
+        memory);
   }
 
   /** Starts over whenever the ring changes under a question, until time is up. */

@@ -1,18 +1,22 @@
 package io.ringstream.query.groups;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.model.HeapSize;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
+import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,8 +34,11 @@ record StageAndShardReader(
     ClusterMetadata metadata,
     Set<Integer> ready,
     ReadView readView,
-    StageClient stages) {
+    StageClient stages,
+    ReplyMemory memory) {
   private static final long CALL_MILLIS = 3_000;
+  private static final int USUAL_LINK_BYTES = 400;
+  private static final int MAX_FETCH_BYTES = 2 << 20;
 
   /** Tries the shard's replicas in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, RpcRequest<R> request) {
@@ -74,39 +81,70 @@ record StageAndShardReader(
           .computeIfAbsent(LinkAddress.shard(address), _ -> new TreeSet<>())
           .add(LinkAddress.position(address));
     }
-    var fetches = new ArrayList<CompletableFuture<Map<Long, Link>>>();
+    var found = new HashMap<Long, Link>();
+    var fetches = new ArrayList<CompletableFuture<Boolean>>();
+    // All at once, so that a question that does not fit is refused before it has begun.
+    memory.add(
+        (long) USUAL_LINK_BYTES * positionsByShard.values().stream().mapToInt(Set::size).sum());
     positionsByShard.forEach(
         (shard, positions) -> {
           for (List<Long> some : Iterables.partition(positions, Fetch.MAX_LINKS)) {
-            fetches.add(
-                fetch(
-                    new Fetch(
-                        shard, Longs.toArray(some), whole, watermark, readView.metadataVersion()),
-                    keep));
+            var request =
+                new Fetch(
+                    shard,
+                    Longs.toArray(some),
+                    whole,
+                    watermark,
+                    readView.metadataVersion(),
+                    USUAL_LINK_BYTES * some.size());
+            fetches.add(fetch(request, keep, found));
           }
         });
-    return Futures.all(fetches).thenApply(fetched -> inOrder(addresses, fetched));
+    return Futures.all(fetches)
+        .thenApply(
+            _ ->
+                addresses.stream()
+                    .map(at -> requireNonNull(found.get(LinkAddress.linkOf(at))))
+                    .toList());
   }
 
-  /** Some of one shard's links, by their addresses. */
-  private CompletableFuture<Map<Long, Link>> fetch(
-      Fetch request, BiFunction<Long, Link, Link> keep) {
+  /**
+   * Adds some of one shard's links to {@code found}. The request's bytes have been reserved. If the
+   * links are larger, the rest are asked for once there is memory for as many more of that size.
+   */
+  private CompletableFuture<Boolean> fetch(
+      Fetch request, BiFunction<Long, Link, Link> keep, Map<Long, Link> found) {
     long[] positions = request.positions();
     return askShard(request.shard(), request)
-        .thenApply(
+        .whenComplete((_, _) -> memory.add(-request.maxBytes()))
+        .thenCompose(
             fetched -> {
-              var links = new HashMap<Long, Link>();
-              for (int i = 0; i < positions.length; i++) {
+              int count = fetched.links().size();
+              long keptBytes = 0;
+              for (int i = 0; i < count; i++) {
                 long address = LinkAddress.of(request.shard(), positions[i]);
-                links.put(address, keep.apply(address, fetched.links().get(i)));
+                Link kept = keep.apply(address, fetched.links().get(i));
+                found.put(address, kept);
+                keptBytes += HeapSize.of(kept);
               }
-              return links;
+              long[] rest = Arrays.copyOfRange(positions, count, positions.length);
+              int restBytes =
+                  (int)
+                      Math.min(
+                          MAX_FETCH_BYTES, (keptBytes / count + USUAL_LINK_BYTES) * rest.length);
+              memory.add(keptBytes + restBytes);
+              return rest.length == 0
+                  ? completedFuture(true)
+                  : fetch(
+                      new Fetch(
+                          request.shard(),
+                          rest,
+                          request.whole(),
+                          request.watermark(),
+                          request.metadataVersion(),
+                          restBytes),
+                      keep,
+                      found);
             });
-  }
-
-  private static List<Link> inOrder(List<Long> addresses, List<Map<Long, Link>> fetched) {
-    var found = new HashMap<Long, Link>();
-    fetched.forEach(found::putAll);
-    return addresses.stream().map(at -> requireNonNull(found.get(LinkAddress.linkOf(at)))).toList();
   }
 }

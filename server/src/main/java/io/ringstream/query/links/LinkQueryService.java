@@ -122,7 +122,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
         context ->
             new NameSearch(context, pattern, options.limit())
                 .find(
-                    names -> contexts.lookUp(names, context.snapshot().watermark()),
+                    names -> contexts.lookUp(names, context.snapshot().watermark(), options),
                     options.filter().muted()));
   }
 
@@ -136,7 +136,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     if (options.filter().equals(LinkFilter.NONE)) {
       long startMillis = timer.nowMillis();
       return contexts
-          .forest()
+          .forest(options)
           .path(a, b, options.limit(), options.freshness())
           .thenCompose(chain -> shorten(chain, a, b, options, startMillis));
     }
@@ -149,19 +149,20 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
                 .thenCompose(
                     unknown ->
                         (unknown.isEmpty()
-                                ? search(context, a, b, options.limit())
+                                ? search(context, a, b, options)
                                 : CompletableFuture.<ShortestPathSearch.Result>completedFuture(
                                     new ShortestPathSearch.NoChain()))
                             .thenApply(result -> path(context.snapshot(), result, unknown))));
   }
 
   private static CompletableFuture<ShortestPathSearch.Result> search(
-      LinkQueryContext context, String a, String b, int limit) {
+      LinkQueryContext context, String a, String b, Options options) {
     if (context.areApart()) {
       return completedFuture(new ShortestPathSearch.NoChain());
     }
     if (!a.equals(b)) {
-      return new ShortestPathSearch(context, a, b, limit).find(Integer.MAX_VALUE);
+      return new ShortestPathSearch(context, a, b, options.limit(), options.memory())
+          .find(Integer.MAX_VALUE);
     }
     return context
         .anyLink(List.of(a), List.of())
@@ -195,7 +196,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
             new Options(LinkFilter.NONE, options.limit(), freshness, options.sender()),
             startMillis + SHORTEN_MILLIS - timer.nowMillis(),
             context ->
-                new ShortestPathSearch(context.optional(), a, b, options.limit())
+                new ShortestPathSearch(context.optional(), a, b, options.limit(), options.memory())
                     .find(placed ? Integer.MAX_VALUE : 1)
                     .thenApply(result -> better(chain, context.snapshot(), result)))
         .whenComplete(

@@ -76,13 +76,13 @@ public final class LinkQueryStarter {
     bytesPerQuestion = bytes / LinkQueryService.MAX_QUESTIONS;
   }
 
-  GroupQueryService forest() {
-    return forest;
+  GroupQueryService forest(Options options) {
+    return forest.askedBy(options.sender().token(), options.memory());
   }
 
   /** The groups of some names, at that watermark or a later one. It completes on the query loop. */
-  CompletableFuture<QuerySnapshot> lookUp(List<String> names, long watermark) {
-    return onLoop(forest.snapshot(names, new Freshness(true, watermark)));
+  CompletableFuture<QuerySnapshot> lookUp(List<String> names, long watermark, Options options) {
+    return onLoop(forest(options).snapshot(names, new Freshness(true, watermark)));
   }
 
   /** Runs a question at a new snapshot, and again at a newer one if a cut overtakes it. */
@@ -154,7 +154,7 @@ public final class LinkQueryStarter {
                     startMillis,
                     Code.CURSOR_EXPIRED,
                     () ->
-                        onLoop(forest.snapshot(names, options.freshness()))
+                        onLoop(forest(options).snapshot(names, options.freshness()))
                             .thenCompose(
                                 snapshot ->
                                     work.apply(
@@ -177,7 +177,7 @@ public final class LinkQueryStarter {
                     startMillis,
                     null,
                     () ->
-                        lookUp(List.of(), at.watermark())
+                        lookUp(List.of(), at.watermark(), options)
                             .thenApply(
                                 now ->
                                     context(

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import io.ringstream.api.Link;
 import io.ringstream.platform.rpc.Futures;
+import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.scan.ScanMessages;
 import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class ShortestPathSearch {
   private final Side left;
   private final Side right;
   private final int limit;
+  private final ReplyMemory memory;
   private int fewestLinks = 1;
   private long bytes;
 
@@ -75,7 +77,8 @@ final class ShortestPathSearch {
   }
 
   /** {@code a} and {@code b} must differ. */
-  ShortestPathSearch(LinkQueryContext context, String a, String b, int limit) {
+  ShortestPathSearch(LinkQueryContext context, String a, String b, int limit, ReplyMemory memory) {
+    this.memory = memory;
     this.context = context;
     this.limit = limit;
     left = new Side(a);
@@ -152,7 +155,12 @@ final class ShortestPathSearch {
             step.shard(),
             (scope, budget) ->
                 new FindLinks(scope, budget, step.position(), List.of(), List.of(), 1))
-        .thenApply(found -> found.links().getFirst());
+        .thenApply(
+            found -> {
+              Link link = found.links().getFirst();
+              memory.add(ScanMessages.bytesOf(link));
+              return link;
+            });
   }
 
   /** The next level of one side, which is dropped unless it is completed. */

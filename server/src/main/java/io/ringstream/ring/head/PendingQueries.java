@@ -7,6 +7,8 @@ import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.directory.EntityResolver;
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.fair.FairShareLimiter;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
@@ -17,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,11 @@ public final class PendingQueries {
    */
   private final Set<Question> waiting = new LinkedHashSet<>();
 
-  private int entityLookups;
+  /** Shared by token, in entities. */
+  private final FairShareLimiter clients = new FairShareLimiter(MAX_ENTITY_LOOKUPS);
+
+  /** The watches have room of their own, so that no client can delay an alert or a cut's check. */
+  private int watchedLookups;
 
   /** Entity lookups that the directory has resolved through that many stages. */
   private record Resolved(List<EntityLookup> entityLookups, int retired) {}
@@ -84,14 +91,17 @@ public final class PendingQueries {
   CompletableFuture<LookupResponse> add(
       LookupRequest ask, boolean mustServe, long nowMillis, int retired) {
     int weight = 1 + ask.entityLookups().size();
-    if (entityLookups + weight > MAX_ENTITY_LOOKUPS) {
+    var asker = new ClientKey(ask.token(), "");
+    if (mustServe ? !clients.allows(asker, weight) : watchedLookups + weight > MAX_ENTITY_LOOKUPS) {
       throw Refusal.unavailable("Too many questions are waiting. Ask again in a moment.");
     }
-    entityLookups += weight;
+    IntConsumer hold =
+        mustServe ? change -> clients.add(asker, change) : change -> watchedLookups += change;
+    hold.accept(weight);
     var question = new Question(ask, mustServe, nowMillis);
     question.reply.whenComplete(
         (_, _) -> {
-          entityLookups -= weight;
+          hold.accept(-weight);
           waiting.remove(question);
         });
     unread.add(question);

@@ -103,8 +103,20 @@ public final class RingMessages {
       @EntityLookupCodec List<EntityLookup> entityLookups,
       boolean wantsShape,
       Freshness freshness,
-      long timeoutMillis)
-      implements RpcRequest<LookupResponse> {}
+      long timeoutMillis,
+      String token)
+      implements RpcRequest<LookupResponse> {
+    /** The share of the head's queue for what nodes ask by themselves. No token has this name. */
+    public static final String NO_TOKEN = "(cluster)";
+
+    public LookupRequest(
+        List<EntityLookup> entityLookups,
+        boolean wantsShape,
+        Freshness freshness,
+        long timeoutMillis) {
+      this(entityLookups, wantsShape, freshness, timeoutMillis, NO_TOKEN);
+    }
+  }
 
   /**
    * Asks the head of a generation that need not serve yet. The watches use it to learn what a job

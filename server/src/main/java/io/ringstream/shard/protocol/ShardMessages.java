@@ -104,16 +104,22 @@ public final class ShardMessages {
    * Asks any replica for links, with their tags as they were at that watermark.
    *
    * @param whole otherwise only their ends and times, since tags can be most of a link
+   * @param maxBytes the reply ends with the link that brings its heap to this size
    */
   public record Fetch(
-      int shard, long[] positions, boolean whole, long watermark, long metadataVersion)
+      int shard,
+      long[] positions,
+      boolean whole,
+      long watermark,
+      long metadataVersion,
+      int maxBytes)
       implements RpcRequest<Fetched> {
-    /** This many of the largest links still fit one message, with room for the tags of taggings. */
+
     public static final int MAX_LINKS = 1_000;
 
     @Override
     public boolean bulk() {
-      return positions.length > MAX_LINKS / 4;
+      return positions.length > MAX_LINKS / 4 || maxBytes > 128 << 10;
     }
   }
 

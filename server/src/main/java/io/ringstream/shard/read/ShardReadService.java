@@ -8,6 +8,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
+import io.ringstream.model.HeapSize;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -131,6 +132,7 @@ public final class ShardReadService {
     int jobsThrough = metadata.jobsInEffectAt(request.watermark());
     ReadFilter rules = rules(metadata, request.shard(), jobsThrough, replica);
     var links = new ArrayList<Link>();
+    long bytes = 0;
     ReadFilter.Filtered filtered = null;
     for (long position : request.positions()) {
       if (filtered == null || Arrays.binarySearch(filtered.positions(), position) < 0) {
@@ -145,6 +147,10 @@ public final class ShardReadService {
       Link link = filtered.chunk().link(row);
       links.add(
           request.whole() ? link : new Link(link.src(), link.dst(), link.time(), "", List.of()));
+      bytes += HeapSize.of(links.getLast());
+      if (bytes >= request.maxBytes()) {
+        break;
+      }
     }
     return new Fetched(links);
   }

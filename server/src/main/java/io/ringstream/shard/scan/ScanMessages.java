@@ -2,6 +2,7 @@ package io.ringstream.shard.scan;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
+import io.ringstream.model.HeapSize;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
 import java.util.List;
@@ -10,22 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that questions about the stored links send to any replica of a shard. */
 public final class ScanMessages {
-  /** The estimated memory that a name or a link needs besides its text. */
-  private static final int OVERHEAD_BYTES = 96;
 
   private ScanMessages() {}
 
   public static int bytesOf(String name) {
-    return OVERHEAD_BYTES + name.length();
+    return HeapSize.of(name);
   }
 
   public static int bytesOf(Link link) {
-    return bytesOf(link.src())
-        + bytesOf(link.dst())
-        + link.sensor().length()
-        + link.kind().length()
-        + link.sender().length()
-        + bytesOf(link.tags());
+    return HeapSize.of(link);
   }
 
   private static int bytesOf(List<String> names) {

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.model.LinkAddress;
+import io.ringstream.service.ReplyMemory;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -202,6 +206,30 @@ class ShapeTest {
       assertThat(path.links()).isEqualTo(chain.subList(0, 1_000));
       assertThat(path.truncated()).isTrue();
       assertThat(ring.hopsWalked()).isLessThan(5_000);
+    }
+  }
+
+  @Example
+  void largeLinksAreFetchedOnlyAsFarAsTheirMemoryHasBeenReserved() throws IOException {
+    List<String> tags = IntStream.range(0, 16).mapToObj(n -> n + "я".repeat(60)).toList();
+    List<Link> large =
+        IntStream.range(0, 1_000).mapToObj(i -> link(i, i + 1).withTags(tags)).toList();
+    List<Long> addresses = LongStream.range(0, 1_000).boxed().toList();
+    try (var ring = new TinyRing(2_000, large, List.of())) {
+      assertThat(ring.await(ring.queryContext().links(addresses, 0))).isEqualTo(large);
+
+      ring.fetchedBytes = 0;
+      ring.memory =
+          new ReplyMemory(
+              bytes -> {
+                if (bytes > 1 << 20) {
+                  throw new Refusal(Code.BACKPRESSURE, "No room.");
+                }
+              });
+
+      assertThatThrownBy(() -> ring.await(ring.queryContext().links(addresses, 0)))
+          .hasCauseInstanceOf(Refusal.class);
+      assertThat(ring.fetchedBytes).isLessThan(1 << 20);
     }
   }
 

@@ -34,6 +34,7 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
+import io.ringstream.model.HeapSize;
 import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.model.NameHasher;
@@ -51,6 +52,7 @@ import io.ringstream.ring.protocol.RingMessages.ListedMembers;
 import io.ringstream.ring.protocol.RingMessages.LookUpInStage;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.ring.protocol.RingMessages.StageRef;
+import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import io.ringstream.shard.protocol.ShardMessages.Fetched;
 import java.io.IOException;
@@ -68,7 +70,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Real stages of a few blocks each, in one thread. One more link is built in before every visit to
@@ -94,6 +95,8 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   private final MetadataCache metadataCache = new MetadataCache(disk.getPath("plan"));
   private final int sealedAtStart;
   private int hopsWalked;
+  ReplyMemory memory = ReplyMemory.unlimited();
+  long fetchedBytes;
 
   TinyRing(int capacity, List<Link> now, List<Link> later) {
     this.capacity = capacity;
@@ -126,7 +129,8 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
         metadata,
         Set.of(0),
         readView,
-        new StageClient(endpoint, metadataCache, ringEpoch));
+        new StageClient(endpoint, metadataCache, ringEpoch),
+        memory);
   }
 
   GroupSizeHistogram histogram() {
@@ -185,11 +189,19 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
         ByteBuffer.wrap(ask.labels()).asLongBuffer().get(labels);
         yield new LookedUp(lookUp(labels, ask.range()).encode());
       }
-      case Fetch ask ->
-          new Fetched(
-              LongStream.of(ask.positions()).mapToObj(at -> link(at, ask.watermark())).toList());
+      case Fetch ask -> fetch(ask);
       default -> throw new AssertionError(request);
     };
+  }
+
+  private Fetched fetch(Fetch ask) {
+    var links = new ArrayList<Link>();
+    long limit = fetchedBytes + ask.maxBytes();
+    while (links.size() < ask.positions().length && fetchedBytes < limit) {
+      links.add(link(ask.positions()[links.size()], ask.watermark()));
+      fetchedBytes += HeapSize.of(links.getLast());
+    }
+    return new Fetched(links);
   }
 
   private static ListedMembers listMembers(MemberAndPathReader reader, ListMembers ask) {

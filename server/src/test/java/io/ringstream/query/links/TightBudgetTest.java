@@ -16,6 +16,7 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.query.groups.QuerySnapshot;
+import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.LocalShards;
 import io.ringstream.simulation.Subgraph;
@@ -136,7 +137,9 @@ class TightBudgetTest {
       Integer fewest = truth.hopsFrom(a, ANY).get(b);
 
       ShortestPathSearch.Result result =
-          await(new ShortestPathSearch(context(ANY, 1_500), a, b, 100).find(ANY));
+          await(
+              new ShortestPathSearch(context(ANY, 1_500), a, b, 100, ReplyMemory.unlimited())
+                  .find(ANY));
 
       outcomes.add(result.getClass());
       switch (result) {
@@ -172,7 +175,10 @@ class TightBudgetTest {
 
   @Test
   void aDirectLinkBetweenTwoHubsNeedsNoMemory() {
-    assertThat(await(new ShortestPathSearch(context(ANY, 1), HUB, name(1), 100).find(1)))
+    assertThat(
+            await(
+                new ShortestPathSearch(context(ANY, 1), HUB, name(1), 100, ReplyMemory.unlimited())
+                    .find(1)))
         .isInstanceOfSatisfying(
             ShortestPathSearch.Found.class, found -> assertThat(found.links()).hasSize(1));
   }
@@ -182,8 +188,11 @@ class TightBudgetTest {
     List<Link> burst = Collections.nCopies(4_000, new Link("x", "y", Instant.EPOCH, "", List.of()));
     IntStream.range(0, 70).forEach(_ -> shards.append(1, burst));
 
-    var optional = new ShortestPathSearch(context(ANY, 1).optional(), HUB, "x", 100).find(1);
-    var needed = new ShortestPathSearch(context(ANY, 1), HUB, "x", 100).find(1);
+    var optional =
+        new ShortestPathSearch(context(ANY, 1).optional(), HUB, "x", 100, ReplyMemory.unlimited())
+            .find(1);
+    var needed =
+        new ShortestPathSearch(context(ANY, 1), HUB, "x", 100, ReplyMemory.unlimited()).find(1);
 
     assertThat(await(needed)).isEqualTo(new ShortestPathSearch.GaveUp(2));
     assertThat(optional.exceptionNow()).hasMessage("The index is behind.");

@@ -3,15 +3,18 @@ package io.ringstream.ring.head;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.EntityLookup;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Label;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.LoopRpc;
@@ -28,6 +31,7 @@ import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +56,31 @@ class RingHeadTest {
         new RingContext(
             endpoint, loop, metadataCache, control, new Counters(), new ForestFolders(data), 4);
     head = new RingHead(context, metadata, metadata.serving());
+  }
+
+  @Test
+  void oneTokensLookupsLeaveRoomForOthersAndForTheWatches() {
+    int admitted = 0;
+    for (int names : List.of(9_999, 9_999, 9_999, 9_999, 9_999, 999, 999, 999, 999, 99, 99)) {
+      try {
+        head.ask(lookup(names, "greedy"));
+        admitted++;
+      } catch (Refusal _) { // It has had its share.
+      }
+    }
+
+    assertThat(admitted).isGreaterThanOrEqualTo(4);
+    assertThat(head.ask(lookup(2, "modest"))).isNotDone();
+    assertThat(head.askServingOrNot(lookup(10_000, LookupRequest.NO_TOKEN))).isNotDone();
+  }
+
+  private static LookupRequest lookup(int names, String token) {
+    return new LookupRequest(
+        Collections.nCopies(names, EntityLookup.of(new Label(1, 2))),
+        false,
+        Freshness.FRESH,
+        1_000,
+        token);
   }
 
   /** A path's links are tagged by that metadata, so an older one would leave a tagging out. */
