@@ -103,6 +103,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final JobLogger jobLogger;
   private final MembershipReconciler members;
   private final ArchiveRetention retention;
+  private final ChangeFence fence;
   private final WatchCoordinator watches;
   private final SlowNodeDetector slowNodes;
   private final ShardQuorumRecovery recovery;
@@ -154,7 +155,8 @@ final class ActiveController implements CommitBatcher.Listener {
         new CommitBatcher(log, machine, loop, MinAppendInterval.controllerMillis(shards), this);
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
-    this.watches = new WatchCoordinator(rounds, loop, calendar, watchEnvironment);
+    this.fence = new ChangeFence(log, loop::nowMillis);
+    this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
   }
 
   boolean hasEnded() {
@@ -164,6 +166,10 @@ final class ActiveController implements CommitBatcher.Listener {
   void end() {
     rounds.end();
     detector.stop();
+  }
+
+  ChangeFence fence() {
+    return fence;
   }
 
   WatchCoordinator watches() {
@@ -404,12 +410,13 @@ final class ActiveController implements CommitBatcher.Listener {
         : Forest.BEHIND;
   }
 
-  private static Consumer<NextControllerState> by(
-      Author author, Consumer<NextControllerState> decision) {
-    return pendingState -> {
-      AuthorCheck.require(pendingState, author);
-      pendingState.audit().attribute(author.name(), () -> decision.accept(pendingState));
-    };
+  private Consumer<NextControllerState> by(Author author, Consumer<NextControllerState> decision) {
+    return pendingState ->
+        fence.decide(
+            pendingState,
+            author,
+            () ->
+                pendingState.audit().attribute(author.name(), () -> decision.accept(pendingState)));
   }
 
   private Jobs find(

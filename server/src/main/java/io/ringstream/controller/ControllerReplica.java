@@ -13,6 +13,7 @@ import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
 import io.ringstream.controller.protocol.ControllerMessages.LimitToken;
 import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
@@ -133,6 +134,7 @@ public final class ControllerReplica {
     endpoint.serve(AddStage.class, request -> activeController().extend(request));
     endpoint.serve(ReportRingFailure.class, request -> activeController().broken(request));
     endpoint.serve(ReportJournalLost.class, request -> activeController().lost(request));
+    endpoint.answer(IssueFence.class, ask -> activeController().fence().issue(ask.subject()));
     endpoint.serve(SubmitJob.class, request -> activeController().place(request));
     endpoint.serve(CancelJob.class, request -> activeController().withdraw(request));
     endpoint.serve(GetJobs.class, request -> activeController().find(request));

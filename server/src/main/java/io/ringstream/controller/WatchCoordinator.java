@@ -23,6 +23,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.Author;
 import io.ringstream.watch.AlertLog;
 import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.StoredWatch;
@@ -67,6 +68,7 @@ final class WatchCoordinator implements WatchLog {
 
   private final CommitBatcher rounds;
   private final LongReadPacer longReads;
+  private final ChangeFence fence;
   private final InstantSource calendar;
   private final RandomGenerator random;
   private final EventLoop loop;
@@ -80,9 +82,14 @@ final class WatchCoordinator implements WatchLog {
   private long queuedBytes;
 
   WatchCoordinator(
-      CommitBatcher rounds, EventLoop loop, InstantSource calendar, WatchEnvironment world) {
+      CommitBatcher rounds,
+      ChangeFence fence,
+      EventLoop loop,
+      InstantSource calendar,
+      WatchEnvironment world) {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
+    this.fence = fence;
     this.calendar = calendar;
     this.random = world.random();
     this.loop = loop;
@@ -210,11 +217,14 @@ final class WatchCoordinator implements WatchLog {
 
   private CompletableFuture<?> commitInOrder(
       PutWatch request, List<WatchLogRecord> changes, WatchChangeBarrier barrier) {
-    CompletableFuture<?> done = completedFuture(true);
+    // Even a request that changes nothing must overtake the earlier ones.
+    CompletableFuture<?> done =
+        changes.isEmpty()
+            ? decide(by(request.author(), _ -> {}), _ -> true)
+            : completedFuture(true);
     for (WatchLogRecord change : changes) {
       Consumer<NextControllerState> decision =
           pendingState -> {
-            AuthorCheck.require(pendingState, request.author());
             requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
             pendingState.change(change);
             if (change instanceof WatchLogRecord.Put) {
@@ -225,8 +235,8 @@ final class WatchCoordinator implements WatchLog {
           done.thenCompose(
               _ ->
                   change instanceof WatchLogRecord.Put
-                      ? decideWhenChecked(barrier, decision)
-                      : decide(decision, _ -> true));
+                      ? decideWhenChecked(barrier, by(request.author(), decision))
+                      : decide(by(request.author(), decision), _ -> true));
     }
     return done;
   }
@@ -327,7 +337,6 @@ final class WatchCoordinator implements WatchLog {
   private CompletableFuture<Watches> delete(DeleteWatch request) {
     Consumer<NextControllerState> deletion =
         pendingState -> {
-          AuthorCheck.require(pendingState, request.author());
           if (pendingState.watches().watches().containsKey(request.id())) {
             pendingState.change(new WatchLogRecord.Delete(request.id()));
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
@@ -335,13 +344,15 @@ final class WatchCoordinator implements WatchLog {
         };
     WatchChangeBarrier barrier = barrierFor(request.id(), null);
     return inTurn(
-        0, () -> decideWhenChecked(barrier, deletion).thenApply(_ -> summaries(view().state())));
+        0,
+        () ->
+            decideWhenChecked(barrier, by(request.author(), deletion))
+                .thenApply(_ -> summaries(view().state())));
   }
 
   private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {
     Consumer<NextControllerState> change =
         pendingState -> {
-          AuthorCheck.require(pendingState, request.author());
           if (!pendingState.watches().prefixes().equals(request.prefixes())) {
             String origins =
                 request.prefixes().stream().map(Webhook::originOf).collect(Collectors.joining(" "));
@@ -349,7 +360,8 @@ final class WatchCoordinator implements WatchLog {
             pendingState.audit().record(request.by(), "webhook-prefixes.set", "", origins);
           }
         };
-    return inTurn(0, () -> decide(change, state -> new Prefixes(state.prefixes())));
+    return inTurn(
+        0, () -> decide(by(request.author(), change), state -> new Prefixes(state.prefixes())));
   }
 
   /**
@@ -408,6 +420,10 @@ final class WatchCoordinator implements WatchLog {
 
   private <R> CompletableFuture<R> read(Function<WatchState, R> answer) {
     return hasEnded() ? ended() : rounds.read(state -> answer.apply(state.watches()));
+  }
+
+  private Consumer<NextControllerState> by(Author author, Consumer<NextControllerState> decision) {
+    return pendingState -> fence.decide(pendingState, author, () -> decision.accept(pendingState));
   }
 
   private <R> CompletableFuture<R> decide(

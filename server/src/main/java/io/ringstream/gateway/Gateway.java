@@ -38,6 +38,7 @@ public final class Gateway implements AutoCloseable {
 
   private final GatewayLimits limits;
   private final Authenticator authenticator;
+  private final ChangeGate changes;
   private final AdmissionControl admission;
   private final IngestEndpoint ingest;
   private final MonitoringEndpoints watching;
@@ -55,6 +56,7 @@ public final class Gateway implements AutoCloseable {
     this.ingest = new IngestEndpoint(cluster);
     this.watching = new MonitoringEndpoints(cluster, counters);
     this.authenticator = new Authenticator(cluster.tokens(), watching::forbidden);
+    this.changes = new ChangeGate(cluster, System::nanoTime);
     this.routes = new Routes(cluster, ingest, watching);
     this.connections = new ConnectionLimiter(limits.connections(), tls, priorityBoost::crowded);
     this.vertx =
@@ -133,6 +135,20 @@ public final class Gateway implements AutoCloseable {
         .toCompletionStage()
         .toCompletableFuture()
         .join();
+    vertx.runOnContext(
+        _ -> {
+          changes.start();
+          tickChangesLater();
+        });
+  }
+
+  private void tickChangesLater() {
+    vertx.setTimer(
+        ChangeGate.TICK_MILLIS,
+        _ -> {
+          tickChangesLater();
+          changes.tick();
+        });
   }
 
   /** Not a periodic timer, whose missed ticks would come in a burst before any socket is read. */
@@ -151,7 +167,7 @@ public final class Gateway implements AutoCloseable {
     if (connection != null) {
       watching.warnIfSlow(request);
       HttpExchange exchange =
-          new HttpExchange(request, connection, limits, authenticator, watching);
+          new HttpExchange(request, connection, limits, authenticator, changes, watching);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)
           && !console.serve(request, exchange, connection)) {

@@ -40,6 +40,7 @@ final class HttpExchange {
   private final ClientConnection connection;
   private final GatewayLimits limits;
   private final Authenticator authenticator;
+  private final ChangeGate changes;
   private final MonitoringEndpoints watching;
   private final MinimumUploadRate arrivalRate = new MinimumUploadRate();
 
@@ -64,11 +65,13 @@ final class HttpExchange {
       ClientConnection connection,
       GatewayLimits limits,
       Authenticator authenticator,
+      ChangeGate changes,
       MonitoringEndpoints watching) {
     this.request = request;
     this.connection = connection;
     this.limits = limits;
     this.authenticator = authenticator;
+    this.changes = changes;
     this.watching = watching;
     this.waitedMillis = connection.takeHandshakeMillis();
   }
@@ -226,6 +229,13 @@ final class HttpExchange {
     try {
       call.claim().start();
       CompletableFuture<?> checked = call.reauthenticate(authenticator);
+      if (call.route().isChange()) {
+        checked =
+            CompletableFuture.allOf(
+                checked,
+                changes.pass(
+                    call, connection.loop(), () -> written == null && connection.isOpen()));
+      }
       Route.Endpoint endpoint = call.route().endpoint();
       return checked.isDone()
           ? checked.thenCompose(_ -> endpoint.serve(call))

@@ -12,6 +12,7 @@ import io.ringstream.controller.client.ArchiveFollower;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.client.WatchService;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
+import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
@@ -31,6 +32,7 @@ import io.ringstream.query.links.LinkQueryService;
 import io.ringstream.query.links.LinkQueryStarter;
 import io.ringstream.ring.RingNode;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.FencingToken;
 import io.ringstream.shard.LocalShardReplicas;
 import io.ringstream.watch.WatchEnvironment;
 import java.util.List;
@@ -48,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements ClusterApi {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
+  private static final long FENCE_TIMEOUT_MILLIS = 3_000;
 
   private final NodeConfig config;
   private final NodeEnvironment world;
@@ -236,6 +239,11 @@ public final class Node implements ClusterApi {
   public boolean isSlow() {
     ClusterMetadata metadata = metadataCache.latest();
     return metadata != null && metadata.isSlow(config.id());
+  }
+
+  @Override
+  public CompletableFuture<FencingToken> fence(String subject) {
+    return asMember(controller).call(new IssueFence(subject), FENCE_TIMEOUT_MILLIS);
   }
 
   @Override

@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
  * that the token is still in force.
  *
  * @param secretSha256 of the secret that the request showed, or null if the cluster itself asks
+ * @param fence keeps the change from undoing a newer one; null if no client asked for it
  */
-public record Author(String name, @Nullable String secretSha256) {
+public record Author(String name, @Nullable String secretSha256, @Nullable FencingToken fence) {
+  public Author(String name, @Nullable String secretSha256) {
+    this(name, secretSha256, null);
+  }
+
   /** A part of the cluster, such as a policy. It has no token that could be revoked. */
   public static Author cluster(String name) {
     return new Author(name, null);

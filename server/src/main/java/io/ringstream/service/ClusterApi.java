@@ -54,6 +54,9 @@ public interface ClusterApi {
   /** Throws the refusal if this node has been removed, or has not been added yet. */
   void requireMember();
 
+  /** Asks the controller for the token that goes with a change of {@code subject}. */
+  CompletableFuture<FencingToken> fence(String subject);
+
   /** Never fails: a node that cannot reach the controller says so. */
   CompletableFuture<Status> status();
 

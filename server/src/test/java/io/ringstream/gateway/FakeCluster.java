@@ -24,6 +24,7 @@ import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
 import java.time.Instant;
 import java.util.Arrays;
@@ -79,6 +80,8 @@ public final class FakeCluster
   /** Runs on the parser's thread. */
   public volatile Runnable duringSave = () -> {};
 
+  public final List<String> fencedSubjects = new CopyOnWriteArrayList<>();
+  public volatile CompletableFuture<Void> fenceGate = CompletableFuture.completedFuture(null);
   public final List<Batch> batches = new CopyOnWriteArrayList<>();
   public final List<List<Object>> calls = new CopyOnWriteArrayList<>();
   public volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
@@ -87,6 +90,12 @@ public final class FakeCluster
     CompletableFuture<T> future = gate.thenApply(_ -> answer);
     calls.add(Arrays.asList(call));
     return future;
+  }
+
+  @Override
+  public CompletableFuture<FencingToken> fence(String subject) {
+    fencedSubjects.add(subject);
+    return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1, 0));
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
+import io.ringstream.service.FencingToken;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,8 +32,8 @@ public final class ControllerMessages {
   private ControllerMessages() {}
 
   /**
-   * A change requested by a user. It is never relayed: a delayed relay could deliver it after a
-   * later change, and re-create a revoked token.
+   * A change requested by a user. It is never relayed. A copy that arrives late all the same is
+   * stopped by its author's {@link FencingToken}.
    */
   public interface Change<R> extends RpcRequest<R> {
     Author author();
@@ -46,6 +47,9 @@ public final class ControllerMessages {
       return false;
     }
   }
+
+  /** Precedes every {@link Change} that a client asks for. */
+  public record IssueFence(String subject) implements RpcRequest<FencingToken> {}
 
   /**
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The controller's next state, which one round modifies and then commits. */
 public final class NextControllerState {
@@ -32,6 +33,7 @@ public final class NextControllerState {
   private long watermark;
   private long auditArchived;
   private boolean changed;
+  private @Nullable Refusal refusalOfChanges;
 
   public NextControllerState(ControllerState before) {
     this.before = before;
@@ -62,7 +64,24 @@ public final class NextControllerState {
     }
   }
 
+  /** Runs a decision that must find nothing to change. Its first change throws the refusal. */
+  public void refusingChanges(Refusal refusal, Runnable decision) {
+    refusalOfChanges = refusal;
+    try {
+      decision.run();
+    } finally {
+      refusalOfChanges = null;
+    }
+  }
+
+  private void requireChangesAllowed() {
+    if (refusalOfChanges != null) {
+      throw refusalOfChanges;
+    }
+  }
+
   public void revise(ClusterMetadata next) {
+    requireChangesAllowed();
     audit.note(metadata, next);
     metadata = next;
     changed = true;
@@ -97,6 +116,7 @@ public final class NextControllerState {
   }
 
   public void change(WatchLogRecord change) {
+    requireChangesAllowed();
     watches = watches.apply(change);
     watchChanges.add(change);
     changed = true;

@@ -2,12 +2,14 @@ package io.ringstream.gateway.request;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.ringstream.api.Link;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.Author;
+import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class AdmittedRequest {
   /** Enough for a page of the usual size, which a node full of batches must still answer. */
   private static final int UNCHARGED_ANSWER_BYTES = 512 << 10;
 
+  /** More than any valid id has. The endpoint refuses the others. */
+  private static final int MAX_SUBJECT_CHARS = 160;
+
   private final HttpServerRequest request;
   private final Route route;
   private Caller caller;
@@ -37,6 +42,7 @@ public final class AdmittedRequest {
   private final AdmissionControl.Claim claim;
   private final RawBody body = new RawBody();
   private @Nullable RequestDeadline deadline;
+  private @Nullable FencingToken fence;
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
   public AdmittedRequest(
@@ -125,8 +131,21 @@ public final class AdmittedRequest {
     return caller.name();
   }
 
+  /** Only for a {@linkplain Route#isChange change}. */
   public Author author() {
-    return new Author(caller.name(), requireNonNull(caller.secretSha256()));
+    return new Author(caller.name(), requireNonNull(caller.secretSha256()), requireNonNull(fence));
+  }
+
+  /** What a change is about. Two routes that change the same thing have the same subject. */
+  public String subject() {
+    String path = route.path().replace("/token-limits/", "/tokens/").replace("/restore/", "/");
+    return path.endsWith("{id}")
+        ? path.replace("{id}", Ascii.truncate(lastSegment(), MAX_SUBJECT_CHARS, ""))
+        : path;
+  }
+
+  public void fenced(FencingToken token) {
+    fence = token;
   }
 
   /** What the token may send, as of the request's end. */
@@ -145,12 +164,16 @@ public final class AdmittedRequest {
   }
 
   private String id(Pattern pattern) {
-    String path = request.path();
-    String id = StrictDecoding.unescape("id", path.substring(path.lastIndexOf('/') + 1));
+    String id = lastSegment();
     if (!pattern.matcher(id).matches()) {
       throw StrictDecoding.invalid("id", "must match " + pattern);
     }
     return id;
+  }
+
+  private String lastSegment() {
+    String path = request.path();
+    return StrictDecoding.unescape("id", path.substring(path.lastIndexOf('/') + 1));
   }
 
   public @Nullable String header(String name) {

@@ -40,6 +40,13 @@ public record Route(
     return method.equals(HttpMethod.GET) || path.equals("/v1/lookup");
   }
 
+  /** Whether it asks the controller for a change. The pages of a restore are only links. */
+  public boolean isChange() {
+    return (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE))
+        && permission != RoutePermission.OPEN
+        && !path.startsWith("/v1/restore/streams/");
+  }
+
   public boolean takesBody() {
     return method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
   }
