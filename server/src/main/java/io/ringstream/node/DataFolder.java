@@ -11,6 +11,7 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.NewerFormatException;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.FatalExit;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,6 +64,7 @@ final class DataFolder {
       }
       lock = taken;
       claim(data.resolve("identity"));
+      syncNames(data);
     } catch (NewerFormatException newer) {
       throw new StartupException(newer.sentence());
     } catch (CorruptFileException damage) {
@@ -74,7 +76,7 @@ final class DataFolder {
               + data
               + " ("
               + failure.getMessage()
-              + "): fix that, or empty it.");
+              + "): fix that, and start the node again.");
     }
     maintenance.every(MEASURE_EVERY_MILLIS, () -> disk = measure(data.toFile(), config));
   }
@@ -88,9 +90,30 @@ final class DataFolder {
     Path file = config.data().resolve("probe");
     try (var probe = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       probe.write(ByteBuffer.allocate(1));
-      probe.force(true);
+      try {
+        probe.force(true);
+      } catch (IOException failure) {
+        throw FatalExit.because("the disk failed a sync", failure);
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * The last process may have been killed between giving a file its name and syncing that. This one
+   * would rely on the file, and a power cut could still take it back.
+   */
+  private static void syncNames(Path data) throws IOException {
+    try (Stream<Path> children = Files.list(data)) {
+      // A volume's own lost+found is not readable.
+      children
+          .filter(child -> Files.isDirectory(child) && Files.isReadable(child))
+          .forEach(DurableFiles::syncTree);
+    }
+    Path parent = data.toAbsolutePath().getParent();
+    if (parent != null && Files.isReadable(parent)) {
+      DurableFiles.syncDirectory(parent);
     }
   }
 

@@ -109,7 +109,7 @@ public final class LatencyProbes {
     syncing = true;
     syncStartMillis = loop.nowMillis();
     // A failing disk often fails quickly, and must not pass for a fast one. The probe holds no
-    // data, so its failure does not stop the node.
+    // data, so a failed write does not stop the node, though a failed sync does.
     loop.when(
         machine.syncDisk().get(),
         _ -> syncEnded(loop.nowMillis() - syncStartMillis),

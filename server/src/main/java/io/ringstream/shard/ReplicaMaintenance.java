@@ -101,7 +101,16 @@ final class ReplicaMaintenance {
             .filter(node -> node != maintenance.self())
             .toList();
     List<PositionRange> gaps = store.gaps();
-    if (!gaps.isEmpty() && !others.isEmpty()) {
+    // A sole replica has only what it set aside, and must go on with its other work if that fails.
+    Optional<PositionRange> restorable =
+        others.isEmpty()
+            ? gaps.stream()
+                .filter(gap -> !setAside.read(gap, machine.history()).isEmpty())
+                .findFirst()
+            : Optional.empty();
+    if (restorable.isPresent()) {
+      restore(restorable.get());
+    } else if (!gaps.isEmpty() && !others.isEmpty()) {
       // Each failure moves on to the next source, of which the last is this replica's own disk.
       int sources = others.size() + 1;
       int source = Math.floorMod(lender, sources);
@@ -224,9 +233,8 @@ final class ReplicaMaintenance {
       // A damaged file may hold dropped links, and also the last copy of others. So it stays, and
       // the cut is not purged, until another replica has replaced it or an operator has removed it.
       rest();
-    } else if (now.rules.cutsEnd() > 0 && !deleteAsideIf(() -> !hasGapToFill(metadata))) {
-      // Only a cut is a reason to delete what may be the last of the shard's links, and it waits
-      // if a snapshot has just opened a gap.
+    } else if (now.rules.cutsEnd() > 0 && !deleteAsideIf(() -> !mayNeedAside(metadata))) {
+      // What was set aside may hold dropped links, and also the last copy of those in a gap.
       rest();
     } else {
       machine.notePurged(now.through);
@@ -309,12 +317,14 @@ final class ReplicaMaintenance {
     }
   }
 
-  private boolean hasGapToFill(ClusterMetadata metadata) {
-    return !store.gaps().isEmpty() && metadata.placement(shard).holders().size() > 1;
+  private boolean mayNeedAside(ClusterMetadata metadata) {
+    boolean hasOthers = metadata.placement(shard).holders().size() > 1;
+    return store.gaps().stream().anyMatch(gap -> hasOthers || setAside.mayHold(gap));
   }
 
   private boolean deleteAsideIf(BooleanSupplier isNeedless) {
+    boolean deleted = machine.deleteAsideIf(isNeedless);
     setAside.forget();
-    return machine.deleteAsideIf(isNeedless);
+    return deleted;
   }
 }

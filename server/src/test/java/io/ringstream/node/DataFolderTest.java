@@ -8,8 +8,10 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.Syncs;
 import java.io.File;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,16 @@ class DataFolderTest {
     DurableFiles.deleteTree(data);
 
     assertThatThrownBy(() -> loop.runFor(1_000)).isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void namesThatTheLastProcessMayNotHaveSyncedAreSyncedAtTheStart(@TempDir Path data)
+      throws Exception {
+    Files.createDirectories(data.resolve("forest/1/0"));
+    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
+
+    assertThat(Syncs.below(data, () -> new DataFolder(config, new ManualEventLoop())))
+        .contains("", "forest", "forest/1", "forest/1/0");
   }
 
   @ParameterizedTest

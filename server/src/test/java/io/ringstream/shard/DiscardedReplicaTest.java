@@ -7,6 +7,7 @@ import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
@@ -25,6 +26,8 @@ import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -146,6 +149,37 @@ class DiscardedReplicaTest {
     replica.salvage(null, List.of(entry(1, "a"), entry(1, "b")).iterator());
 
     reopenAndRepair(leader.snapshot());
+
+    assertThat(stored()).containsExactly("a", "b");
+  }
+
+  /** Its log was missing for one start, and has been put back. */
+  @Test
+  void aSoleReplicaGetsItsLinksBackAndKeepsThemThroughAPurge() {
+    var cut = new JobSpec(Job.Kind.CUT, "id", "true", new Formula.Constant(true), null, "desk", 0);
+    var done = new JobRecord.Done(2, 0, 0, false);
+    metadata =
+        metadata
+            .withPlacement(0, ReplicaPlacement.at(List.of(0)))
+            .with(new JobRecord(1, cut, 1, new long[] {1, 0, 0}, done));
+    apply(replica, 1, "dropped", "a");
+    byte[] snapshot = replica.snapshot();
+    replica.open(null);
+
+    reopenAndRepair(snapshot);
+
+    assertThat(stored()).containsExactly("a");
+  }
+
+  @Test
+  void linksOfVersion01ComeBackThoughItRecordedNoTerms() throws IOException {
+    apply(replica, 1, "a", "b");
+    replica.snapshot();
+    Files.delete(folder.resolve("replica/links/terms"));
+    leader.store().jumpTo(2);
+    apply(leader, 5, "c");
+
+    discardAndRepair();
 
     assertThat(stored()).containsExactly("a", "b");
   }

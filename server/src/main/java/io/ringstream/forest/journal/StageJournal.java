@@ -1,5 +1,8 @@
 package io.ringstream.forest.journal;
 
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.FileIo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +40,7 @@ public final class StageJournal implements AutoCloseable {
   private final FileChannel channel;
   private @Nullable ByteBuffer unwritten;
   private long writtenBytes;
+  private volatile boolean isNameSynced;
   private JournalOffset end = JournalOffset.EMPTY;
 
   /** Whole frames, checked, and how far they reach. */
@@ -134,10 +138,17 @@ public final class StageJournal implements AutoCloseable {
     }
   }
 
-  /** Syncs what was flushed. Unlike the rest, any thread may call it, even after closing. */
+  /**
+   * Syncs what was flushed, and the first time also the file's name. Unlike the rest, any thread
+   * may call it, even after closing.
+   */
   public void sync() {
     try {
       channel.force(false);
+      if (!isNameSynced) {
+        DurableFiles.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+        isNameSynced = true;
+      }
     } catch (IOException failure) {
       if (channel.isOpen()) {
         throw new UncheckedIOException(failure);

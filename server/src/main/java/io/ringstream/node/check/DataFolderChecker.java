@@ -14,6 +14,7 @@ import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.raft.LogRecovery;
 import io.ringstream.platform.raft.RaftLogVerifier;
 import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.shard.state.ShardStateMachine;
@@ -201,21 +202,24 @@ public final class DataFolderChecker {
                 .formatted(replicaHandle));
     for (Path folder : RaftLogVerifier.foldersIn(replicaHandle.resolve("log"))) {
       int foundBefore = damage.size();
-      for (Path file : list(folder.resolve(RaftLogVerifier.SNAPSHOTS))) {
+      for (Path file : list(RaftLogVerifier.snapshotsIn(folder))) {
         if (RaftLogVerifier.isSnapshot(file)) {
           check(file, snapshot -> snapshots.accept(RaftLogVerifier.readSnapshot(snapshot)), remedy);
         }
       }
       for (Path file : list(folder.resolve(RaftLogVerifier.ENTRIES))) {
-        if (RaftLogVerifier.holdsEntries(file)) {
-          check(file, RaftLogVerifier::checkEntries, remedy);
-        }
+        count(file);
       }
-      check(folder.resolve(RaftLogVerifier.VOTE), RaftLogVerifier::checkVote, remedy);
-      check(folder.resolve(RaftLogVerifier.MEMBERS), RaftLogVerifier::checkMembers, remedy);
       if (damage.size() == foundBefore) {
-        attempt(folder, RaftLogVerifier::checkComplete, remedy);
+        attempt(folder, own -> checkEntries(own, group), remedy);
       }
+    }
+  }
+
+  private void checkEntries(Path folder, int group) throws IOException {
+    for (CorruptFileException minor : LogRecovery.plan(folder, isAlone(group)).repairable()) {
+      damage.add(
+          new CheckReport.Damage(minor.getMessage() + ".", "Start the node: it repairs that."));
     }
   }
 
@@ -244,17 +248,25 @@ public final class DataFolderChecker {
     if (metadata == null) {
       return "If the cluster has only this node, restore a backup. Otherwise: " + ifCopied;
     }
-    boolean alone =
-        metadata.groups().contains(group) && metadata.placement(group).holders().size() == 1;
-    return alone ? ONLY_REPLICA : ifCopied;
+    return isAlone(group) ? ONLY_REPLICA : ifCopied;
+  }
+
+  private boolean isAlone(int group) {
+    return metadata != null
+        && metadata.groups().contains(group)
+        && metadata.placement(group).holders().size() == 1;
   }
 
   private void check(Path file, Check check, String remedy) throws IOException {
     if (Files.exists(file)) {
-      files++;
-      bytes += Files.size(file);
+      count(file);
       attempt(file, check, remedy);
     }
+  }
+
+  private void count(Path file) throws IOException {
+    files++;
+    bytes += Files.size(file);
   }
 
   private void attempt(Path path, Check check, String remedy) throws IOException {

@@ -65,10 +65,11 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
    * Prepares for the installation, when the last part arrives. A crash after any step leaves a
    * member that merely lags.
    */
-  void makeWay() {
+  void makeWay(LogDurability durability) {
     try {
       dropEntriesThatDisagree();
       recordMembers();
+      durability.noteMembersFile();
       syncWhatWasReceived();
     } catch (IOException | RuntimeException failure) {
       if (!member.getInfo().isAlive()) {

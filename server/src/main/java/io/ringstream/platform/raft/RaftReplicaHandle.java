@@ -64,11 +64,17 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     Path aside = replica.resolve(ASIDE);
     DurableFiles.createDirectories(aside);
     try (Stream<Path> earlier = Files.list(aside)) {
-      Files.move(damaged, aside.resolve(earlier.count() + "-" + damaged.getFileName()));
+      // An operator may have removed one, so the count alone could give a name that is taken.
+      long number = earlier.count();
+      while (Files.exists(aside.resolve(number + "-" + damaged.getFileName()))) {
+        number++;
+      }
+      Files.move(damaged, aside.resolve(number + "-" + damaged.getFileName()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
     DurableFiles.syncDirectory(aside);
+    DurableFiles.syncDirectory(requireNonNull(damaged.getParent()));
   }
 
   public Optional<Open<R, M>> taken() {

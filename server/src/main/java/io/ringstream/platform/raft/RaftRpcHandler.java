@@ -11,6 +11,7 @@ import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -141,7 +142,7 @@ final class RaftRpcHandler {
               owedSinceMillis = endpoint.loop().nowMillis();
               owedIndex = request.getLeaderCommit();
             }
-            yield server.appendEntries(request);
+            yield append(request);
           }
           case INSTALL_SNAPSHOT -> {
             var request = InstallSnapshotRequestProto.parseFrom(call.proto());
@@ -153,8 +154,21 @@ final class RaftRpcHandler {
         };
     leaderCalledMillis = endpoint.loop().nowMillis();
     elections.unite();
-    machine.syncLogFolder();
+    if (call.verb() != RaftMessages.Verb.APPEND) {
+      machine.syncLogFolder();
+    }
     return new RaftReply(reply.toByteArray());
+  }
+
+  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto reply = server.appendEntries(request);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && request.getEntriesCount() > 0) {
+      machine.durability().secureAppended(request.getEntriesList().getLast().getIndex());
+    } else {
+      machine.syncLogFolder();
+    }
+    return reply;
   }
 
   /** Ratis would forget to load a snapshot that arrives while the last one is being loaded. */

@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AppendNonce;
@@ -135,7 +136,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     if (division().getRaftLog().getStartIndex()
         > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
-      throw new IOException("the log does not reach back to its snapshot");
+      throw new CorruptFileException(folder, "it does not reach back to its snapshot");
     }
     if (trustDisk && division().getRaftLog().getNextIndex() > 0) {
       rejoinGuard.waive();
@@ -335,7 +336,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
         long written = log.getFlushIndex();
         // A log that has closed meanwhile would throw if it were asked.
         RaftLogVerifier.checkAllEntries(
-            folder, index -> index > written && (!isAlive() || index < log.getNextIndex()));
+            folder,
+            index -> index > written && (!isAlive() || index < log.getNextIndex()),
+            index ->
+                index <= Math.min(written, log.getFlushIndex())
+                    && written > machine.lastOfSnapshot().index());
       }
       return true;
     } catch (IOException | UncheckedIOException damage) {

@@ -2,9 +2,8 @@ package io.ringstream.platform.raft;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.Throwables;
+import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
-import io.ringstream.platform.disk.NewerFormatException;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AppendNonce;
@@ -74,7 +73,10 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
                             .thenCompose(_ -> log.submit(LogEntryCodec.erase())))));
   }
 
-  /** A log that cannot be read is set aside and comes back from the others, as after a wipe. */
+  /**
+   * A log that is proven to be damaged is set aside and comes back from the others, as after a
+   * wipe. Any other failure stops the node, since the log may be sound and the only copy left.
+   */
   @Override
   public <R> ReplicatedLog<R> open(
       int group,
@@ -86,18 +88,16 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     try {
       try {
         return start(group, folder, members, epoch, snapshotBytes, machine);
-      } catch (IOException | RuntimeException damage) {
-        if (members.size() == 1
-            || Throwables.getCausalChain(damage).stream()
-                .anyMatch(NewerFormatException.class::isInstance)) {
+      } catch (CorruptFileException damage) {
+        if (members.size() == 1) {
           throw new IOException("the log in " + folder + " cannot be read", damage);
         }
         LOG.warn(
             "The log in {} cannot be read, and will be copied from the other members: {}",
             folder,
-            damage.toString());
+            damage.getMessage());
         RaftReplicaHandle.setAside(folder);
-        return start(group, folder, members, epoch, snapshotBytes, machine);
+        return start(group, folder, members, epoch.unvouched(), snapshotBytes, machine);
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -113,8 +113,10 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       ReplicatedStateMachine<R> machine)
       throws IOException {
     DurableFiles.createDirectories(folder);
+    for (Path own : RaftLogVerifier.foldersIn(folder)) {
+      LogRecovery.plan(own, members.size() == 1).carryOut(epoch);
+    }
     RaftLogVerifier.dropOvertakenFiles(folder);
-    RaftLogVerifier.raiseTerm(folder, epoch.firstTerm());
     var log =
         new RatisLog<>(group, folder, members, epoch, snapshotBytes, machine, endpoint, blocking);
     try {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -47,7 +48,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   private @Nullable RaftServer server;
   private @Nullable IncomingSnapshot incoming;
   private long bytesSinceSnapshot;
-  private @Nullable FolderSync folderSync;
+  private volatile @Nullable LogDurability durability;
   private boolean folderIsReleased;
   private volatile long lastDataIndex = -1;
   private volatile LogEntryId lastBegun = LogEntryId.NONE;
@@ -94,7 +95,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     super.initialize(raft, group, raftStorage);
     server = raft;
     logFolder = raftStorage.getStorageDir().getCurrentDir().toPath();
-    folderSync = new FolderSync(logFolder, System::nanoTime);
+    durability = new LogDurability(raft.getDivision(group), raftStorage);
     storage.init(raftStorage);
     // Nothing writes here yet, and from now on only the log's own folder changes.
     DurableFiles.syncTree(raftStorage.getStorageDir().getRoot().toPath());
@@ -114,7 +115,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     ByteString entry = logged.getStateMachineLogEntry().getLogData();
     lastBegun = new LogEntryId(logged.getTerm(), logged.getIndex());
     try {
-      syncLogFolder();
+      durability().secureCommitted();
       if (LogEntryCodec.kindOf(entry) == LogEntryCodec.DATA) {
         lastDataIndex = logged.getIndex();
       }
@@ -144,7 +145,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     if (requireNonNull(incoming).hasUnappliedEntries()) {
       salvage(incoming.member().getRaftLog());
     }
-    incoming.makeWay();
+    incoming.makeWay(durability());
     incoming = null;
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
@@ -174,20 +175,25 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     throw FatalExit.because("the log could not be written", cause);
   }
 
-  /**
-   * Ratis syncs its files but never their folder, so a new log file or a vote could be lost in a
-   * power failure. This runs before anything is acknowledged, and syncs if the folder may have
-   * changed.
-   */
-  synchronized void syncLogFolder() {
-    if (folderIsReleased) {
-      throw RpcException.unknown("the log is closed");
-    }
-    try {
-      requireNonNull(folderSync).syncIfChanged();
-    } catch (IOException | UncheckedIOException failure) {
-      throw FatalExit.because("the log's folder could not be synced", failure);
-    }
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    durability().requireMembersWritten();
+  }
+
+  /** Ratis calls this before it removes any entry. */
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    durability().beforeTruncating(index);
+    return completedFuture(null);
+  }
+
+  LogDurability durability() {
+    return requireNonNull(durability);
+  }
+
+  /** Runs before any reply to a peer. */
+  void syncLogFolder() {
+    durability().syncFolder();
   }
 
   /**
@@ -216,6 +222,9 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   /** The folder may be deleted next, while a call from a peer has yet to reply. */
   synchronized void releaseFolder() {
     folderIsReleased = true;
+    if (durability != null) {
+      durability.close();
+    }
   }
 
   private Message apply(ByteString entry) {

@@ -7,6 +7,7 @@ import static io.ringstream.shard.index.IndexRunFile.MAX_VALUE_BYTES;
 
 import io.ringstream.platform.disk.FileIo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
@@ -90,7 +91,12 @@ final class IndexRunWriter implements AutoCloseable {
     long rootOffset = write(levels.getLast());
     IndexRunFile.putFooter(out, run, rootOffset, levels.size());
     FileIo.write(channel, out.flip());
-    channel.force(true);
+    try {
+      channel.force(true);
+    } catch (IOException failure) {
+      // The indexer tries again after any other failure, but a failed sync stops the node.
+      throw new UncheckedIOException("Cannot sync a run of the index", failure);
+    }
   }
 
   @Override

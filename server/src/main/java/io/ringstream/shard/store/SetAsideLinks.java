@@ -47,6 +47,13 @@ public final class SetAsideLinks {
     return List.of();
   }
 
+  /** Whether any store has links in that gap, even if nothing vouches for them. */
+  public boolean mayHold(PositionRange gap) {
+    return stores().stream()
+        .flatMap(store -> opened.computeIfAbsent(store, SetAsideLinks::open).segments().stream())
+        .anyMatch(segment -> segment.span().overlaps(gap));
+  }
+
   /** Must be called after the stores have been deleted, since their names will be used again. */
   public void forget() {
     opened.clear();
@@ -62,7 +69,8 @@ public final class SetAsideLinks {
       return List.of();
     }
     try (Stream<Path> folders = Files.list(aside)) {
-      return folders.sorted().toList();
+      // Logs are set aside here too.
+      return folders.filter(folder -> folder.toString().endsWith("-links")).sorted().toList();
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot list " + aside, failure);
     }

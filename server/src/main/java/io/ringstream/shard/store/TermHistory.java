@@ -54,7 +54,7 @@ public record TermHistory(List<Term> terms) {
         return Math.min(endOfTerm(mine), other.endOfTerm(theirs));
       }
     }
-    return 0;
+    return Math.min(endOfUnrecorded(), other.endOfUnrecorded());
   }
 
   public byte[] toBytes() {
@@ -79,14 +79,22 @@ public record TermHistory(List<Term> terms) {
     ChecksummedFile.write(store.resolve(FILE), MAGIC, toBytes());
   }
 
-  /** A history that is missing or damaged is empty, and so agrees with no other. */
+  /** Version 0.1 saved no history. One that is damaged agrees with no other. */
   static TermHistory savedIn(Path store) {
     Path file = store.resolve(FILE);
     try {
       return Files.exists(file) ? fromBytes(ChecksummedFile.read(file, MAGIC)) : EMPTY;
     } catch (CorruptFileException _) {
-      return EMPTY;
+      return new TermHistory(List.of(new Term(-1, 0, 0)));
     }
+  }
+
+  /**
+   * Where the links end that version 0.1 stored, which recorded no terms. All stores agree on
+   * those, since 0.1 stored only committed links, and never went on without any.
+   */
+  private long endOfUnrecorded() {
+    return terms.size() < MAX_TERMS ? endOfTerm(-1) : 0;
   }
 
   private long endOfTerm(int index) {

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.forest.Forest;
+import io.ringstream.platform.raft.Syncs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StageJournalTest {
   private final Forest forest = new Forest(100);
@@ -20,6 +23,13 @@ class StageJournalTest {
   @AfterEach
   void close() throws IOException {
     forest.close();
+  }
+
+  @Test
+  void theFirstSyncAlsoMakesTheNameDurable(@TempDir Path stages) throws Exception {
+    try (var fresh = new StageJournal(stages.resolve("new.journal"))) {
+      assertThat(Syncs.below(stages, fresh::sync)).containsExactly("new.journal", "");
+    }
   }
 
   @Test

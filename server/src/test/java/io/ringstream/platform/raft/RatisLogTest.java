@@ -90,6 +90,19 @@ class RatisLogTest {
   }
 
   @Test
+  void aScrubFindsThatTheOpenFileIsCutShort() throws IOException {
+    append(3, 1_000);
+    Path open = RaftLogVerifier.foldersIn(folder).getFirst().resolve("current/log_inprogress_0");
+    try (var file = FileChannel.open(open, StandardOpenOption.WRITE)) {
+      file.truncate(1_500);
+    }
+
+    log.scrub();
+
+    assertThat(peers.waiting(AppendErasure.class)).hasSize(1);
+  }
+
+  @Test
   void aFileThatHasJustBeenCreatedIsSoundAndStays(@TempDir Path elsewhere) throws IOException {
     Path empty = Files.createFile(elsewhere.resolve("log_inprogress_7"));
 
@@ -104,8 +117,11 @@ class RatisLogTest {
     append(3, 1_000);
     Path entries = RaftLogVerifier.foldersIn(folder).getFirst().resolve(RaftLogVerifier.ENTRIES);
     byte[] early = Files.readAllBytes(entries.resolve("log_inprogress_0"));
+    Path mark = entries.resolveSibling(SyncMark.FILE);
+    byte[] earlyMark = Files.readAllBytes(mark);
     append(300, 20_000);
     log.close();
+    Files.write(mark, earlyMark);
     try (Stream<Path> files = Files.list(entries)) {
       files.filter(RaftLogVerifier::holdsEntries).forEach(DurableFiles::deleteTree);
     }

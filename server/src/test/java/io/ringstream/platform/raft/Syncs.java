@@ -9,15 +9,15 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 
 /** A test cannot cut the power, but the JVM's flight recorder can tell it what was synced. */
-final class Syncs {
-  interface Action {
+public final class Syncs {
+  public interface Action {
     void run() throws Exception;
   }
 
   private Syncs() {}
 
   /** What any thread synced meanwhile, in order, by its path from the folder at that time. */
-  static List<String> below(Path folder, Action action) throws Exception {
+  public static List<String> below(Path folder, Action action) throws Exception {
     Path events = Files.createTempFile("syncs", ".jfr");
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();

@@ -17,6 +17,9 @@ final class Text implements ReplicatedStateMachine<String> {
 
   volatile boolean canSnapshot = true;
 
+  /** Is thrown when the machine is opened. */
+  volatile RuntimeException failure;
+
   /** The entries whose data a shard would have on its disk. */
   final List<String> stored = new CopyOnWriteArrayList<>();
 
@@ -49,6 +52,9 @@ final class Text implements ReplicatedStateMachine<String> {
 
   @Override
   public void open(byte[] snapshot) {
+    if (failure != null) {
+      throw failure;
+    }
     text = snapshot == null ? "" : new String(snapshot, UTF_8);
   }
 

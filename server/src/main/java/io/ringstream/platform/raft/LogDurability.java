@@ -1,0 +1,125 @@
+package io.ringstream.platform.raft;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes sure of what Ratis leaves unsynced or unchecked in an open log, before anything is
+ * acknowledged. A failed write or sync stops the node. Any thread may call.
+ */
+final class LogDurability {
+  private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_FLUSH_POLLS = 5_000;
+
+  private final RaftServer.Division member;
+  private final Path folder;
+  private final FolderSync folderSync;
+  private final SyncMark mark;
+  private final VoteFile vote;
+  private @Nullable Object membersFileKey;
+  private boolean closed;
+
+  LogDurability(RaftServer.Division member, RaftStorage storage) throws IOException {
+    this.member = member;
+    this.folder = storage.getStorageDir().getRoot().toPath();
+    this.folderSync = new FolderSync(folder.resolve(RaftLogVerifier.ENTRIES), System::nanoTime);
+    this.vote = VoteFile.installIn(storage, member.getId());
+    this.mark = new SyncMark(folder);
+    noteMembersFile();
+  }
+
+  /**
+   * Ratis syncs its files but never their folder, so a new log file or a vote could be lost in a
+   * power failure. This syncs if the folder may have changed.
+   */
+  synchronized void syncFolder() {
+    if (closed) {
+      throw RpcException.unknown("the log is closed");
+    }
+    try {
+      folderSync.syncIfChanged();
+    } catch (IOException | UncheckedIOException failure) {
+      throw FatalExit.because("the log's folder could not be synced", failure);
+    }
+  }
+
+  /** Comes before an entry is applied. Ratis commits only what this member has synced. */
+  void secureCommitted() {
+    long committed = member.getRaftLog().getLastCommittedIndex();
+    syncFolder();
+    mark.raise(committed, member.getRaftConf().getAllPeers().size() == 1);
+  }
+
+  /**
+   * Comes before a follower says that it has the entries through that index. Ratis says so at once
+   * of entries that it already holds, though a deposed leader may have yet to write its own.
+   */
+  void secureAppended(long through) throws IOException {
+    RaftLog log = member.getRaftLog();
+    for (int polls = 0; log.getFlushIndex() < through; polls++) {
+      if (polls == MAX_FLUSH_POLLS || !member.getInfo().isAlive()) {
+        throw new IOException("still writing its own entries");
+      }
+      LockSupport.parkNanos(FLUSH_POLL_NANOS);
+    }
+    syncFolder();
+    mark.raise(through, false);
+  }
+
+  /** Comes before Ratis removes the entries from that index on. */
+  void beforeTruncating(long index) {
+    mark.lower(index - 1);
+  }
+
+  /**
+   * Ratis only logs its failure to write the members. Once their entry is trimmed, a restart would
+   * bring back an older list.
+   */
+  synchronized void requireMembersWritten() {
+    try {
+      Object before = membersFileKey;
+      noteMembersFile();
+      // Each write puts a new file in the old one's place, even a part of one if the disk is full.
+      RaftLogVerifier.readMembers(folder.resolve(RaftLogVerifier.MEMBERS));
+      if (Objects.equals(before, membersFileKey)) {
+        throw new IOException(folder.resolve(RaftLogVerifier.MEMBERS) + " was not replaced");
+      }
+    } catch (IOException failure) {
+      if (closed || Thread.currentThread().isInterrupted()) {
+        throw RpcException.unknown("the log is closed");
+      }
+      throw FatalExit.because("the list of members could not be written", failure);
+    }
+  }
+
+  /** Must follow any write of the members that is not Ratis's. */
+  synchronized void noteMembersFile() throws IOException {
+    Path file = folder.resolve(RaftLogVerifier.MEMBERS);
+    membersFileKey =
+        Files.notExists(file)
+            ? null
+            : requireNonNullElseGet(
+                Files.readAttributes(file, BasicFileAttributes.class).fileKey(), Object::new);
+  }
+
+  /** The folder may be deleted next, while a call from a peer has yet to reply. */
+  synchronized void close() {
+    closed = true;
+    vote.close();
+    mark.close();
+  }
+}
