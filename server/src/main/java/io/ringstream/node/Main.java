@@ -55,7 +55,9 @@ public final class Main {
     requireZstd();
     TlsContexts tls = TlsContexts.of(config);
     EventLoops loops = ThreadEventLoop.forNode();
-    EventLoopWatchdog.watch(loops.main(), new ThreadEventLoop("watchdog"));
+    var watchdog = new ThreadEventLoop("watchdog");
+    EventLoopWatchdog.watch(loops.main(), watchdog);
+    loops.besidesMain().forEach(loop -> EventLoopWatchdog.watchForSpinning(loop, watchdog));
     var folder = new DataFolder(config, loops.maintenance());
     var peers = new TcpRpc(config, tls);
     var logs = new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk());

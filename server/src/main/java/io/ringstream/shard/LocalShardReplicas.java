@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -243,11 +244,14 @@ public final class LocalShardReplicas {
       replica.shardLeader = null;
     }
     if (replica.shardLeader == null && leading.isPresent()) {
-      int shards = metadataCache.metadata().shards().size();
-      long maxProducers =
-          config.budget().producerBytes()
-              / Math.min(shards, ClusterMetadata.REPLICAS)
-              / ProducerDedupTable.bytesEach(shards);
+      LongSupplier maxProducers =
+          () -> {
+            ClusterMetadata metadata = metadataCache.metadata();
+            return ProducerDedupTable.placesPerShard(
+                config.budget().producerBytes(),
+                metadata.shards().size(),
+                metadata.members().size());
+          };
       replica.shardLeader =
           new ShardLeader(
               shard,

@@ -4,10 +4,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** How things are spelled for people. */
 public final class Formatting {
   private static final int BAR_WIDTH = 20;
+
+  /** The letters and marks that Unicode calls default ignorable, and the empty Braille cell. */
+  private static final Pattern BLANK =
+      Pattern.compile(
+          "[\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}\\x{2800}\\x{3164}"
+              + "\\x{FE00}-\\x{FE0F}\\x{FFA0}\\x{E0100}-\\x{E01EF}]");
 
   private Formatting() {}
 
@@ -71,14 +78,20 @@ public final class Formatting {
   }
 
   private static boolean isVisible(int point) {
+    if (point >= ' ' && point <= '~') {
+      return true;
+    }
     return switch (Character.getType(point)) {
       case Character.CONTROL,
           Character.FORMAT,
           Character.LINE_SEPARATOR,
           Character.PARAGRAPH_SEPARATOR,
+          Character.SPACE_SEPARATOR,
+          Character.PRIVATE_USE,
+          Character.UNASSIGNED,
           Character.SURROGATE ->
           false;
-      default -> true;
+      default -> !BLANK.matcher(Character.toString(point)).matches();
     };
   }
 }

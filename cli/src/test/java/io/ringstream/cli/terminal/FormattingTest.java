@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Json;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -13,6 +14,15 @@ class FormattingTest {
   void namesCannotCommandTheTerminalOrReorderItsText() {
     assertThat(Formatting.disarm("a\033[2J\u009bb\u202egpj\u2066\r\n\udb40\udc41"))
         .isEqualTo("a\\u001b[2J\\u009bb\\u202egpj\\u2066\\u000d\\u000a\\udb40\\udc41");
+  }
+
+  @Example
+  void charactersThatAreDrawnAsNothingOrAsASpaceAreSpelledOut() {
+    IntStream.of(
+            0xa0, 0x34f, 0x115f, 0x17b4, 0x180b, 0x2003, 0x2065, 0x2800, 0x3164, 0xfe0f, 0xffa0,
+            0xe0100)
+        .forEach(
+            point -> assertThat(Formatting.disarm(Character.toString(point))).startsWith("\\u"));
   }
 
   @Example

@@ -1,6 +1,11 @@
 package io.ringstream.platform.loop;
 
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Stops a node whose main loop hangs. Its logs would go on leading their groups on threads of their
@@ -11,6 +16,9 @@ public final class EventLoopWatchdog {
 
   // Counted in ticks rather than by the clock, so that a pause of the whole process is no hang.
   private static final int MAX_TICKS = 60;
+
+  private static final long SPIN_TICK_MILLIS = 10_000;
+  private static final Duration MAX_SPIN = Duration.ofMinutes(10);
 
   private EventLoopWatchdog() {}
 
@@ -24,6 +32,39 @@ public final class EventLoopWatchdog {
             throw new IllegalStateException("the main loop has not run for a minute");
           }
           watched.execute(() -> unanswered.set(0));
+        });
+  }
+
+  /**
+   * Stops the node once {@code watched} has spun for minutes without getting to a new task. It goes
+   * by the thread's CPU time, so a loop that is starved, paused or waits for a slow disk is safe.
+   */
+  public static void watchForSpinning(EventLoop watched, EventLoop own) {
+    watched.execute(
+        () -> {
+          long thread = Thread.currentThread().threadId();
+          watchForSpinning(
+              Thread.currentThread().getName(),
+              watched,
+              own,
+              () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread));
+        });
+  }
+
+  static void watchForSpinning(
+      String name, EventLoop watched, EventLoop own, LongSupplier cpuNanos) {
+    var asked = new AtomicBoolean();
+    var askedAtNanos = new AtomicLong();
+    own.every(
+        SPIN_TICK_MILLIS,
+        () -> {
+          if (!asked.getAndSet(true)) {
+            askedAtNanos.set(cpuNanos.getAsLong());
+            watched.execute(() -> asked.set(false));
+          } else if (cpuNanos.getAsLong() - askedAtNanos.get() > MAX_SPIN.toNanos()) {
+            throw new IllegalStateException(
+                "the " + name + " loop has spun for " + MAX_SPIN.toMinutes() + " minutes");
+          }
         });
   }
 }

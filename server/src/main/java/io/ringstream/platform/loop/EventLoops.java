@@ -1,5 +1,6 @@
 package io.ringstream.platform.loop;
 
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -44,5 +45,9 @@ public record EventLoops(
         newLoop.apply(QUERY),
         newLoop.apply(INDEX),
         newLoop.apply(COMPILER));
+  }
+
+  public List<EventLoop> besidesMain() {
+    return List.of(ring, feed, scan, directory, maintenance, query, index, compiler);
   }
 }

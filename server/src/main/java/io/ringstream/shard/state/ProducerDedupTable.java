@@ -2,7 +2,9 @@ package io.ringstream.shard.state;
 
 import io.ringstream.api.Code;
 import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.model.Batch;
+import io.ringstream.model.HeapSize;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -29,6 +31,8 @@ public final class ProducerDedupTable {
   /** A token may have this many producers for each place that it leaves to other tokens. */
   private static final int HELD_PER_FREE = 8;
 
+  private static final int NAME_BYTES_PER_PLACE = 128;
+
   private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SWEEP_EVERY_MILLIS = Duration.ofHours(1).toMillis();
   private static final int SEQUENCE = 0;
@@ -40,6 +44,7 @@ public final class ProducerDedupTable {
   private final Map<String, Producer> byName = new HashMap<>();
   private final Map<String, Integer> countByToken = new HashMap<>();
   private final TreeMap<Long, Producer> awaitingWatermarkByEnd = new TreeMap<>();
+  private long placesTaken;
   private long clockMillis;
 
   private static final class Producer {
@@ -72,15 +77,27 @@ public final class ProducerDedupTable {
   /**
    * The heap that one producer takes in one of {@code shards} shards, with a name of usual length.
    */
-  public static long bytesEach(int shards) {
+  static long bytesEach(int shards) {
     return 160 + (long) FIELDS * Long.BYTES * Math.ceilDiv(WINDOW, shards);
+  }
+
+  /**
+   * How many producers each shard may remember, if each of {@code nodes} has those bytes for all
+   * its replicas.
+   */
+  public static long placesPerShard(long nodeBytes, int shards, int nodes) {
+    int copies = Math.min(nodes, ClusterMetadata.REPLICAS);
+    // A cluster that has shrunk keeps its shards, so each node has more of them.
+    int replicasPerNode =
+        Math.max(Math.min(shards, ClusterMetadata.REPLICAS), Math.ceilDiv(shards * copies, nodes));
+    return nodeBytes / replicasPerNode / bytesEach(shards);
   }
 
   /** Whether the producer is known, or its token has yet to use up its share of {@code places}. */
   boolean hasPlaceFor(String producer, long places) {
     return byName.containsKey(producer)
         || countByToken.getOrDefault(Batch.Origin.tokenOf(producer), 0)
-            < HELD_PER_FREE * (places - byName.size() - 1);
+            < HELD_PER_FREE * (places - placesTaken - placesOf(producer));
   }
 
   /** Returns the result of an earlier attempt of this batch, or null if the batch is new. */
@@ -156,6 +173,7 @@ public final class ProducerDedupTable {
     if (sweep) {
       byName.values().removeIf(producer -> clockMillis - producer.lastSeenMillis > memoryMillis);
       countByToken.clear();
+      placesTaken = 0;
       byName.keySet().forEach(this::count);
     }
   }
@@ -176,6 +194,7 @@ public final class ProducerDedupTable {
   void clear() {
     byName.clear();
     countByToken.clear();
+    placesTaken = 0;
     awaitingWatermarkByEnd.clear();
     clockMillis = 0;
   }
@@ -202,6 +221,12 @@ public final class ProducerDedupTable {
   }
 
   private void count(String name) {
-    countByToken.merge(Batch.Origin.tokenOf(name), 1, Integer::sum);
+    countByToken.merge(Batch.Origin.tokenOf(name), placesOf(name), Integer::sum);
+    placesTaken += placesOf(name);
+  }
+
+  /** A long name takes as much heap as a whole producer with a usual one. */
+  private static int placesOf(String name) {
+    return 1 + HeapSize.ofText(name) / NAME_BYTES_PER_PLACE;
   }
 }

@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +74,7 @@ public final class ShardLeader {
     ENDED
   }
 
-  public record Limits(long paceMillis, long maxProducers, AppendQueue.MemoryPool room) {}
+  public record Limits(long paceMillis, LongSupplier maxProducers, AppendQueue.MemoryPool room) {}
 
   private record PendingFragment(PendingBatch batch, BatchFragment fragment) {}
 
@@ -239,7 +240,7 @@ public final class ShardLeader {
   }
 
   private @Nullable AppendResult recall(Batch.Origin origin) {
-    return machine.recall(origin, limits.maxProducers());
+    return machine.recall(origin, limits.maxProducers().getAsLong());
   }
 
   private void enqueue(PendingBatch batch) {

@@ -92,4 +92,27 @@ class ProducerDedupTableTest {
   private static Code codeOf(AppendResult outcome) {
     return ((AppendResult.Refused) outcome).code();
   }
+
+  @Test
+  void longNamesTakeMorePlaces() {
+    var table = new ProducerDedupTable(1);
+    String padding = "ж" + "x".repeat(120);
+    int number = 0;
+    for (; table.hasPlaceFor("greedy/" + padding + number, 900); number++) {
+      table.remember(Batch.Origin.of("greedy", padding + number, 0, 0), number + 1);
+    }
+
+    assertThat(number).isLessThanOrEqualTo(450);
+  }
+
+  @Test
+  void theTablesOfAClusterThatHasShrunkStillFitOneNode() {
+    long nodeBytes = 90 << 20;
+
+    assertThat(
+            10
+                * ProducerDedupTable.placesPerShard(nodeBytes, 10, 3)
+                * ProducerDedupTable.bytesEach(10))
+        .isLessThanOrEqualTo(nodeBytes);
+  }
 }

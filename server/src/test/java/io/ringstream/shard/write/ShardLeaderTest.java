@@ -245,7 +245,8 @@ class ShardLeaderTest {
 
   /** The new leader has committed its empty entry, and waits for a response to its first report. */
   private void beginTerm() {
-    var limits = new ShardLeader.Limits(PACE_MILLIS, 100, new AppendQueue.MemoryPool(1 << 20));
+    var limits =
+        new ShardLeader.Limits(PACE_MILLIS, () -> 100, new AppendQueue.MemoryPool(1 << 20));
     leader =
         new ShardLeader(
             0, endpoint, new RaftReplicaHandle.Open<>(log, machine), controller, limits);
