@@ -26,6 +26,7 @@ public final class MetadataCache {
   public static final int MAGIC = 0x5253504c; // RSPL
 
   private final Path file;
+  private final ClusterId clusterId;
   private final JobAndAuditArchive archive;
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable ClusterMetadata metadata;
@@ -36,17 +37,26 @@ public final class MetadataCache {
 
   public MetadataCache(Path file) {
     this.file = file;
+    this.clusterId = new ClusterId(file.resolveSibling(ClusterId.FILE));
     this.archive = new JobAndAuditArchive(file.resolveSibling("history"));
     if (Files.exists(file)) {
       try {
         ClusterMetadata saved =
             CborCodec.decodeStored(ChecksummedFile.read(file, MAGIC), ClusterMetadata.class);
+        if (!clusterId.bindTo(saved)) {
+          throw new CorruptFileException(file, "it is another cluster's");
+        }
         settled = settledIn(saved);
         metadata = saved;
       } catch (CorruptFileException damage) {
         LOG.warn("{}; the controller will send the metadata again", damage.getMessage());
       }
     }
+  }
+
+  /** See {@link ClusterId}. */
+  public long clusterId() {
+    return clusterId.get();
   }
 
   /** Null until a new or wiped node has heard from the cluster. */
@@ -114,7 +124,8 @@ public final class MetadataCache {
   /** Only one thread may call this. */
   public void adopt(MetadataUpdate revision) {
     ClusterMetadata known = metadata;
-    if (known != null && revision.metadata().version() <= known.version()) {
+    if ((known != null && revision.metadata().version() <= known.version())
+        || !clusterId.bindTo(revision.metadata())) {
       return;
     }
     ClusterMetadata next = revision.applyTo(settled).orElse(null);

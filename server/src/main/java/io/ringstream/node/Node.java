@@ -25,6 +25,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.query.groups.GroupQueryService;
@@ -79,6 +80,7 @@ public final class Node implements ClusterApi {
     this.incarnation = random.nextLong();
     this.metadataCache = new MetadataCache(config.data().resolve("plan"));
     this.controller = new ControllerClient(config, main, metadataCache);
+    world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     this.replicaHandle =
         new ControllerReplica(
             config,
@@ -257,6 +259,15 @@ public final class Node implements ClusterApi {
   private <T> T asMember(T service) {
     requireMember();
     return service;
+  }
+
+  /** A node that has reached its own controller is not the one that is wrong. */
+  private void refuseFolder(List<Integer> others) {
+    if (controller.lastMetadataAtMillis().isEmpty()) {
+      throw FatalExit.refusing(
+          "The folder %s belongs to another cluster than the folders of nodes %s, though both are named %s: if theirs is the cluster that you want, give this node an empty folder."
+              .formatted(config.data(), others, config.cluster()));
+    }
   }
 
   /** Logs once what the operator must do, given this node's state in the metadata. */

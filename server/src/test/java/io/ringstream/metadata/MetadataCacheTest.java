@@ -2,12 +2,37 @@ package io.ringstream.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.model.Label;
 import io.ringstream.platform.codec.CborCodec;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MetadataCacheTest {
+  @Test
+  void aFolderTakesNoMetadataOfAnotherClusterEvenIfItHasLostItsOwn(@TempDir Path folder)
+      throws IOException {
+    long id = TestMetadata.metadataCache(folder, TestMetadata.founding(3)).clusterId();
+    Files.delete(folder.resolve("plan"));
+
+    MetadataCache restarted =
+        TestMetadata.metadataCache(
+            folder, ClusterMetadata.founding(TestMetadata.members(3), new Label(3, 4)));
+
+    assertThat(restarted.latest()).isNull();
+    assertThat(restarted.clusterId()).isEqualTo(id);
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseGetsItsClustersId(@TempDir Path folder) throws IOException {
+    long id = TestMetadata.metadataCache(folder, TestMetadata.founding(3)).clusterId();
+    Files.delete(folder.resolve(ClusterId.FILE));
+
+    assertThat(new MetadataCache(folder.resolve("plan")).clusterId()).isEqualTo(id).isNotZero();
+  }
+
   @Test
   void aNewNodeGetsYearsOfJobsInInstalmentsAndActsOnNoneOfThem(@TempDir Path folder) {
     ClusterMetadata metadata = TestMetadata.founding(1);

@@ -6,6 +6,7 @@ import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ArchiveLog;
+import io.ringstream.metadata.ClusterId;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.node.DataFolderIdentity;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies a node's data folder in one pass.
  *
  * <pre>
- * identity, plan, lock, probe
+ * identity, cluster-id, plan, lock, probe
  * control/log/…                      a Raft log, its vote and its snapshot
  * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
@@ -83,6 +84,7 @@ public final class DataFolderChecker {
         data.resolve("identity"),
         DataFolderIdentity::read,
         "If you are sure that the folder is this node's, delete that file and start the node.");
+    check(data.resolve(ClusterId.FILE), ClusterId::read, "Start the node: it repairs that.");
     check(
         data.resolve("plan"),
         file ->

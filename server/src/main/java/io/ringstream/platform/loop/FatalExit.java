@@ -20,13 +20,18 @@ public final class FatalExit {
   public static Error because(String why, Throwable cause) {
     for (Throwable link : Throwables.getCausalChain(cause)) {
       if (link instanceof NewerFormatException newer) {
-        // It is no fault, and starting again would not help: the status says so, as at start-up.
-        System.err.println(newer.sentence());
-        Runtime.getRuntime().halt(2);
+        throw refusing(newer.sentence());
       }
     }
     LOG.error("Stopping, because {}", why, cause);
     Runtime.getRuntime().halt(1);
     return new AssertionError(why, cause);
+  }
+
+  /** For when starting again would not help. The exit status says so, as at start-up. */
+  public static Error refusing(String sentence) {
+    System.err.println(sentence);
+    Runtime.getRuntime().halt(2);
+    return new AssertionError(sentence);
   }
 }

@@ -5,17 +5,22 @@ import io.ringstream.platform.codec.CborCodec;
 
 /**
  * The first frame in each direction. Both sides close the connection unless it is what they expect.
+ * {@link HandshakeState} compares the cluster ids.
  */
 @JsonIgnoreProperties(ignoreUnknown = true) // Any release must be able to read its protocol.
-public record Handshake(int protocol, String cluster, int to) {
+public record Handshake(int protocol, String cluster, int to, long clusterId) {
   static final int PROTOCOL = 6;
+
+  Handshake withClusterId(long id) {
+    return new Handshake(protocol, cluster, to, id);
+  }
 
   Frame frame() {
     return new Frame(Frame.Kind.HELLO, 0, "", CborCodec.encode(this));
   }
 
   /** What it throws goes into the log as it is, so it quotes no text of the other side's. */
-  void require(Frame frame) {
+  Handshake require(Frame frame) {
     if (frame.kind() != Frame.Kind.HELLO) {
       throw new IllegalArgumentException("it did not say hello");
     }
@@ -32,5 +37,6 @@ public record Handshake(int protocol, String cluster, int to) {
       throw new IllegalArgumentException(
           "it takes node %d's address for that of node %d".formatted(to, other.to()));
     }
+    return other;
   }
 }

@@ -12,7 +12,7 @@ final class InboundConnection extends FramedConnection {
   private static final long PONG_EVERY_NANOS =
       TimeUnit.MILLISECONDS.toNanos(2 * OutboundConnection.TICK_MILLIS);
 
-  private final Handshake hello;
+  private final HandshakeState hello;
   private final Executor network;
   private final BiFunction<String, EncodedMessage, CompletableFuture<?>> handler;
   private long lastSentNanos = System.nanoTime();
@@ -21,7 +21,7 @@ final class InboundConnection extends FramedConnection {
   private boolean open = true;
 
   InboundConnection(
-      Handshake hello,
+      HandshakeState hello,
       Executor network,
       BiFunction<String, EncodedMessage, CompletableFuture<?>> handler) {
     this.hello = hello;
@@ -51,11 +51,15 @@ final class InboundConnection extends FramedConnection {
   @Override
   void received(Frame frame) {
     if (!greeted) {
-      hello.require(frame);
+      hello.accept(frame);
       greeted = true;
       trust();
-      reply(hello.frame());
+      // A caller of another cluster gets this too, so that it can tell its operator.
+      send(hello.hello());
+    } else if (frame.kind() == Frame.Kind.HELLO) {
+      hello.accept(frame);
     } else if (frame.kind() == Frame.Kind.REQUEST) {
+      hello.requireSameCluster();
       long call = frame.call();
       handler
           .apply(frame.name(), frame.message())
@@ -87,6 +91,7 @@ final class InboundConnection extends FramedConnection {
   private void reply(Frame frame) {
     if (open) {
       lastSentNanos = System.nanoTime();
+      hello.announceIfChanged(this::send);
       send(frame);
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * The calling end of a connection. While calls wait, the other side must show signs of life; if it
@@ -28,7 +29,8 @@ final class OutboundConnection extends FramedConnection {
    */
   private static final long MAX_UNSENT_BYTES = 96 << 20;
 
-  private final Handshake hello;
+  private final HandshakeState hello;
+  private final LongConsumer onPeerId;
   private final Runnable onClosed;
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<Frame> beforeHello = new ArrayList<>();
@@ -39,10 +41,11 @@ final class OutboundConnection extends FramedConnection {
 
   private record Call(CompletableFuture<EncodedMessage> reply, long deadlineNanos) {}
 
-  OutboundConnection(Handshake hello, Runnable onClosed) {
+  OutboundConnection(HandshakeState hello, LongConsumer onPeerId, Runnable onClosed) {
+    this.onPeerId = onPeerId;
     this.hello = hello;
     this.onClosed = onClosed;
-    send(hello.frame());
+    send(hello.hello());
   }
 
   CompletableFuture<EncodedMessage> call(RequestEnvelope envelope) {
@@ -55,6 +58,7 @@ final class OutboundConnection extends FramedConnection {
         new Call(
             reply, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(envelope.timeoutMillis())));
     var frame = new Frame(Frame.Kind.REQUEST, lastCall, envelope.name(), envelope.body());
+    hello.announceIfChanged(this::send);
     if (greeted) {
       send(frame);
     } else {
@@ -93,8 +97,13 @@ final class OutboundConnection extends FramedConnection {
 
   @Override
   void received(Frame frame) {
-    if (!greeted) {
-      hello.require(frame);
+    boolean isHello = !greeted || frame.kind() == Frame.Kind.HELLO;
+    if (isHello) {
+      hello.accept(frame);
+      onPeerId.accept(hello.peerId());
+    }
+    hello.requireSameCluster();
+    if (isHello) {
       greeted = true;
       trust();
       beforeHello.forEach(this::send);

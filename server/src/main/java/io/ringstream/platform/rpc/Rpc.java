@@ -2,8 +2,11 @@ package io.ringstream.platform.rpc;
 
 import io.ringstream.platform.config.NodeAddress;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Sends requests to other nodes, and serves theirs. Any thread may call; futures and handlers run
@@ -11,6 +14,9 @@ import java.util.function.Function;
  * another, or arrive after its caller has given up.
  */
 public interface Rpc {
+  /** The cluster id of a node that has yet to learn one. */
+  long NO_CLUSTER = 0;
+
   int self();
 
   /** Fails with a {@link RpcException}, or with the {@link Refusal} that the handler threw. */
@@ -20,4 +26,12 @@ public interface Rpc {
 
   /** Records the addresses of members. */
   void meet(Collection<NodeAddress> members);
+
+  /**
+   * From now on, exchanges no request with a node that has another cluster id.
+   *
+   * @param clusterId changes at most once, from {@link #NO_CLUSTER}
+   * @param outnumbered is told of the members with one other id, whenever they are the majority
+   */
+  default void identify(LongSupplier clusterId, Consumer<List<Integer>> outnumbered) {}
 }

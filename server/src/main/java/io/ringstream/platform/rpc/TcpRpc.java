@@ -40,7 +40,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private final SequencedSet<InboundConnection> unidentified = new LinkedHashSet<>();
   private final RequestRelay relays;
+  private final Map<Integer, Long> clusterIds = new HashMap<>();
+  private volatile LongSupplier clusterId = () -> NO_CLUSTER;
+  private volatile Consumer<List<Integer>> outnumbered = _ -> {};
 
   private record Lane(int node, boolean bulk) {}
 
@@ -111,7 +116,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
             this::post,
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
             counters);
-    serve(RequestEnvelope.class, this::post);
+    serve(RequestEnvelope.class, this::relay);
     serve(RequestRelay.RelayPing.class, _ -> completedFuture(RpcRequest.Done.DONE));
     meet(config.members());
     listen(config.listen(), config.self().peerPort());
@@ -135,6 +140,12 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   @Override
   public void meet(Collection<NodeAddress> known) {
     known.forEach(member -> members.put(member.id(), member));
+  }
+
+  @Override
+  public void identify(LongSupplier id, Consumer<List<Integer>> whenOutnumbered) {
+    outnumbered = whenOutnumbered;
+    clusterId = id;
   }
 
   @Override
@@ -213,13 +224,41 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     }
     var fresh =
         new OutboundConnection(
-            new Handshake(Handshake.PROTOCOL, cluster, lane.node()), () -> lost(lane));
+            handshakeWith(lane.node()), id -> heardClusterId(lane.node(), id), () -> lost(lane));
     connections.put(lane, fresh);
 
     CompletableFuture.supplyAsync(
             () -> new InetSocketAddress(member.host(), member.peerPort()), lookups)
         .thenAcceptAsync(address -> connect(member, address, fresh), network);
     return fresh.call(envelope);
+  }
+
+  /** A node that talks to anyone would join two clusters. */
+  private CompletableFuture<EncodedMessage> relay(RequestEnvelope envelope) {
+    return clusterId.getAsLong() == NO_CLUSTER
+        ? failedFuture(RpcException.declined("this node knows of no cluster yet"))
+        : post(envelope);
+  }
+
+  private HandshakeState handshakeWith(int server) {
+    return new HandshakeState(
+        new Handshake(Handshake.PROTOCOL, cluster, server, NO_CLUSTER),
+        () -> clusterId.getAsLong());
+  }
+
+  private void heardClusterId(int node, long id) {
+    clusterIds.put(node, id);
+    long own = clusterId.getAsLong();
+    if (own != NO_CLUSTER && id != NO_CLUSTER && id != own) {
+      List<Integer> theirs =
+          members.keySet().stream()
+              .filter(member -> clusterIds.getOrDefault(member, NO_CLUSTER) == id)
+              .sorted()
+              .toList();
+      if (2 * theirs.size() > members.size()) {
+        outnumbered.accept(theirs);
+      }
+    }
   }
 
   private void lost(Lane lane) {
@@ -272,9 +311,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   private FramedConnection accept() {
-    var connection =
-        new InboundConnection(
-            new Handshake(Handshake.PROTOCOL, cluster, self), network, this::handle);
+    var connection = new InboundConnection(handshakeWith(self), network, this::handle);
     unidentified.removeIf(known -> !known.isUnidentified());
     unidentified.add(connection);
     if (unidentified.size() > MAX_UNIDENTIFIED_CONNECTIONS) {

@@ -150,6 +150,7 @@ class TcpRpcTest {
                     : completedFuture(echo));
     start("ours");
     TcpRpc caller = start("ours");
+    started.forEach(node -> node.identify(() -> 1, _ -> {}));
     caller.meet(List.of(new NodeAddress(0, "127.0.0.1", 0, 1)));
     byte[] large = new byte[3 << 20];
     new Random(1).nextBytes(large);
@@ -186,6 +187,43 @@ class TcpRpcTest {
     start("ours").serve(Echo.class, CompletableFuture::completedFuture);
     assertThat(kindOf(start("theirs").call(0, echo(0), FOR_EVER_MILLIS)))
         .isEqualTo(RpcException.Kind.DECLINED);
+  }
+
+  @Test
+  void norIsOneOfAnotherClusterWithTheSameName() {
+    var told = new CopyOnWriteArrayList<List<Integer>>();
+    for (int node = 0; node < 2; node++) {
+      TcpRpc server = start("ours");
+      server.identify(() -> 1, told::add);
+      server.serve(Echo.class, CompletableFuture::completedFuture);
+    }
+    TcpRpc stranger = start("ours");
+    stranger.identify(() -> 3, told::add);
+
+    failureOf(stranger.call(0, echo(0), FOR_EVER_MILLIS));
+    assertThat(told).isEmpty();
+    failureOf(stranger.call(1, echo(0), FOR_EVER_MILLIS));
+    assertThat(told).containsExactly(List.of(0, 1));
+  }
+
+  @Test
+  void aNodeThatJoinsOneClusterIsNoLongerServedByAnother() throws Exception {
+    var served = new CopyOnWriteArrayList<Integer>();
+    TcpRpc server = start("ours");
+    server.identify(() -> 1, _ -> {});
+    server.serve(
+        Echo.class,
+        echo -> {
+          served.add(echo.number());
+          return completedFuture(echo);
+        });
+    TcpRpc empty = start("ours");
+    empty.call(0, echo(1), FOR_EVER_MILLIS).get(1, TimeUnit.MINUTES);
+
+    empty.identify(() -> 3, _ -> {});
+
+    failureOf(empty.call(0, echo(2), FOR_EVER_MILLIS));
+    assertThat(served).containsExactly(1);
   }
 
   /** Starts the next node, which knows of all before it. */
