@@ -1,6 +1,6 @@
 /*
  * Preloaded into the nodes of the fault tests, so that the product needs no switches for them. It
- * acts only in a process whose working folder is named node-N, and there it does six things:
+ * acts only in a process whose working folder is named node-N, and there it does seven things:
  *
  *  - A connection to port P goes to port P + 20 * (N + 1) instead, where Network.java listens.
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
@@ -11,20 +11,27 @@
  *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
  *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
  *      W inode size-before offset length    B inode thread (a sync begins)    E inode thread (ends)
+ *  - If SABOTEUR_NAMES is set, each synced folder's names are noted in the file "names", and deleted
+ *    files are kept in "kept" under their inodes, from which PowerCut.java takes back unsynced names:
+ *      nanoseconds inode name/inode/is-a-folder ... .
  */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <limits.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 #define PORTS_PER_NODE 20
@@ -42,11 +49,17 @@
 
 static int node = -1;
 static int ledger = -1;
+static int names = -1;
+static pthread_mutex_t naming = PTHREAD_MUTEX_INITIALIZER;
 
 __attribute__((constructor)) static void find_node(void) {
   char folder[PATH_MAX];
   if (getcwd(folder, sizeof folder) && sscanf(strrchr(folder, '/'), "/node-%d", &node) == 1) {
     ledger = open("writes", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    if (getenv("SABOTEUR_NAMES")) {
+      mkdir("kept", 0700);
+      names = open("names", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    }
   }
 }
 
@@ -115,6 +128,67 @@ ssize_t writev(int fd, const struct iovec *parts, int count) {
   return real(fd, parts, count);
 }
 
+/* What loses its name is kept, so that it can come back, and so that its inode is not used again. */
+static void keep(const char *path) {
+  struct stat file;
+  char kept[64];
+  if (lstat(path, &file)) return;
+  snprintf(kept, sizeof kept, "kept/%lu", file.st_ino);
+  if (S_ISDIR(file.st_mode) ? open(path, O_RDONLY | O_CLOEXEC) < 0 : link(path, kept)) errno = 0;
+}
+
+#define UNNAMING(victim, call) \
+  if (names < 0 || !strstr(victim, "/data/")) return call; \
+  pthread_mutex_lock(&naming); \
+  keep(victim); \
+  int result = call; \
+  pthread_mutex_unlock(&naming); \
+  return result
+
+int unlink(const char *path) {
+  REAL(unlink);
+  UNNAMING(path, real(path));
+}
+
+int rmdir(const char *path) {
+  REAL(rmdir);
+  UNNAMING(path, real(path));
+}
+
+int remove(const char *path) {
+  REAL(remove);
+  UNNAMING(path, real(path));
+}
+
+int rename(const char *from, const char *to) {
+  REAL(rename);
+  UNNAMING(to, real(from, to));
+}
+
+/* A line of the file "names", which the caller frees. */
+static char *list_names(int fd, ino_t inode) {
+  char *line, link[32];
+  size_t length;
+  struct timespec now;
+  FILE *out = open_memstream(&line, &length);
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  pthread_mutex_lock(&naming);
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  fprintf(out, "\n%ld %lu", now.tv_sec * 1000000000L + now.tv_nsec, inode);
+  DIR *folder = opendir(link);
+  for (struct dirent *name; folder && (name = readdir(folder));) {
+    struct stat file;
+    if (name->d_name[0] != '.' && !fstatat(fd, name->d_name, &file, AT_SYMLINK_NOFOLLOW)) {
+      fprintf(out, " %s/%lu/%d", name->d_name, file.st_ino, S_ISDIR(file.st_mode));
+    }
+  }
+  if (folder) closedir(folder);
+  pthread_mutex_unlock(&naming);
+  fputs(" .", out);
+  fclose(out);
+  return line;
+}
+
 static int must_fail(int fd) {
   char wanted[PATH_MAX] = "", path[PATH_MAX] = "", link[32];
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
@@ -132,9 +206,12 @@ static int sync_with(int (*real)(int), int fd) {
   }
   stop_if_wanted("sync", fd);
   NOTE("B %lu %d\n", file.st_ino, gettid());
+  char *listed = names >= 0 && S_ISDIR(file.st_mode) ? list_names(fd, file.st_ino) : NULL;
   if (access("slow-sync", F_OK) == 0) usleep(SLOW_SYNC_MICROS);
   int result = real(fd);
   if (result == 0) NOTE("E %lu %d\n", file.st_ino, gettid());
+  if (result == 0 && listed) syscall(SYS_write, names, listed, strlen(listed));
+  free(listed);
   return result;
 }
 

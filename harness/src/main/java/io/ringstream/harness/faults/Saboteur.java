@@ -24,6 +24,11 @@ public final class Saboteur {
     return preloading(spec, library, variables);
   }
 
+  /** Has the saboteur, which must be added next, also note which names each sync makes durable. */
+  public static ClusterSpec notingNames(ClusterSpec spec) {
+    return preloading(spec, Path.of(""), "SABOTEUR_NAMES=1");
+  }
+
   /** {@code variables} are further lines of the form {@code NAME=value}. */
   static ClusterSpec preloading(ClusterSpec spec, Path library, String... variables) {
     Path script = newFile(".sh");

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** What can be done to the nodes of a drill and to their disks. Each deed goes in its diary. */
@@ -103,6 +104,13 @@ final class Nodes {
     int lost = PowerLoss.strike(ledger(node), data(node));
     note("node " + node + " lost " + lost + " unsynced writes");
     return lost;
+  }
+
+  /** For a node that is dead, and that was started {@link Saboteur#notingNames}. */
+  PowerCut.Losses cutPower(int node, RandomGenerator random) {
+    PowerCut.Losses losses = Io.get(() -> PowerCut.strike(folder(node), random));
+    note("node " + node + " lost " + losses);
+    return losses;
   }
 
   void wipe(int node) {

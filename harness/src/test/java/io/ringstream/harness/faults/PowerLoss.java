@@ -16,7 +16,7 @@ import java.util.Map;
  * this cannot show a folder that was not synced.
  */
 final class PowerLoss {
-  private record Write(int line, long sizeBefore, long offset, long length) {}
+  record Write(int line, long sizeBefore, long offset, long length) {}
 
   private PowerLoss() {}
 
@@ -34,7 +34,7 @@ final class PowerLoss {
     return lost;
   }
 
-  private static Map<Long, List<Write>> unsyncedByInode(List<String> ledger) {
+  static Map<Long, List<Write>> unsyncedByInode(List<String> ledger) {
     var unsynced = new HashMap<Long, List<Write>>();
     var beganByThread = new HashMap<String, Integer>();
     for (int line = 0; line < ledger.size(); line++) {
