@@ -1,36 +1,18 @@
 package io.ringstream.cli.kafka;
 
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-
 /**
  * The messages from offset {@code first} until before {@code end} are this batch, for good.
  *
- * <pre>
- * metadata:  ringstream-1 PRODUCER SEQUENCE FIRST END
- * </pre>
+ * @param lastEpoch the leader's epoch of the last of them. If a broker has lost the end of its log,
+ *     these offsets may hold other messages, and those have a later epoch.
+ * @param token a fingerprint of the secret that the batch is sent with
  */
-record BatchIntent(String producer, long sequence, long first, long end) {
-  private static final Pattern METADATA =
-      Pattern.compile("ringstream-1 (\\S+) (\\d{1,18}) (\\d{1,18}) (\\d{1,18})");
+record BatchIntent(
+    String producer, long sequence, long first, long end, int lastEpoch, String token) {
+  static final int ANY_EPOCH = Integer.MAX_VALUE;
 
-  /**
-   * Empty also if someone has moved the offset and left the metadata, which is then not about it.
-   */
-  static Optional<BatchIntent> in(OffsetAndMetadata committed) {
-    Matcher words = METADATA.matcher(committed.metadata());
-    if (!words.matches() || Long.parseLong(words.group(3)) != committed.offset()) {
-      return Optional.empty();
-    }
-    long sequence = Long.parseLong(words.group(2));
-    long end = Long.parseLong(words.group(4));
-    return Optional.of(new BatchIntent(words.group(1), sequence, committed.offset(), end));
-  }
-
-  OffsetAndMetadata toCommit() {
-    return new OffsetAndMetadata(
-        first, "ringstream-1 " + producer + " " + sequence + " " + first + " " + end);
+  /** Whether the message is one of this batch's, and not one that has taken its offset. */
+  boolean covers(Message message) {
+    return message.offset() < end && message.record().leaderEpoch().orElse(0) <= lastEpoch;
   }
 }

@@ -30,8 +30,9 @@ final class BatchSender {
     var delivery =
         new FutureTask<>(
             () -> {
-              save(intent, batch.body());
+              // First, so that a saved batch shows that its other messages are dead letters.
               deadLetters.post(batch.deadLetters());
+              save(intent, batch.body());
               totals.delivered(batch.count(), batch.deadLetters().size());
               return intent;
             });
@@ -57,6 +58,11 @@ final class BatchSender {
       }
       // The same offsets were saved, by an owner with other options or before a compaction.
       if (refusal.code() == Code.SEQUENCE_REUSED) {
+        if (intent.token().equals(Checkpoint.UNKNOWN)) {
+          totals.gap(
+              "An earlier version saved offsets %d to %d of a partition with other options, and may have ended before it wrote their dead letters. Check those messages."
+                  .formatted(intent.first(), intent.end() - 1));
+        }
         return true;
       }
       throw refusal;

@@ -16,8 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,6 +60,13 @@ public final class KafkaCommand implements Callable<Integer> {
       description = "Where unreadable messages go. Default: ringstream-dead-letters.")
   private String deadLetterTopic = "ringstream-dead-letters";
 
+  @Option(
+      names = "--resend-open-batches",
+      description =
+          "Send a batch that was left open under another secret. It may count twice, unless both"
+              + " secrets are of one token.")
+  private boolean resendOpenBatches;
+
   @Mixin private KafkaOptions kafka;
   @Mixin private Labels labels;
   @Mixin private Remote remote;
@@ -80,19 +92,43 @@ public final class KafkaCommand implements Callable<Integer> {
   private void consume(Ringstream cluster, Totals totals) throws IOException {
     BodyOptions options =
         labels.options(format, true).withDefaultSensor("kafka:" + String.join(",", topics));
-    var validator = new MessageValidator(reading(options));
+    var workers =
+        new Workers(new MessageValidator(reading(options)), remote.secret(), resendOpenBatches);
+    Admin admin = kafka.admin();
     try (var producer = kafka.producer();
         var consumer = kafka.consumer()) {
       topics.forEach(topic -> requireExists(topic, consumer));
-      var deadLetters = new DeadLetters(producer, deadLetterTopic);
-      var member =
-          new GroupMember(
-              consumer, validator, new BatchSender(cluster, options, deadLetters, totals));
+      var sender =
+          new BatchSender(cluster, options, new DeadLetters(producer, deadLetterTopic), totals);
+      var positions = new Positions(consumer, name -> topicId(name, admin), kafka.reset(), totals);
+      var member = new GroupMember(consumer, positions, workers::open, sender::deliver);
       try (var _ = CtrlC.calls(member::stop)) {
-        member.consume(topics);
+        member.consume(topics).forEach(this::warnOfOpenBatch);
         consumer.unsubscribe(); // Before the JVM may end, or the group would wait for this member.
         remote.show(totals.report(), terminal -> terminal.print(totals.report().sentence()));
       }
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private void warnOfOpenBatch(TopicPartition partition, BatchIntent open) {
+    remote
+        .terminal()
+        .note(
+            "Offsets %d to %d of %s may or may not be saved. The group must go on with the same token, within a week."
+                .formatted(open.first(), open.end() - 1, Positions.name(partition)));
+  }
+
+  private static String topicId(String topic, Admin admin) {
+    var limit = new DescribeTopicsOptions().timeoutMs((int) Positions.BROKER_LIMIT.toMillis());
+    try {
+      var described = admin.describeTopics(List.of(topic), limit).allTopicNames().get();
+      return described.values().iterator().next().topicId().toString();
+    } catch (ExecutionException failure) {
+      throw new KafkaException(failure.getCause());
+    } catch (InterruptedException interrupt) {
+      throw new InterruptException(interrupt);
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
 
 /** How to reach Kafka. */
 final class KafkaOptions {
+  private static final String RESET = "auto.offset.reset";
   private static final Map<String, String> DEFAULTS =
       Map.of(
           "group.id", "ringstream",
@@ -49,8 +51,19 @@ final class KafkaOptions {
   private Map<String, String> overrides = new HashMap<>();
 
   Consumer<byte[], byte[]> consumer() throws IOException {
+    Properties properties = properties();
+    properties.put(RESET, "none");
     return new KafkaConsumer<>(
-        properties(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** Where to begin a partition for which the group has no offset. */
+  String reset() throws IOException {
+    return properties().getProperty(RESET, "").strip();
+  }
+
+  Admin admin() throws IOException {
+    return Admin.create(properties());
   }
 
   Producer<byte[], byte[]> producer() throws IOException {

@@ -2,6 +2,7 @@ package io.ringstream.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.BodyFormat;
@@ -19,6 +20,9 @@ import java.util.Optional;
  */
 final class MessageValidator {
   private static final int MAX_BODY_BYTES = 16 << 20;
+
+  /** One message's header must not describe the rows of the next, which may be of another log. */
+  private static final byte[] FORGET_ZEEK_HEADER = "#separator \\x09\n".getBytes(UTF_8);
 
   private final BodyParser reader = new BodyParser();
   private final ParseOptions reading;
@@ -88,17 +92,30 @@ final class MessageValidator {
   }
 
   private static boolean hasCsvHeader(Message message) {
-    return new String(message.value(), UTF_8).lines().limit(1).anyMatch(BodyFormat::isCsvHeader);
+    return new String(message.value(), UTF_8).lines().anyMatch(BodyFormat::isLaterCsvHeader);
   }
 
-  private static byte[] join(List<Message> messages) {
+  private byte[] join(List<Message> messages) {
     var body = new ByteArrayOutputStream();
+    boolean followsZeekHeader = false;
     for (Message message : messages) {
       if (body.size() > 0) {
         body.write('\n');
       }
+      if (followsZeekHeader) {
+        body.writeBytes(FORGET_ZEEK_HEADER);
+      }
       body.writeBytes(message.value());
+      followsZeekHeader = reading.format() == BodyFormat.ZEEK && hasZeekHeader(message.value());
     }
     return body.toByteArray();
+  }
+
+  private static boolean hasZeekHeader(byte[] value) {
+    return Bytes.indexOf(value, "#".getBytes(UTF_8)) >= 0
+        && new String(value, UTF_8)
+            .replace("\ufeff", "")
+            .lines()
+            .anyMatch(it -> it.startsWith("#"));
   }
 }

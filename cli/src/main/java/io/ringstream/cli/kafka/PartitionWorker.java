@@ -5,20 +5,33 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** One partition, for as long as this process has it. It has one batch under way at most. */
 final class PartitionWorker {
   static final int BATCH_BYTES = 1 << 20;
 
   private final String producer;
+  private final String token;
   private final MessageValidator validator;
   private final List<Message> waiting = new ArrayList<>();
   private long waitingBytes;
   private long nextSequence;
   private State state;
+
+  /** What Kafka holds, or must hold before the worker goes on if {@code isCommitDue}. */
+  private Checkpoint checkpoint;
+
+  private boolean isCommitDue = true;
+  private @Nullable BatchIntent openInKafka;
+
+  /** Where reading goes on after a gap, once the messages from before it are delivered. */
+  private @Nullable Checkpoint afterGap;
+
+  interface Delivery {
+    Future<?> start(BatchIntent intent, Sorted batch);
+  }
 
   private sealed interface State {}
 
@@ -28,20 +41,26 @@ final class PartitionWorker {
   private record Inherited(BatchIntent intent) implements State {}
 
   /** Nothing is sent until Kafka holds the intent. */
-  private record Proposed(BatchIntent intent, Sorted batch) implements State {}
+  private record Proposed(BatchIntent intent, Sorted batch, Checkpoint after) implements State {}
 
-  private record Sending(BatchIntent intent, Future<?> delivery) implements State {}
-
-  private record Delivered(long end) implements State {}
+  private record Sending(Future<?> delivery, Checkpoint after) implements State {}
 
   /**
    * @param producer a name that was never used, so that no history of the offsets can make a new
    *     batch look like an old one
+   * @param token see {@link BatchIntent#token}
    */
-  PartitionWorker(String producer, MessageValidator validator, Optional<BatchIntent> inherited) {
+  PartitionWorker(String producer, String token, MessageValidator validator, Checkpoint start) {
     this.producer = producer;
+    this.token = token;
     this.validator = validator;
-    this.state = inherited.<State>map(Inherited::new).orElseGet(Idle::new);
+    this.checkpoint = start;
+    this.state = start.intent() == null ? new Idle() : new Inherited(start.intent());
+  }
+
+  /** The id of the topic that further messages must come from. */
+  String topicId() {
+    return (afterGap == null ? checkpoint : afterGap).topicId();
   }
 
   void add(Message message) {
@@ -50,81 +69,129 @@ final class PartitionWorker {
   }
 
   boolean wantsMessages() {
-    return waitingBytes < BATCH_BYTES || (state instanceof Inherited(var intent) && !has(intent));
+    return afterGap == null
+        && (waitingBytes < BATCH_BYTES
+            || (state instanceof Inherited(var intent) && !hasAllOf(intent)));
   }
 
-  /** Whether Kafka's offset says all that this lane has done. */
+  /** Whether no batch is open, and Kafka's offset says all that this worker has done. */
   boolean isSettled() {
-    return state instanceof Idle || state instanceof Inherited;
+    return state instanceof Idle && !isCommitDue;
+  }
+
+  /** Whether there is work that needs no more messages. */
+  boolean isUnderWay() {
+    return isCommitDue || state instanceof Sending;
+  }
+
+  void renew() {
+    isCommitDue = true;
+  }
+
+  /** The consumer has been moved, because Kafka no longer has what came next. */
+  void jump(Checkpoint to) {
+    // The rest of an inherited batch may lie after the gap, and must keep its sequence.
+    if (!(state instanceof Inherited(var intent)
+        && to.topicId().equals(checkpoint.topicId())
+        && to.offset() > intent.first()
+        && to.offset() < intent.end()
+        && (waiting.isEmpty() || to.offset() > waiting.getLast().offset()))) {
+      afterGap = to;
+    }
   }
 
   /** Notes the end of a delivery, and throws its failure. */
   void checkDelivery() {
-    if (state instanceof Sending(var intent, var delivery) && delivery.isDone()) {
+    if (state instanceof Sending(var delivery, var after) && delivery.isDone()) {
       if (delivery.state() == Future.State.FAILED) {
         throw delivery.exceptionNow() instanceof RuntimeException failure
             ? failure
             : new IllegalStateException(delivery.exceptionNow());
       }
-      state = new Delivered(intent.end());
+      moveTo(after, new Idle());
     }
   }
 
   /**
-   * Makes the next batch, if one is due.
+   * Cuts an inherited batch again, once all that is left of it is here.
    *
    * @param position the offset that the consumer reads next; in a compacted topic, only this shows
-   *     that no more of an inherited batch is coming
+   *     that no more of the batch is coming
    */
-  void propose(LongSupplier position) {
-    switch (state) {
-      case Inherited(BatchIntent intent) when position.getAsLong() >= intent.end() -> {
-        var same = waiting.stream().filter(message -> message.offset() < intent.end()).toList();
-        propose(intent, validator.sortAll(same));
+  void resumeInherited(LongSupplier position) {
+    if (state instanceof Inherited(BatchIntent intent)
+        && (afterGap != null || hasAllOf(intent) || position.getAsLong() >= intent.end())) {
+      List<Message> same = waiting.stream().takeWhile(intent::covers).toList();
+      if (same.isEmpty()) {
+        moveTo(
+            new Checkpoint(intent.first(), checkpoint.epoch(), checkpoint.topicId(), null),
+            new Idle());
+      } else {
+        moveTo(checkpoint, take(intent, validator.sortAll(same)));
       }
-      case Idle _, Delivered _ when !waiting.isEmpty() -> {
-        Sorted batch = validator.sortSome(waiting.subList(0, countThatFits()));
-        long end = waiting.get(batch.count() - 1).offset() + 1;
-        propose(new BatchIntent(producer, nextSequence++, waiting.getFirst().offset(), end), batch);
-      }
-      case Idle _, Inherited _, Proposed _, Sending _, Delivered _ -> {}
     }
   }
 
-  /** What Kafka must hold before this lane can go on. */
-  Optional<OffsetAndMetadata> toCommit() {
-    return switch (state) {
-      case Proposed(BatchIntent intent, _) -> Optional.of(intent.toCommit());
-      case Delivered(long end) -> Optional.of(new OffsetAndMetadata(end));
-      case Idle _, Inherited _, Sending _ -> Optional.empty();
-    };
+  /** Makes the next batch, if one is due. */
+  void propose() {
+    if (state instanceof Idle && !waiting.isEmpty()) {
+      Sorted batch = validator.sortSome(waiting.subList(0, countThatFits()));
+      Message first = waiting.getFirst();
+      Message last = waiting.get(batch.count() - 1);
+      int lastEpoch = last.record().leaderEpoch().orElse(BatchIntent.ANY_EPOCH);
+      var intent =
+          new BatchIntent(
+              producer, nextSequence++, first.offset(), last.offset() + 1, lastEpoch, token);
+      moveTo(
+          new Checkpoint(
+              first.offset(), first.record().leaderEpoch(), checkpoint.topicId(), intent),
+          take(intent, batch));
+    } else if (state instanceof Idle && afterGap != null) {
+      moveTo(afterGap, state);
+      afterGap = null;
+    }
   }
 
-  void committed(BiFunction<BatchIntent, Sorted, Future<?>> deliver) {
-    state =
-        switch (state) {
-          case Proposed(var intent, var batch) -> new Sending(intent, deliver.apply(intent, batch));
-          case Delivered _ -> new Idle();
-          case Idle _, Inherited _, Sending _ -> state;
-        };
+  /** What Kafka must hold before this worker can go on. */
+  Optional<Checkpoint> toCommit() {
+    return isCommitDue ? Optional.of(checkpoint) : Optional.empty();
   }
 
-  /** The next owner finds the intent, and sends the batch again. */
-  void abandon() {
-    if (state instanceof Sending(_, var delivery)) {
+  void committed(Delivery delivery) {
+    isCommitDue = false;
+    openInKafka = checkpoint.intent();
+    if (state instanceof Proposed(var intent, var batch, var after)) {
+      state = new Sending(delivery.start(intent, batch), after);
+    }
+  }
+
+  /** Returns the batch that is open, if any. The next owner finds it, and sends it again. */
+  Optional<BatchIntent> abandon() {
+    if (state instanceof Sending(var delivery, _)) {
       delivery.cancel(true);
     }
+    return Optional.ofNullable(checkpoint.intent() == null ? openInKafka : checkpoint.intent());
   }
 
-  private void propose(BatchIntent intent, Sorted batch) {
+  private void moveTo(Checkpoint next, State then) {
+    checkpoint = next;
+    isCommitDue = true;
+    state = then;
+  }
+
+  private Proposed take(BatchIntent intent, Sorted batch) {
     List<Message> taken = waiting.subList(0, batch.count());
+    Message last = taken.getLast();
     waitingBytes -= taken.stream().mapToLong(Message::heldBytes).sum();
     taken.clear();
-    state = new Proposed(intent, batch);
+    var after =
+        new Checkpoint(last.offset() + 1, last.record().leaderEpoch(), checkpoint.topicId(), null);
+    return new Proposed(intent, batch, after);
   }
 
-  private boolean has(BatchIntent intent) {
-    return waiting.getLast().offset() + 1 >= intent.end();
+  private boolean hasAllOf(BatchIntent intent) {
+    return !waiting.isEmpty()
+        && (waiting.getLast().offset() + 1 >= intent.end() || !intent.covers(waiting.getLast()));
   }
 
   private int countThatFits() {

@@ -20,16 +20,23 @@ final class Totals {
   private long messages;
   private long deadLetters;
   private long links;
+  private long gaps;
   private long nextComplaintNanos = System.nanoTime();
 
   /** A batch that was under way when its partition moved may be in the reports of both owners. */
-  record Report(long messages, long links, long deadLetters, Map<String, Long> skipped) {
+  record Report(long messages, long links, long deadLetters, Map<String, Long> skipped, long gaps) {
     String sentence() {
-      return "Read %s: %s saved, %s."
+      return "Read %s: %s saved, %s%s%s."
           .formatted(
               Formatting.count(messages, "message"),
               Formatting.count(links, "link"),
-              Formatting.count(deadLetters, "dead letter"));
+              Formatting.count(deadLetters, "dead letter"),
+              countIfAny(skipped.values().stream().reduce(0L, Long::sum), "skipped record"),
+              countIfAny(gaps, "gap"));
+    }
+
+    private static String countIfAny(long count, String noun) {
+      return count == 0 ? "" : ", " + Formatting.count(count, noun);
     }
   }
 
@@ -49,6 +56,12 @@ final class Totals {
     terminal.progress(report().sentence());
   }
 
+  /** Messages may be lost, through no fault of this process. */
+  synchronized void gap(String sentence) {
+    gaps++;
+    terminal.note("WARNING: " + sentence);
+  }
+
   synchronized void heldUp(Refusal refusal) {
     if (System.nanoTime() - nextComplaintNanos >= 0) {
       nextComplaintNanos = System.nanoTime() + COMPLAINT_EVERY_NANOS;
@@ -57,6 +70,6 @@ final class Totals {
   }
 
   synchronized Report report() {
-    return new Report(messages, links, deadLetters, new TreeMap<>(skipped));
+    return new Report(messages, links, deadLetters, new TreeMap<>(skipped), gaps);
   }
 }

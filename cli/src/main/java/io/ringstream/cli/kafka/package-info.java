@@ -8,9 +8,9 @@
  * partition.
  *
  * <pre>
- * commit(offset 40, "sequence 7 is 40 to 95") → send → acknowledged → dead letters → commit(offset 95, …)
+ * commit(offset 40, "sequence 7 is 40 to 95") → dead letters → send → acknowledged → commit(offset 95, …)
  * </pre>
  *
- * One thread owns the consumer and the lanes. Each batch is delivered by a virtual thread.
+ * One thread owns the consumer and the workers. Each batch is delivered by a virtual thread.
  */
 package io.ringstream.cli.kafka;

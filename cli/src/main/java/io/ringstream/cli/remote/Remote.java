@@ -77,6 +77,11 @@ public final class Remote {
         .timeout(Objects.requireNonNullElse(timeout, usualTimeout));
   }
 
+  /** The secret that requests are sent with, or "" if there is none. */
+  public String secret() throws IOException {
+    return Objects.requireNonNullElse(location().token(), "");
+  }
+
   public Terminal terminal() {
     return new Terminal(command.commandLine());
   }

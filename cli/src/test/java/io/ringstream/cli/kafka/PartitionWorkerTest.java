@@ -29,7 +29,7 @@ class PartitionWorkerTest {
 
     PartitionWorker second = worker("second", BodyFormat.EDGES, committed);
     add(second, 40, "a b");
-    assertThat(turn(second, 41)).isEmpty();
+    assertThat(turn(second, 41)).contains(committed);
     add(second, 41, "c d", "e f");
     turn(second, 43);
     sent.getLast().delivery().complete(null);
@@ -39,9 +39,9 @@ class PartitionWorkerTest {
     assertThat(sent)
         .extracting(Sent::intent)
         .containsExactly(
-            new BatchIntent("first", 0, 40, 42),
-            new BatchIntent("first", 0, 40, 42),
-            new BatchIntent("second", 0, 42, 43));
+            new BatchIntent("first", 0, 40, 42, BatchIntent.ANY_EPOCH, "token"),
+            new BatchIntent("first", 0, 40, 42, BatchIntent.ANY_EPOCH, "token"),
+            new BatchIntent("second", 0, 42, 43, BatchIntent.ANY_EPOCH, "token"));
   }
 
   @Test
@@ -53,25 +53,28 @@ class PartitionWorkerTest {
 
     sent.getLast().delivery().complete(null);
 
-    assertThat(turn(worker, 8)).contains(new OffsetAndMetadata(8));
+    assertThat(turn(worker, 8)).contains(Checkpoint.at(8, "id").toCommit());
   }
 
   @Test
   void anInheritedBatchEndsThoughCompactionTookItsLastMessage() {
     PartitionWorker worker =
-        worker("p", BodyFormat.EDGES, new BatchIntent("old", 3, 10, 12).toCommit());
+        worker("p", BodyFormat.EDGES, new OffsetAndMetadata(10, "ringstream-1 old 3 10 12"));
     add(worker, 10, "a b");
 
     turn(worker, 15);
 
-    assertThat(sent).extracting(Sent::intent).containsExactly(new BatchIntent("old", 3, 10, 12));
+    assertThat(sent)
+        .extracting(Sent::intent)
+        .containsExactly(
+            new BatchIntent("old", 3, 10, 12, BatchIntent.ANY_EPOCH, Checkpoint.UNKNOWN));
   }
 
   @Test
   void anIntentIsForgottenWhenSomeoneMovesItsOffset() {
-    String metadata = new BatchIntent("old", 3, 10, 12).toCommit().metadata();
+    String metadata = "ringstream-1 old 3 10 12";
 
-    assertThat(BatchIntent.in(new OffsetAndMetadata(0, metadata))).isEmpty();
+    assertThat(Checkpoint.in(new OffsetAndMetadata(0, metadata)).intent()).isNull();
   }
 
   @Test
@@ -109,12 +112,26 @@ class PartitionWorkerTest {
     assertThat(sent).extracting(Sent::body).containsExactly(link, "\ufeff" + link);
   }
 
+  @Test
+  void zeeksHeaderDescribesOnlyItsOwnMessage() {
+    String dnsRow = "1767225600.5\t10.0.0.1\texample.com";
+    PartitionWorker worker = worker("p", BodyFormat.ZEEK, null);
+    add(worker, 0, "#path\tfiles\n#fields\tts\tfuid\tname\n1767225600.5\tF1\tx", dnsRow);
+
+    turn(worker, 2);
+
+    assertThat(sent.getLast().dead()).containsExactly(1L);
+  }
+
   private static PartitionWorker worker(
       String producer, BodyFormat format, OffsetAndMetadata committed) {
     var validator =
         new MessageValidator(new ParseOptions(format, false, "", null, List.of(), Set.of(), 0));
     return new PartitionWorker(
-        producer, validator, Optional.ofNullable(committed).flatMap(BatchIntent::in));
+        producer,
+        "token",
+        validator,
+        committed == null ? Checkpoint.at(0, "id") : Checkpoint.in(committed));
   }
 
   private static void add(PartitionWorker worker, long offset, String... values) {
@@ -125,8 +142,9 @@ class PartitionWorkerTest {
 
   private Optional<OffsetAndMetadata> turn(PartitionWorker worker, long position) {
     worker.checkDelivery();
-    worker.propose(() -> position);
-    Optional<OffsetAndMetadata> offset = worker.toCommit();
+    worker.resumeInherited(() -> position);
+    worker.propose();
+    Optional<OffsetAndMetadata> offset = worker.toCommit().map(Checkpoint::toCommit);
     worker.committed(this::deliver);
     return offset;
   }

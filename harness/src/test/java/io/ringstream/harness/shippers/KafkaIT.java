@@ -177,6 +177,20 @@ class KafkaIT {
     assertThat(broker.committed(topic)).isZero();
   }
 
+  @Test
+  void noMessageIsPassedWhenTheFormatIsCorrectedAfterAStopForWantOfDeadLetters()
+      throws IOException {
+    // Its space makes this one message, and no other, pass for an edge.
+    broker.write(topic, 0, List.of(link("an edge"), link("no-edge")));
+    written += 2;
+    Background wrong = join("wrong", directly(), "--format=edges", "-Xmax.block.ms=1000");
+    assertThat(wrong.awaitExit()).isEqualTo(2);
+
+    join("right", directly());
+
+    assertEachCountsOnce();
+  }
+
   private Background join(String name, String url, String... options) throws IOException {
     var words = new ArrayList<>(List.of(cluster.spec().launcher().toString(), "kafka"));
     words.addAll(List.of("--url", url, "--bootstrap", broker.address(), "--topic", topic));

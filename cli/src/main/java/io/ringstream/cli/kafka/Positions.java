@@ -1,0 +1,118 @@
+package io.ringstream.cli.kafka;
+
+import io.ringstream.cli.terminal.Failure;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where to read a partition from, and reports the messages that Kafka no longer has.
+ * Kafka's client would jump to another offset without a word, so its own reset is turned off.
+ */
+final class Positions {
+  static final Duration BROKER_LIMIT = Duration.ofSeconds(10);
+  private static final String BY_DURATION = "by_duration:";
+
+  private final Consumer<?, ?> consumer;
+  private final UnaryOperator<String> topicIds;
+  private final String reset;
+  private final Totals totals;
+
+  /**
+   * @param topicIds asks Kafka for the id that a topic of some name has now
+   * @param reset the user's {@code auto.offset.reset}, for a partition that has no offset yet
+   */
+  Positions(Consumer<?, ?> consumer, UnaryOperator<String> topicIds, String reset, Totals totals) {
+    this.consumer = consumer;
+    this.topicIds = topicIds;
+    this.reset = reset;
+    this.totals = totals;
+  }
+
+  String topicId(String topic) {
+    return topicIds.apply(topic);
+  }
+
+  /** Where a partition's new owner begins, in the topic that has {@code topicId} now. */
+  Checkpoint start(
+      TopicPartition partition, String topicId, @Nullable OffsetAndMetadata committed) {
+    if (committed == null) {
+      return Checkpoint.at(firstOffset(partition), topicId);
+    }
+    Checkpoint left = Checkpoint.in(committed);
+    return left.topicId().equals(topicId) || left.topicId().equals(Checkpoint.UNKNOWN)
+        ? left.withTopicId(topicId)
+        : afterRecreation(partition, topicId);
+  }
+
+  Checkpoint afterRecreation(TopicPartition partition, String topicId) {
+    long beginning = beginning(partition);
+    totals.gap(
+        "%s was deleted and created again. Its old messages that had not been read are lost. Reading the new ones from offset %d."
+            .formatted(name(partition), beginning));
+    return Checkpoint.at(beginning, topicId);
+  }
+
+  /** Where to go on, now that the partition has no message at the consumer's position. */
+  Checkpoint afterGap(TopicPartition partition, String topicId, OffsetOutOfRangeException gap) {
+    long position = gap.offsetOutOfRangePartitions().getOrDefault(partition, 0L);
+    OffsetAndMetadata fork =
+        gap instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
+    if (fork != null) {
+      totals.gap(
+          "Kafka has lost the end of %s, from offset %d on. Those messages that had not been read are lost. Reading the new ones from there."
+              .formatted(name(partition), fork.offset()));
+      return new Checkpoint(fork.offset(), fork.leaderEpoch(), topicId, null);
+    }
+    long beginning = beginning(partition);
+    if (position >= beginning) {
+      throw new Failure(
+          "The group's offset for %s is %d, and Kafka's log ends before it. Nobody can tell which messages are new: set the offset with kafka-consumer-groups."
+              .formatted(name(partition), position));
+    }
+    totals.gap(
+        "Kafka deleted offsets %d to %d of %s before they were saved, so their links are lost. Give the topic a longer retention."
+            .formatted(position, beginning - 1, name(partition)));
+    return Checkpoint.at(beginning, topicId);
+  }
+
+  static String name(TopicPartition partition) {
+    return partition.topic() + "/" + partition.partition();
+  }
+
+  private long firstOffset(TopicPartition partition) {
+    if (reset.startsWith(BY_DURATION)) {
+      long since =
+          System.currentTimeMillis()
+              - Duration.parse(reset.substring(BY_DURATION.length())).toMillis();
+      long end = end(partition);
+      var found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, since)), BROKER_LIMIT);
+      return Optional.ofNullable(found.get(partition)).map(OffsetAndTimestamp::offset).orElse(end);
+    }
+    return switch (reset) {
+      case "earliest" -> beginning(partition);
+      case "latest" -> end(partition);
+      default ->
+          throw new Failure(
+              "The group has no offset for %s, and auto.offset.reset is %s."
+                  .formatted(name(partition), reset));
+    };
+  }
+
+  private long beginning(TopicPartition partition) {
+    return consumer.beginningOffsets(Set.of(partition), BROKER_LIMIT).getOrDefault(partition, 0L);
+  }
+
+  private long end(TopicPartition partition) {
+    return consumer.endOffsets(Set.of(partition), BROKER_LIMIT).getOrDefault(partition, 0L);
+  }
+}

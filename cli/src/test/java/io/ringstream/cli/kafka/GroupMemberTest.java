@@ -1,0 +1,233 @@
+package io.ringstream.cli.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.cli.Main;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.ParseOptions;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GroupMemberTest {
+  private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+
+  private final List<OffsetAndMetadata> commits = new ArrayList<>();
+  private final List<String> bodies = new ArrayList<>();
+  private final List<BatchIntent> intents = new ArrayList<>();
+  private final StringWriter said = new StringWriter();
+  private CompletableFuture<?> reply = CompletableFuture.completedFuture(null);
+  private String topicId = "first-id";
+  private MockConsumer<byte[], byte[]> consumer;
+  private GroupMember member;
+
+  @BeforeEach
+  void join() {
+    join("secret");
+  }
+
+  @Test
+  void aTopicThatWasCreatedAgainIsReadFromItsBeginning() {
+    write(0, 0, "old a", "old b");
+    topicId = "second-id";
+
+    write(2, 0, "new c");
+    assertThat(consumer.position(PARTITION)).isZero();
+    write(0, 0, "new a", "new b", "new c");
+
+    assertThat(bodies).containsExactly("old a\nold b", "new a\nnew b\nnew c");
+    assertThat(said.toString()).contains("t/0 was deleted and created again");
+  }
+
+  @Test
+  void anOffsetOfTheOldTopicIsNotUsedInTheNewOne() {
+    write(0, 0, "old a");
+    topicId = "second-id";
+
+    join("secret");
+
+    assertThat(consumer.position(PARTITION)).isZero();
+  }
+
+  @Test
+  void messagesThatKafkaDeletedAreNamedAndThoseInHandAreStillSaved() {
+    reply = new CompletableFuture<>();
+    write(0, 0, "a b");
+    write(1, 0, "c d");
+    consumer.updateBeginningOffsets(Map.of(PARTITION, 10L));
+    consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 2L)));
+    member.turn();
+
+    reply.complete(null);
+    write(10, 0, "e f");
+
+    assertThat(bodies).containsExactly("a b", "c d", "e f");
+    assertThat(said.toString()).contains("deleted offsets 2 to 9 of t/0");
+  }
+
+  @Test
+  void offsetsHaveTheLeadersEpochAndReadingGoesOnWhereTheLogsDiverge() {
+    write(0, 3, "a b", "c d");
+    assertThat(commits.getLast().leaderEpoch()).contains(3);
+
+    var fork = new OffsetAndMetadata(1, Optional.of(3), "");
+    consumer.setPollException(
+        new LogTruncationException("Truncated.", Map.of(PARTITION, 2L), Map.of(PARTITION, fork)));
+    member.turn();
+    write(1, 4, "e f");
+
+    assertThat(bodies).containsExactly("a b\nc d", "e f");
+    assertThat(said.toString()).contains("lost the end of t/0, from offset 1 on");
+  }
+
+  @Test
+  void messagesThatTookTheOffsetsOfAnOpenBatchGetASequenceOfTheirOwn() {
+    reply = new CompletableFuture<>();
+    write(0, 3, "a b", "c d");
+    reply = CompletableFuture.completedFuture(null);
+
+    join("secret");
+    consumer.addRecord(record(0, 3, "a b"));
+    write(1, 4, "e f");
+
+    assertThat(bodies).containsExactly("a b\nc d", "a b", "e f");
+    assertThat(intents.get(1)).isEqualTo(intents.getFirst());
+    assertThat(intents.getLast().producer()).isNotEqualTo(intents.getFirst().producer());
+  }
+
+  @Test
+  void aRebalanceLeavesNoBatchOpenThatTheClusterAcknowledges() {
+    reply = new CompletableFuture<>();
+    write(0, 0, "a b");
+    reply.complete(null);
+
+    member.onPartitionsRevoked(Set.of(PARTITION));
+
+    assertThat(commits.getLast().offset()).isOne();
+  }
+
+  @Test
+  void aMemberThatStopsFinishesTheBatchThatItInherited() {
+    reply = new CompletableFuture<>();
+    write(0, 0, "a b");
+    reply = CompletableFuture.completedFuture(null);
+    join("secret");
+    consumer.addRecord(record(0, 0, "a b"));
+
+    member.stop();
+
+    assertThat(member.consume(List.of("t"))).isEmpty();
+    assertThat(commits.getLast().offset()).isOne();
+  }
+
+  @Test
+  void anOpenBatchIsNotSentWithAnotherSecret() {
+    reply = new CompletableFuture<>();
+    write(0, 0, "a b");
+
+    assertThatThrownBy(() -> join("other"))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("Offsets 0 to 0 of t/0");
+  }
+
+  @Test
+  void theOffsetOfAQuietPartitionIsCommittedAgain() {
+    write(0, 0, "a b");
+    OffsetAndMetadata last = commits.getLast();
+    commits.clear();
+
+    member.stop();
+    member.consume(List.of("t"));
+
+    assertThat(commits).contains(last);
+  }
+
+  @Test
+  void aMemberThatTheGroupHasForgottenGoesOn() {
+    consumer.setPollException(new UnknownMemberIdException("Not aware of this member."));
+
+    write(0, 0, "a b");
+
+    assertThat(bodies).containsExactly("a b");
+  }
+
+  /** A new process takes the partition over, at the group's last commit. */
+  private void join(String secret) {
+    consumer =
+        new MockConsumer<>("none") {
+          @Override
+          public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration limit) {
+            commits.addAll(offsets.values());
+          }
+
+          @Override
+          public Map<TopicPartition, OffsetAndMetadata> committed(
+              Set<TopicPartition> partitions, Duration limit) {
+            return commits.isEmpty() ? Map.of() : Map.of(PARTITION, commits.getLast());
+          }
+        };
+    consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+    var totals = new Totals(new Terminal(Main.commands().setErr(new PrintWriter(said))));
+    var reading = new ParseOptions(BodyFormat.EDGES, false, "", null, List.of(), Set.of(), 0);
+    member =
+        new GroupMember(
+            consumer,
+            new Positions(consumer, _ -> topicId, "earliest", totals),
+            new Workers(new MessageValidator(reading), secret, false)::open,
+            (intent, batch) -> {
+              intents.add(intent);
+              bodies.add(new String(batch.body(), UTF_8));
+              return reply;
+            });
+    consumer.subscribe(List.of("t"), member);
+    consumer.rebalance(List.of(PARTITION));
+    member.turn();
+  }
+
+  private void write(long offset, int epoch, String... values) {
+    for (String value : values) {
+      consumer.addRecord(record(offset++, epoch, value));
+    }
+    for (int turn = 0; turn < 6; turn++) {
+      member.turn();
+    }
+  }
+
+  private static ConsumerRecord<byte[], byte[]> record(long offset, int epoch, String value) {
+    return new ConsumerRecord<>(
+        "t",
+        0,
+        offset,
+        0,
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        null,
+        value.getBytes(UTF_8),
+        new RecordHeaders(),
+        Optional.of(epoch));
+  }
+}
