@@ -7,6 +7,7 @@ import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.CsvLines;
 import io.ringstream.ingest.format.ParseOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -92,7 +93,10 @@ final class MessageValidator {
   }
 
   private static boolean hasCsvHeader(Message message) {
-    return new String(message.value(), UTF_8).lines().anyMatch(BodyFormat::isLaterCsvHeader);
+    var csv = new CsvLines();
+    return new String(message.value(), UTF_8)
+        .lines()
+        .anyMatch(line -> csv.next(line) == CsvLines.Kind.HEADER);
   }
 
   private byte[] join(List<Message> messages) {

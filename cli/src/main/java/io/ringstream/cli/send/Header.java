@@ -3,6 +3,7 @@ package io.ringstream.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.CsvLines;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,8 @@ final class Header {
 
   private final BodyFormat format;
   private final Map<String, String> lines = new LinkedHashMap<>();
-  private boolean isFirstRow = true;
+  private final CsvLines csv = new CsvLines();
+  private CsvLines.Kind lastKind = CsvLines.Kind.ROW;
 
   Header(BodyFormat format) {
     this.format = format;
@@ -22,22 +24,23 @@ final class Header {
 
   /** Whether this line describes rows and is none. To be asked once about each line, in order. */
   boolean claims(byte[] bytes, int from, int to) {
-    boolean wasFirstRow = isFirstRow;
-    isFirstRow = false;
-    return switch (format) {
-      case ZEEK -> bytes[from] == '#';
-      case CSV ->
-          wasFirstRow
-              ? BodyFormat.isCsvHeader(text(bytes, from, to))
-              : !lines.isEmpty() && BodyFormat.isLaterCsvHeader(text(bytes, from, to));
-      default -> false;
-    };
+    if (format == BodyFormat.CSV) {
+      lastKind = csv.next(text(bytes, from, to));
+      if (lastKind == CsvLines.Kind.ROW && csv.hasBegun()) {
+        lines.putIfAbsent("columns", CsvLines.NO_HEADER);
+      }
+      return lastKind != CsvLines.Kind.ROW;
+    }
+    boolean hasMark = bytes[from] == (byte) 0xef && text(bytes, from, to).startsWith("#");
+    return format == BodyFormat.ZEEK && (bytes[from] == '#' || hasMark);
   }
 
   void add(byte[] bytes, int from, int to) {
     String line = text(bytes, from, to);
     if (format == BodyFormat.CSV) {
-      lines.put("columns", line);
+      if (lastKind == CsvLines.Kind.HEADER) {
+        lines.put("columns", line);
+      }
       return;
     }
     if (line.startsWith(ZEEK_KEYS.getFirst())) {

@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.ingest.format.DecompressedBody;
 import io.ringstream.ingest.format.StrictGzipStream;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
@@ -20,8 +21,7 @@ import java.util.List;
 record Input(Path path, boolean named) {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int GZIP_MAGIC = 0x1f8b;
-  private static final int ZSTD_MAGIC = 0x28b5;
+  private static final int ZSTD_MAGIC_BYTES = 4;
 
   /** Finds them all first, so that a mistyped name stops the command before anything is sent. */
   static List<Input> find(List<Path> paths) throws IOException {
@@ -46,14 +46,13 @@ record Input(Path path, boolean named) {
   /** Undoes gzip or zstd, which are known by their first bytes. */
   static InputStream decompressed(InputStream raw) throws IOException {
     var in = new BufferedInputStream(raw, BUFFER_BYTES);
-    in.mark(2);
-    int magic = (in.read() << 8) | in.read();
+    in.mark(ZSTD_MAGIC_BYTES);
+    byte[] head = in.readNBytes(ZSTD_MAGIC_BYTES);
     in.reset();
-    return switch (magic) {
-      case GZIP_MAGIC -> new StrictGzipStream(in);
-      case ZSTD_MAGIC -> new ZstdInputStream(in);
-      default -> in;
-    };
+    if (head.length >= 2 && head[0] == 0x1f && head[1] == (byte) 0x8b) {
+      return new StrictGzipStream(in);
+    }
+    return DecompressedBody.isZstd(head) ? new ZstdInputStream(in) : in;
   }
 
   InputStream open() throws IOException {

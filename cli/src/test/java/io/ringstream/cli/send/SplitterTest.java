@@ -72,7 +72,7 @@ class SplitterTest {
         .containsExactly("dst,src\na,b\r\n", "dst,src\nc,d\r\n");
     assertThat(split(BodyFormat.CSV, "a,b\nc,d\n", 1))
         .extracting(SplitterTest::text)
-        .containsExactly("a,b\n", "c,d\n");
+        .containsExactly("#no-header\na,b\n", "#no-header\nc,d\n");
   }
 
   @Example
@@ -81,6 +81,13 @@ class SplitterTest {
         .extracting(SplitterTest::text)
         .containsExactly(
             "dst,src\na,b\n", "source,target,time\nc,d,1\n", "source,target,time\ne,f,2\n");
+  }
+
+  @Example
+  void headerAfterACommentIsRepeated() {
+    assertThat(split(BodyFormat.CSV, "sep=,\n# by fw-1, today\ndst,src\na,b\nc,d\n", 1))
+        .extracting(SplitterTest::text, Excerpt::firstLine)
+        .containsExactly(tuple("dst,src\na,b\n", 4L), tuple("dst,src\nc,d\n", 5L));
   }
 
   @Example

@@ -2,7 +2,6 @@ package io.ringstream.ingest.format;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.ingest.format.field.BadRecordException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -20,20 +19,6 @@ public enum BodyFormat {
   /** The format of a file that begins with these bytes, once decompressed, if they show it. */
   public static Optional<BodyFormat> recognise(byte[] head) {
     return FormatDetector.of(head);
-  }
-
-  /** Whether the first line of a CSV file names its columns, so that every batch needs it. */
-  public static boolean isCsvHeader(String line) {
-    try {
-      return CsvHeader.columnsOf(CsvFormat.cells(line)) != null;
-    } catch (BadRecordException _) {
-      return false;
-    }
-  }
-
-  /** Whether a later line of a CSV file that has a header names the columns anew. */
-  public static boolean isLaterCsvHeader(String line) {
-    return CsvFormat.isLaterHeader(line);
   }
 
   /** The format of that name in any case, or else a refusal that lists the names. */

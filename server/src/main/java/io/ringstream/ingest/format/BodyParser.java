@@ -118,7 +118,7 @@ public final class BodyParser {
     LogFieldValues values = log.schema().newValues();
     return json -> {
       log.schema().read(json, values);
-      rules.apply(log.event(values));
+      rules.apply(log.event(values.whole()));
     };
   }
 

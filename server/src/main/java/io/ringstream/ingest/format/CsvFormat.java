@@ -1,8 +1,9 @@
 package io.ringstream.ingest.format;
 
+import static io.ringstream.ingest.format.CsvLines.DEFAULT_COLUMNS;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.google.common.base.Ascii;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.ingest.format.field.BadRecordException;
@@ -12,6 +13,7 @@ import io.ringstream.ingest.format.field.TimestampParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvFormat implements LineSplitter.Reader {
   private static final int MAX_COLUMNS = 1024;
-  private static final List<String> DEFAULT_COLUMNS =
-      List.of("src", "dst", "time", "sensor", "tags");
-  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
 
   /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
   private static final Pattern GUARD =
@@ -36,9 +35,7 @@ final class CsvFormat implements LineSplitter.Reader {
   private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
   private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
   private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
-  private @Nullable List<String> header;
-  private @Nullable String headerLine;
-  private boolean isFirstRow = true;
+  private final CsvLines lines = new CsvLines();
 
   CsvFormat(ParsedBodyBuilder packer, long nowMillis) {
     this.packer = packer;
@@ -47,18 +44,15 @@ final class CsvFormat implements LineSplitter.Reader {
 
   @Override
   public void read(String line) throws BadRecordException {
-    List<String> cells = cells(line);
-    // Each of several concatenated files has a header of its own.
-    boolean isHeader =
-        isFirstRow
-            ? CsvHeader.columnsOf(cells) != null
-            : header != null && (line.equals(headerLine) || isLaterHeader(line));
-    isFirstRow = false;
-    if (isHeader) {
-      headerLine = line;
-      header = CsvHeader.columnsOf(cells(withoutByteOrderMark(line)));
+    if (lines.next(line) != CsvLines.Kind.ROW) {
       return;
     }
+    if (CsvLines.isComment(line)) {
+      throw new BadRecordException(
+          "a comment may only come first, and a name like one needs quotes");
+    }
+    List<String> cells = cells(line);
+    List<String> header = lines.header();
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
       throw new BadRecordException(
           "with no header, a row has at most the columns " + DEFAULT_COLUMNS);
@@ -96,7 +90,7 @@ final class CsvFormat implements LineSplitter.Reader {
   }
 
   private String cell(List<String> cells, String column) {
-    int at = (header == null ? DEFAULT_COLUMNS : header).indexOf(column);
+    int at = Objects.requireNonNullElse(lines.header(), DEFAULT_COLUMNS).indexOf(column);
     return at >= 0 && at < cells.size() ? cells.get(at) : "";
   }
 
@@ -136,28 +130,6 @@ final class CsvFormat implements LineSplitter.Reader {
       tag.set(one);
     }
     return tags;
-  }
-
-  /**
-   * Attackers choose names, and could spell "src" and "dst" in a row. So a row with anything like a
-   * time, an address or a port stays a link.
-   */
-  static boolean isLaterHeader(String line) {
-    String lower = Ascii.toLowerCase(line);
-    if (!lower.contains("src") && !lower.contains("source") && !lower.contains("orig_h")) {
-      return false;
-    }
-    try {
-      List<String> columns = CsvHeader.columnsOf(cells(withoutByteOrderMark(line)));
-      return columns != null
-          && columns.stream().noneMatch(title -> NUMBER.matcher(title).lookingAt());
-    } catch (BadRecordException _) {
-      return false;
-    }
-  }
-
-  private static String withoutByteOrderMark(String line) {
-    return line.startsWith("\ufeff") ? line.substring(1) : line;
   }
 
   static List<String> cells(String line) throws BadRecordException {

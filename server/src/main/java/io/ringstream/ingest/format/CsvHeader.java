@@ -14,6 +14,11 @@ final class CsvHeader {
 
   private static final String OF_ADDRESS = "(ip|addr|address|ipaddr|ipaddress|host|hostname|name)?";
   private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(" ._@-");
+  private static final Pattern SRC_ADDRESS =
+      Pattern.compile("src|(src|source)(ip|addr|address|ipaddr|ipaddress)|idorigh");
+  private static final Pattern DST_ADDRESS =
+      Pattern.compile(
+          "dst|dest|(dst|dest|destination|target)(ip|addr|address|ipaddr|ipaddress)|idresph");
 
   /** What other tools call each field, in lower case and without punctuation. */
   private static final List<Alias> ALIASES =
@@ -36,7 +41,12 @@ final class CsvHeader {
 
   /** The field in each column, or null unless the cells name both ends of a link. */
   static @Nullable List<String> columnsOf(List<String> cells) {
-    var columns = new ArrayList<>(cells.stream().map(CsvHeader::field).toList());
+    var columns = new ArrayList<>(cells.stream().map(it -> Ascii.toLowerCase(it.strip())).toList());
+    rename(columns, List.of("source"), "src", SRC_ADDRESS);
+    rename(columns, List.of("target", "destination"), "dst", DST_ADDRESS);
+    if (!columns.contains("time")) {
+      columns.replaceAll(title -> title.equals("timestamp") ? "time" : title);
+    }
     for (Alias alias : ALIASES) {
       // A column that has the field's own name wins over any alias, and the first alias over
       // others.
@@ -52,13 +62,15 @@ final class CsvHeader {
     return columns.contains("src") && columns.contains("dst") ? columns : null;
   }
 
-  private static String field(String title) {
-    String plain = Ascii.toLowerCase(title.strip());
-    return switch (plain) {
-      case "source" -> "src";
-      case "target", "destination" -> "dst";
-      case "timestamp" -> "time";
-      default -> plain;
-    };
+  /**
+   * Such plain words win over other aliases, but not over a title that is surely the field's: in
+   * Splunk's exports, "source" is the path of the log.
+   */
+  private static void rename(List<String> titles, List<String> words, String field, Pattern surer) {
+    boolean hasSurer =
+        words.stream().anyMatch(titles::contains)
+            && titles.stream()
+                .anyMatch(title -> surer.matcher(PUNCTUATION.removeFrom(title)).matches());
+    titles.replaceAll(title -> !words.contains(title) ? title : hasSurer ? "" : field);
   }
 }

@@ -13,7 +13,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a body once decompressed, counted and hashed as they pass. */
-final class DecompressedBody implements AutoCloseable {
+public final class DecompressedBody implements AutoCloseable {
   static final int MAX_BYTES = 64 << 20;
 
   /** 8 MiB, the most that RFC 9659 lets a sender ask for. It lies outside the heap. */
@@ -65,13 +65,21 @@ final class DecompressedBody implements AutoCloseable {
       case "gzip", "x-gzip" -> new StrictGzipStream(in);
       case "zstd" -> zstd(in);
       case "", "identity" ->
-          startsWith(head, GZIP_MAGIC)
-              ? new StrictGzipStream(in)
-              : startsWith(head, ZSTD_MAGIC) ? zstd(in) : in;
+          startsWith(head, GZIP_MAGIC) ? new StrictGzipStream(in) : isZstd(head) ? zstd(in) : in;
       default ->
           throw new Refusal(
               Code.INVALID_REQUEST, "Content-Encoding must be gzip, zstd or identity.");
     };
+  }
+
+  /** Whether the first four bytes begin a frame of data, or a skippable one as pzstd writes. */
+  public static boolean isZstd(byte[] head) {
+    return startsWith(head, ZSTD_MAGIC)
+        || (head.length >= ZSTD_MAGIC.length
+            && (head[0] & 0xf0) == 0x50
+            && head[1] == 0x2a
+            && head[2] == 0x4d
+            && head[3] == 0x18);
   }
 
   private static InputStream zstd(InputStream in) throws IOException {

@@ -24,19 +24,29 @@ final class FormatDetector {
     if (text.startsWith("#separator") || text.startsWith("#fields") || text.startsWith("#path")) {
       return Optional.of(BodyFormat.ZEEK);
     }
-    return text.lines()
-        .filter(line -> !EdgeListFormat.words(line).isEmpty())
-        .findFirst()
-        .flatMap(FormatDetector::byRow);
+    // A row such as "cn=ann,dc=corp host:1" fits two formats, so a later one has to decide.
+    List<String> rows = text.lines().filter(line -> !EdgeListFormat.words(line).isEmpty()).toList();
+    int whole = text.endsWith("\n") || rows.size() < 2 ? rows.size() : rows.size() - 1;
+    for (int at = 0; at < rows.size(); at++) {
+      Set<BodyFormat> fitting = byRow(rows.get(at));
+      if (fitting.size() < 2 && (at < whole || fitting.contains(BodyFormat.CSV))) {
+        return fitting.stream().findFirst();
+      }
+    }
+    return Optional.empty();
   }
 
+  /** A record with the keys of two formats is neither's, as the wrong guess would skip them all. */
   private static Optional<BodyFormat> byKeys(Set<String> keys) {
-    if (keys.contains("class_uid")) {
+    boolean isOcsf = keys.contains("class_uid");
+    boolean isSuricata = keys.contains("event_type") && keys.contains("timestamp");
+    if (keys.contains("src") && keys.contains("dst")) {
+      boolean mayBeLog = isOcsf || isSuricata || keys.contains("ts");
+      return mayBeLog ? Optional.empty() : Optional.of(BodyFormat.LINKS);
+    } else if (isOcsf) {
       return Optional.of(BodyFormat.OCSF);
-    } else if (keys.contains("event_type") && keys.contains("timestamp")) {
+    } else if (isSuricata) {
       return Optional.of(BodyFormat.SURICATA);
-    } else if (keys.contains("src") && keys.contains("dst") && !keys.contains("ts")) {
-      return Optional.of(BodyFormat.LINKS);
     } else if (keys.contains("ts") && !keys.contains("src")) {
       return Optional.of(BodyFormat.ZEEK);
     } else if (keys.contains("@timestamp")) {
@@ -45,17 +55,22 @@ final class FormatDetector {
     return Optional.empty();
   }
 
-  private static Optional<BodyFormat> byRow(String row) {
+  private static Set<BodyFormat> byRow(String row) {
     if (row.chars().anyMatch(c -> c == '\ufffd' || (c < ' ' && c != '\t'))) {
-      return Optional.empty();
+      return Set.of();
     } else if (ZeekDefaultColumns.of(row) != null) {
-      return Optional.of(BodyFormat.ZEEK);
-    } else if (row.contains(",") && !row.contains("\t")) {
-      return Optional.of(BodyFormat.CSV);
+      return Set.of(BodyFormat.ZEEK);
     }
     List<String> words = EdgeListFormat.words(row);
     boolean isEdge = words.size() == 2 || (words.size() == 3 && words.get(2).matches("[-0-9.]+"));
-    return isEdge ? Optional.of(BodyFormat.EDGES) : Optional.empty();
+    if (row.contains(",") && !row.contains("\t")) {
+      boolean isSurelyCsv =
+          !isEdge || row.startsWith("\"") || new CsvLines().next(row) == CsvLines.Kind.HEADER;
+      return isSurelyCsv ? Set.of(BodyFormat.CSV) : Set.of(BodyFormat.CSV, BodyFormat.EDGES);
+    }
+    // An edge list has no header, so "src dst" would be saved as a link.
+    boolean isHeader = words.size() == 2 && CsvHeader.columnsOf(words) != null;
+    return isEdge && !isHeader ? Set.of(BodyFormat.EDGES) : Set.of();
   }
 
   private static Set<String> keysOfFirstObject(String text) {

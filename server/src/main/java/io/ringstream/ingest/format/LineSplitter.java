@@ -46,6 +46,8 @@ final class LineSplitter {
   private static String text(ByteBuffer line) {
     boolean endsInReturn = line.hasRemaining() && line.get(line.limit() - 1) == '\r';
     int length = line.remaining() - (endsInReturn ? 1 : 0);
-    return new String(line.array(), line.position(), length, UTF_8);
+    String text = new String(line.array(), line.position(), length, UTF_8);
+    // Each of several files or messages that were joined may begin with a byte order mark.
+    return text.startsWith("\ufeff") ? text.substring(1) : text;
   }
 }

@@ -59,7 +59,7 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       readBareRow(line);
     }
     begun = true;
-    rules.apply(zeek.event(values));
+    rules.apply(zeek.event(values.whole()));
   }
 
   private void readHeader(String line) throws BadRecordException {

@@ -35,7 +35,7 @@ public final class EntityNameNormalizer {
   /** Only ASCII is folded, as in DNS itself: a look-alike must not become the name it imitates. */
   public static @Nullable String domain(String name) {
     String bare = name.endsWith(".") ? name.substring(0, name.length() - 1) : name;
-    return bare.isEmpty() || (bare.startsWith("*") && WILDCARD.matcher(bare).matches())
+    return isBlank(bare) || (bare.startsWith("*") && WILDCARD.matcher(bare).matches())
         ? null
         : "domain:" + Ascii.toLowerCase(bare);
   }

@@ -1,6 +1,7 @@
 package io.ringstream.ingest.format.logs;
 
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
@@ -20,10 +21,10 @@ public final class EcsFormat implements LogFormat {
   private static final Field TYPE = SCHEMA.field("event.type");
   private static final Field OUTCOME = SCHEMA.field("event.outcome");
   private static final Field PROTOCOL = SCHEMA.field("network.protocol");
-  private static final Field CLIENT = SCHEMA.field("client.ip", "source.ip");
-  private static final Field CLIENT_PORT = SCHEMA.field("client.port", "source.port");
-  private static final Field SERVER = SCHEMA.field("server.ip", "destination.ip");
-  private static final Field SERVER_PORT = SCHEMA.field("server.port", "destination.port");
+  private static final Side CLIENT = Side.of("client");
+  private static final Side SERVER = Side.of("server");
+  private static final Side SOURCE = Side.of("source");
+  private static final Side DESTINATION = Side.of("destination");
   private static final Field OF_DNS = SCHEMA.field("dns.question.name", "dns.type", "dns.id");
   private static final Field QUERY = SCHEMA.field("dns.question.name");
   private static final Field ANSWERS = SCHEMA.field("dns.resolved_ip", "dns.answers.data");
@@ -35,6 +36,14 @@ public final class EcsFormat implements LogFormat {
   private static final Field USER = SCHEMA.field("user.name");
   private static final Field REALM = SCHEMA.field("user.domain");
 
+  private record Side(Field ip, Field port) {
+    static Side of(String name) {
+      return new Side(SCHEMA.field(name + ".ip"), SCHEMA.field(name + ".port"));
+    }
+  }
+
+  private record Endpoint(String ip, String port) {}
+
   @Override
   public LogSchema schema() {
     return SCHEMA;
@@ -45,22 +54,44 @@ public final class EcsFormat implements LogFormat {
     if (!record.has(TIME)) {
       throw new BadRecordException("@timestamp is missing, so this is not an ECS event");
     }
-    var ends =
-        new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER), record.one(SENSOR));
+    boolean isReply = isReply(record);
+    Endpoint client = endpoint(record, CLIENT, isReply ? DESTINATION : SOURCE);
+    Endpoint server = endpoint(record, SERVER, isReply ? SOURCE : DESTINATION);
+    var ends = new Ends(record.one(TIME), client.ip(), server.ip(), record.one(SENSOR));
     if (record.has(KIND, "alert")) {
       return new LogEvent.Alert(ends);
     } else if (record.has(CATEGORY, "authentication")) {
       return record.has(TYPE, "end") ? new LogEvent.Other() : logon(record, ends);
     }
-    return traffic(record, ends.startedAt(record.one(START)));
+    return traffic(record, ends.startedAt(record.one(START)), client.port(), server.port());
   }
 
-  private static LogEvent traffic(LogFieldValues record, Ends ends) {
+  /** Whether the record's source is its server, or its destination is its client. */
+  private static boolean isReply(LogFieldValues record) {
+    return (isSameHost(record, SERVER, SOURCE) || isSameHost(record, CLIENT, DESTINATION))
+        && !isSameHost(record, CLIENT, SOURCE)
+        && !isSameHost(record, SERVER, DESTINATION);
+  }
+
+  private static boolean isSameHost(LogFieldValues record, Side one, Side other) {
+    if (!record.has(one.ip()) || !record.has(other.ip())) {
+      return false;
+    }
+    String host = EntityNameNormalizer.host(record.one(one.ip()));
+    return host != null && host.equals(EntityNameNormalizer.host(record.one(other.ip())));
+  }
+
+  private static Endpoint endpoint(LogFieldValues record, Side role, Side fallback) {
+    return new Endpoint(
+        record.one(record.has(role.ip()) ? role.ip() : fallback.ip()),
+        record.one(record.has(role.port()) ? role.port() : fallback.port()));
+  }
+
+  private static LogEvent traffic(
+      LogFieldValues record, Ends ends, String clientPort, String serverPort) {
     if (record.has(OF_DNS)) {
       return new LogEvent.Question(
-          ends.towardResolver(record.one(CLIENT_PORT), record.one(SERVER_PORT)),
-          record.all(QUERY),
-          record.all(ANSWERS));
+          ends.towardResolver(clientPort, serverPort), record.all(QUERY), record.all(ANSWERS));
     } else if (record.has(TLS_NAME)) {
       return new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
     } else if (record.has(URL_DOMAIN)) {
@@ -68,8 +99,9 @@ public final class EcsFormat implements LogFormat {
     } else if (record.has(SERVER_DOMAIN) && isWeb(record)) {
       String kind = record.has(PROTOCOL, "tls") ? LinkKinds.TLS : LinkKinds.HTTP;
       return new LogEvent.Visit(ends, kind, record.one(SERVER_DOMAIN));
-    } else if (record.has(CATEGORY, "network") || (record.has(CLIENT) && record.has(SERVER))) {
-      return new LogEvent.Connection(ends, record.one(TRANSPORT), record.one(SERVER_PORT));
+    } else if (record.has(CATEGORY, "network")
+        || (!ends.client().isEmpty() && !ends.server().isEmpty())) {
+      return new LogEvent.Connection(ends, record.one(TRANSPORT), serverPort);
     }
     return new LogEvent.Other();
   }

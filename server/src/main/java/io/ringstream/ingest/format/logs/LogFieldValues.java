@@ -1,14 +1,18 @@
 package io.ringstream.ingest.format.logs;
 
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one record of a log holds in the fields of a {@link LogSchema}, as text. Empty is absent.
+ * What one record of a log holds in the fields of a {@link LogSchema}, as text. Empty is absent,
+ * and so is the dash that many logs write for it.
  */
 public final class LogFieldValues {
-  static final int MAX_PER_FIELD = 256;
+  /** More than a DNS message of 64 KiB has room for. */
+  static final int MAX_PER_FIELD = 16_384;
 
   private final List<List<String>> slots = new ArrayList<>();
 
@@ -24,9 +28,19 @@ public final class LogFieldValues {
 
   public void add(int slot, String value) {
     List<String> values = slots.get(slot);
-    if (!value.isEmpty() && values.size() < MAX_PER_FIELD) {
+    if (!EntityNameNormalizer.isBlank(value) && values.size() <= MAX_PER_FIELD) {
       values.add(value);
     }
+  }
+
+  /** Returns this, unless values have been left out. */
+  public LogFieldValues whole() throws BadRecordException {
+    for (List<String> values : slots) {
+      if (values.size() > MAX_PER_FIELD) {
+        throw new BadRecordException("a field may have " + MAX_PER_FIELD + " values");
+      }
+    }
+    return this;
   }
 
   List<String> all(Field field) {

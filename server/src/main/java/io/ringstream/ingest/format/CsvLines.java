@@ -1,0 +1,120 @@
+package io.ringstream.ingest.format;
+
+import com.google.common.base.Ascii;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.TimestampParser;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the headers and comments of a CSV file from its rows. Nodes and senders share this, so that
+ * a file is read alike wherever it is split into batches. Attackers choose names, and could spell
+ * "src" and "dst" in a row, so a row with a time stays a link.
+ */
+public final class CsvLines {
+  /** Begins a batch from the middle of a file that has no header, whose first row is then a row. */
+  public static final String NO_HEADER = "#no-header";
+
+  static final List<String> DEFAULT_COLUMNS = List.of("src", "dst", "time", "sensor", "tags");
+
+  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
+  private static final List<String> SRC_WORDS = List.of("src", "source", "orig", "client", "from");
+
+  private @Nullable List<String> header;
+  private @Nullable String headerLine;
+  private boolean hasBegun;
+
+  /** What a line is. */
+  public enum Kind {
+    /** It comes before the header and the first row. */
+    COMMENT,
+    HEADER,
+    /** It may still be unreadable. */
+    ROW
+  }
+
+  /** To be asked once about each line that is not blank, in order. */
+  public Kind next(String text) {
+    String line = text.startsWith("\ufeff") ? text.substring(1) : text;
+    if (hasBegun && !line.equals(headerLine) && !mayNameSrc(line)) {
+      return Kind.ROW;
+    }
+    boolean hasHash = line.startsWith("#");
+    List<String> cells = cellsIfReadable(hasHash && !hasBegun ? line.substring(1) : line);
+    if (isHeader(line, cells)) {
+      header = CsvHeader.columnsOf(cells);
+      headerLine = line;
+      hasBegun = true;
+      return Kind.HEADER;
+    }
+    if (!hasBegun && (isComment(line) || (hasHash && cells.size() < 2))) {
+      hasBegun = line.equals(NO_HEADER);
+      return Kind.COMMENT;
+    }
+    hasBegun |= fitsDefaultColumns(cells);
+    return Kind.ROW;
+  }
+
+  /** Whether a header, or a row that can be read without one, has come. */
+  public boolean hasBegun() {
+    return hasBegun;
+  }
+
+  /** The field in each column, or null if no header has come. */
+  @Nullable List<String> header() {
+    return header;
+  }
+
+  /** A remark, or the line with which Excel names the separator. */
+  static boolean isComment(String line) {
+    return line.startsWith("# ") || (line.length() == 5 && line.startsWith("sep="));
+  }
+
+  private boolean isHeader(String line, List<String> cells) {
+    if (line.equals(headerLine)) {
+      return true;
+    }
+    boolean mayBe =
+        hasBegun
+            ? cells.stream()
+                    .noneMatch(cell -> !cell.isEmpty() && NUMBER.matcher(cell.strip()).lookingAt())
+                && (header != null || !fitsDefaultColumns(cells))
+            : !fitsDefaultColumns(cells) || timeIn(cells).isEmpty();
+    return mayBe && CsvHeader.columnsOf(cells) != null;
+  }
+
+  /** Spares nearly all rows the search for titles. */
+  private static boolean mayNameSrc(String line) {
+    String lower = Ascii.toLowerCase(line);
+    return SRC_WORDS.stream().anyMatch(lower::contains);
+  }
+
+  private static boolean fitsDefaultColumns(List<String> cells) {
+    if (cells.size() < 2
+        || cells.size() > DEFAULT_COLUMNS.size()
+        || cells.subList(0, 2).contains("")) {
+      return false;
+    }
+    try {
+      if (!timeIn(cells).isEmpty()) {
+        TimestampParser.ofLog(timeIn(cells));
+      }
+      return true;
+    } catch (BadRecordException _) {
+      return false;
+    }
+  }
+
+  private static String timeIn(List<String> cells) {
+    return cells.size() > 2 ? cells.get(2) : "";
+  }
+
+  private static List<String> cellsIfReadable(String line) {
+    try {
+      return CsvFormat.cells(line);
+    } catch (BadRecordException _) {
+      return List.of();
+    }
+  }
+}
