@@ -33,6 +33,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
 import io.ringstream.controller.reconcile.ForestRebuilder;
 import io.ringstream.controller.reconcile.MembershipReconciler;
@@ -43,6 +44,7 @@ import io.ringstream.controller.reconcile.SlowNodeDetector;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -110,6 +112,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final List<ShardProgress> reported;
   private final Set<Held<?>> held = new LinkedHashSet<>();
   private Set<Integer> ready = Set.of();
+  private @Nullable DiskRoom diskRoom;
   private long nextReconcileMillis = Long.MIN_VALUE;
 
   /** A long poll: the reply is held until there is something new to report. */
@@ -198,6 +201,8 @@ final class ActiveController implements CommitBatcher.Listener {
     liveness.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);
     reported.set(shard, reported.get(shard).with(report));
     throttle.waiting(shard, report.waitingLinks());
+    liveness.noteSize(new NodeReport.ShardSize(shard, report.end(), report.storedBytes(), 0));
+    diskRoom = null;
     return rounds.afterNextRound(
         state -> {
           if (report.entry().epoch() != state.metadata().placement(shard).epoch().number()) {
@@ -205,21 +210,24 @@ final class ActiveController implements CommitBatcher.Listener {
             // leader's positions.
             throw Refusal.unavailable("the shard has gone on in a new epoch");
           }
-          boolean diskFull =
-              state.metadata().placement(shard).target().stream()
-                  .anyMatch(
-                      node ->
-                          liveness
-                              .nodeReport(node)
-                              .filter(nodeReport -> nodeReport.disk().full())
-                              .isPresent());
+          DiskRoom room = diskRoom(state);
           long credit = Math.min(MAX_CREDIT_LINKS, throttle.creditOf(shard));
           return new ShardProgressResponse(
               state.ledger().positions()[shard],
               state.ledger().stamps().get(shard),
               credit,
-              diskFull);
+              room.isFull(shard),
+              room.credit(shard),
+              room.greatestCredit(shard));
         });
+  }
+
+  /** The replies of one round share one count. */
+  private DiskRoom diskRoom(ControllerState state) {
+    if (diskRoom == null) {
+      diskRoom = DiskRoom.of(liveness, state, ringProgress);
+    }
+    return diskRoom;
   }
 
   CompletableFuture<WatermarkResponse> poll(PollWatermark poll) {
@@ -373,6 +381,7 @@ final class ActiveController implements CommitBatcher.Listener {
       ring.reconcile(pendingState);
       replicaReconciler.reconcile(pendingState);
       recovery.reconcile(pendingState);
+      liveness.stalls().observe(pendingState.metadata(), liveness, loop.nowMillis());
       ready =
           pendingState.metadata().memberIds().stream()
               .filter(liveness::isReady)
@@ -382,6 +391,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
   @Override
   public void committed(ControllerState state) {
+    diskRoom = null;
     liveness.committed(state.metadata());
     jobLogger.committed(state.metadata());
     ringProgress.committed(state);

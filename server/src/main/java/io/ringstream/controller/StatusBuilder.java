@@ -3,9 +3,9 @@ package io.ringstream.controller;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
-import io.ringstream.controller.reconcile.ShardQuorumRecovery;
 import io.ringstream.controller.reconcile.SlowNodeDetector;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.forest.ForestTotals;
@@ -49,13 +49,15 @@ record StatusBuilder(
                 .allMatch(
                     group ->
                         metadata.placement(group).isAtRest()
+                            && metadata.placement(group).target().size()
+                                >= metadata.wantedReplicas(group)
                             && liveness.leaderOf(metadata, group).isPresent())
-            && metadata.control().target().size()
-                >= metadata.wantedReplicas(ClusterMetadata.CONTROLLER_GROUP)
             && generations.getFirst().state() != Status.RingState.RECOVERING
             && !liveness.hasShortShard()
             && hasAllReplicas(metadata.serving());
     long saved = state.ledger().saved();
+    var recovery =
+        new RecoveryWarnings(state, liveness, DiskRoom.of(liveness, state, ringProgress));
     return new Status(
         whole,
         asker.node(),
@@ -66,11 +68,11 @@ record StatusBuilder(
         throttle.credit() == 0,
         Stream.of(
                 membership(asker.node()),
-                ringWarnings(generations.getFirst()),
+                ringWarnings(generations.getFirst(), recovery),
                 policyWarnings(),
-                nodeWarnings(nodes),
+                nodeWarnings(nodes, recovery),
                 slowWarnings(),
-                shardWarnings(shards),
+                recovery.all(),
                 watchWarnings)
             .flatMap(List::stream)
             .toList(),
@@ -195,15 +197,22 @@ record StatusBuilder(
                 });
   }
 
-  private List<String> ringWarnings(Status.Generation ring) {
+  private List<String> ringWarnings(Status.Generation ring, RecoveryWarnings recovery) {
     var warnings = new ArrayList<String>();
+    String saving = recovery.takesLinks() ? " Links are still saved." : "";
     if (state.metadata().isReplacingForest()) {
       warnings.add(
-          "Part of the forest is damaged or out of reach, so it is being built again from the links. Links are still saved. Answers are back sooner if the nodes that are down return.");
+          "Part of the forest is damaged or out of reach, so it is being built again from the links."
+              + saving
+              + " Answers are back sooner if the nodes that are down return.");
     }
     if (ring.state() == Status.RingState.RECOVERING) {
       warnings.add(
-          "The ring is recovering. Links are still saved, and answers will be back by themselves.");
+          "The ring is recovering."
+              + saving
+              + (recovery.isAShardStuck()
+                  ? " Answers may wait until every shard has a leader."
+                  : " Answers will be back by themselves."));
     }
     return warnings;
   }
@@ -220,18 +229,17 @@ record StatusBuilder(
         .toList();
   }
 
-  private List<String> nodeWarnings(List<Status.Node> nodes) {
+  private List<String> nodeWarnings(List<Status.Node> nodes, RecoveryWarnings recovery) {
     var warnings = new ArrayList<String>();
-    boolean hasNodeToSpare =
-        state.metadata().workers().stream().filter(node -> !liveness.isDown(node)).count()
-            >= ClusterMetadata.REPLICAS;
     for (Status.Node node : nodes) {
       if (liveness.isDown(node.id())) {
         warnings.add(
             "Node "
                 + node.id()
                 + " is down: start it again."
-                + (hasNodeToSpare ? " If it stays away, its replicas are made elsewhere." : ""));
+                + (recovery.canReplace(node.id())
+                    ? " If it stays away, its replicas are made elsewhere."
+                    : ""));
       } else if (liveness
           .nodeReport(node.id())
           .filter(nodeReport -> nodeReport.disk().full())
@@ -257,38 +265,6 @@ record StatusBuilder(
         .filter(slow -> !liveness.isDown(slow.node()))
         .map(slow -> SlowNodeDetector.describe(state.metadata(), liveness, slow))
         .toList();
-  }
-
-  private List<String> shardWarnings(List<Status.Shard> shards) {
-    var warnings = new ArrayList<String>();
-    liveness
-        .shardsThatLostLinks()
-        .forEach(
-            shard ->
-                warnings.add(
-                    "Shard "
-                        + shard
-                        + " has lost acknowledged links on all its replicas, and takes no more: bring back one of its disks, or restore a backup."));
-    for (Status.Shard shard : shards) {
-      if (ShardQuorumRecovery.lacksAcknowledged(liveness, state, shard.id())) {
-        warnings.add(
-            "Shard "
-                + shard.id()
-                + " takes no links, because the disks of its running nodes lack some that were acknowledged: bring back nodes "
-                + shard.members()
-                + ", each with its latest disk.");
-      } else if (shard.leader() == null
-          && 2 * shard.members().stream().filter(liveness::isDown).count()
-              >= shard.members().size()) {
-        warnings.add(
-            "Shard "
-                + shard.id()
-                + " has lost its majority and takes no links: bring back nodes "
-                + shard.members()
-                + ".");
-      }
-    }
-    return warnings;
   }
 
   private List<String> membership(int asker) {

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -162,7 +163,8 @@ final class DataFolder {
     free -= cutReserve(new ForestFolders(config.data()).forest().toFile());
     long margin =
         Math.min(total / 10, MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
-    return new NodeReport.Disk(Math.clamp(1 - (double) free / total, 0, 1), free < margin);
+    return new NodeReport.Disk(
+        Math.clamp(1 - (double) free / total, 0, 1), free < margin, free, margin, List.of());
   }
 
   /** As much again as the largest generation, with room to merge, less what a cut has written. */

@@ -103,7 +103,8 @@ public final class Node implements ClusterApi {
             world.logs(),
             metadataCache,
             controller,
-            world.forest());
+            world.forest(),
+            world.disk());
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     this.directory =
         new DirectoryServer(
@@ -298,7 +299,7 @@ public final class Node implements ClusterApi {
     return new NodeReport(
         incarnation,
         metadata == null ? 0 : metadata.version(),
-        world.disk().get(),
+        shards.diskReport(),
         world.forest().stageCapacity(),
         purgedThrough,
         replicas,

@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,7 @@ public final class LocalShardReplicas {
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final AppendQueue.MemoryPool memoryPool;
+  private final LocalDiskRoom diskRoom;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private long arrangedVersion;
 
@@ -66,6 +68,7 @@ public final class LocalShardReplicas {
     final RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
     final TokenRateLimiter rates = new TokenRateLimiter();
     RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> maintained;
+    @Nullable ReplicaMaintenance maintenance;
     @Nullable ShardLeader shardLeader;
 
     Replica(RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle) {
@@ -81,7 +84,9 @@ public final class LocalShardReplicas {
       ReplicatedLog.Factory logs,
       MetadataCache metadataCache,
       ControllerClient controller,
-      ForestMemoryLimits forest) {
+      ForestMemoryLimits forest,
+      Supplier<NodeReport.Disk> disk) {
+    this.diskRoom = new LocalDiskRoom(disk);
     this.config = config;
     this.incarnation = incarnation;
     this.main = new LoopRpc(peers, loops.main());
@@ -123,6 +128,16 @@ public final class LocalShardReplicas {
                                     shard, taken.log(), canServeAll(taken.machine())))
                         .orElse(NodeReport.ReplicaStatus.closed(shard))));
     return all;
+  }
+
+  public NodeReport.Disk diskReport() {
+    return diskRoom.report(
+        () ->
+            replicas.values().stream()
+                .map(replica -> replica.maintenance)
+                .filter(Objects::nonNull)
+                .map(ReplicaMaintenance::size)
+                .toList());
   }
 
   /** Any thread may call. */
@@ -191,21 +206,24 @@ public final class LocalShardReplicas {
               if (replica.maintained != taken) {
                 replica.maintained = taken;
                 fetchFloor(shard, replica, taken);
-                new ReplicaMaintenance(
-                    shard,
-                    folder(shard),
-                    maintenance,
-                    metadataCache,
-                    replica.replicaHandle,
-                    taken,
-                    config.scrubEvery());
+                replica.maintenance =
+                    new ReplicaMaintenance(
+                        shard,
+                        folder(shard),
+                        maintenance,
+                        metadataCache,
+                        replica.replicaHandle,
+                        taken,
+                        config.scrubEvery(),
+                        diskRoom::tryTake);
                 new Indexer(
                     indexLoop,
                     taken.machine().store(),
                     taken.machine().index(),
                     Indexer.Settings.of(
                         WatermarkLinkReader.seedOf(metadataCache.metadata()),
-                        config.budget().indexBytes()));
+                        config.budget().indexBytes()),
+                    diskRoom::tryTake);
               }
             });
     shardLeader(shard, replica).ifPresent(ShardLeader::tick);

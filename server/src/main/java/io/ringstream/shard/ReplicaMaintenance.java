@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
@@ -22,7 +23,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ final class ReplicaMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
   private static final long IDLE_MILLIS = 300;
   private static final long FETCH_RANGE_MILLIS = 20_000;
+  private static final long RANGE_BYTES = 2 << 20;
   private static final long REINDEX_MILLIS = 3_000;
 
   /** About half of what a quiet node manages for each of three replicas. */
@@ -50,10 +54,13 @@ final class ReplicaMaintenance {
   private final SetAsideLinks setAside;
   private final long scrubEveryMillis;
   private final BooleanSupplier isCurrent;
+  private final LongPredicate takeRoom;
+  private final AtomicLong purgeSteps = new AtomicLong();
   private @Nullable Purge purge;
   private long scrubbedTo = Long.MAX_VALUE;
   private long nextScrubMillis;
   private int lender;
+  private long replacedDamagedBytes;
 
   /** The purge of the cuts and taggings among the first {@code through} jobs. */
   private static final class Purge {
@@ -76,7 +83,9 @@ final class ReplicaMaintenance {
       MetadataCache metadataCache,
       RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken,
-      Duration scrubEvery) {
+      Duration scrubEvery,
+      LongPredicate takeRoom) {
+    this.takeRoom = takeRoom;
     this.shard = shard;
     this.maintenance = maintenance;
     this.metadataCache = metadataCache;
@@ -90,6 +99,12 @@ final class ReplicaMaintenance {
     maintenance.loop().execute(this::step);
   }
 
+  /** Any thread may call. */
+  NodeReport.ShardSize size() {
+    long missing = store.gaps().stream().mapToLong(PositionRange::length).sum();
+    return new NodeReport.ShardSize(shard, store.end() - missing, store.bytes(), purgeSteps.get());
+  }
+
   /** Starts the most urgent piece of work, and comes back when that is done. */
   private void step() {
     if (!isCurrent.getAsBoolean()) {
@@ -101,6 +116,7 @@ final class ReplicaMaintenance {
             .filter(node -> node != maintenance.self())
             .toList();
     List<PositionRange> gaps = store.gaps();
+
     // A sole replica has only what it set aside, and must go on with its other work if that fails.
     Optional<PositionRange> restorable =
         others.isEmpty()
@@ -110,7 +126,7 @@ final class ReplicaMaintenance {
             : Optional.empty();
     if (restorable.isPresent()) {
       restore(restorable.get());
-    } else if (!gaps.isEmpty() && !others.isEmpty()) {
+    } else if (!gaps.isEmpty() && !others.isEmpty() && takeRoomForRange()) {
       // Each failure moves on to the next source, of which the last is this replica's own disk.
       int sources = others.size() + 1;
       int source = Math.floorMod(lender, sources);
@@ -134,6 +150,22 @@ final class ReplicaMaintenance {
       discardAside(metadata);
       rest();
     }
+  }
+
+  /**
+   * A gap waits while the disk is full, and purges go on. Links that are back take the room of
+   * their copies in {@code aside/}, and those of a damaged file soon take the room of that.
+   */
+  private boolean takeRoomForRange() {
+    if (takeRoom.test(RANGE_BYTES)) {
+      return true;
+    }
+    setAside.deleteReplaced(store, machine.history());
+    long damagedBytes = store.damagedBytes();
+    if (damagedBytes == 0) {
+      replacedDamagedBytes = 0;
+    }
+    return replacedDamagedBytes < damagedBytes;
   }
 
   private int epoch() {
@@ -195,7 +227,10 @@ final class ReplicaMaintenance {
       }
     }
     var span = new PositionRange(gap.from(), Math.min(gap.to(), chunks.getLast().to()));
+    long bytesBefore = store.bytes();
     store.fill(span, chunks);
+    replacedDamagedBytes += store.damagedBytes() > 0 ? Math.max(0, store.bytes() - bytesBefore) : 0;
+    setAside.deleteReplaced(store, machine.history());
     maintenance.loop().execute(this::step);
   }
 
@@ -226,8 +261,10 @@ final class ReplicaMaintenance {
               },
               _ -> rest());
     } else if (purgeNextSegment(now, end)) {
+      purgeSteps.incrementAndGet();
       maintenance.loop().execute(this::step);
     } else if (!purgeIndex(now)) {
+      purgeSteps.incrementAndGet();
       rest();
     } else if (end > 0 && !store.discardDamaged()) {
       // A damaged file may hold dropped links, and also the last copy of others. So it stays, and

@@ -125,7 +125,7 @@ class ActiveControllerTest {
 
   private CompletableFuture<ShardProgressResponse> report(int shard, long end) {
     return controller.reached(
-        new ReportShardProgress(shard, shard, end, 0, new LogEntryId(1, end), 0));
+        new ReportShardProgress(shard, shard, end, 0, new LogEntryId(1, end), 0, 0));
   }
 
   private void commit() {

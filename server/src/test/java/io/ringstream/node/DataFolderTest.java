@@ -50,7 +50,8 @@ class DataFolderTest {
     var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
 
     assertThat(DataFolder.measure(new HalfFull(failing), config))
-        .isEqualTo(new NodeReport.Disk(0.5, false));
+        .extracting(NodeReport.Disk::fill, NodeReport.Disk::full, NodeReport.Disk::freeBytes)
+        .containsExactly(0.5, false, HalfFull.SIZE / 2);
   }
 
   @SuppressWarnings("serial")

@@ -47,6 +47,7 @@ class DiscardedReplicaTest {
   @TempDir private Path folder;
   private ShardStateMachine replica;
   private ShardStateMachine leader;
+  private boolean hasRoom = true;
   private ClusterMetadata metadata = TestMetadata.founding(3);
 
   @BeforeEach
@@ -74,6 +75,24 @@ class DiscardedReplicaTest {
 
     assertThat(replica.store().gaps()).isEmpty();
     assertThat(stored()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aGapWaitsForRoomAndLinksThatAreBackAreNotKeptTwice() throws IOException {
+    apply(replica, 1, "a", "b");
+    leader.jumpTo(replica.snapshot());
+    apply(leader, 1, "c");
+    hasRoom = false;
+    discardAndRepair();
+    assertThat(replica.store().gaps()).containsExactly(new PositionRange(0, 3));
+
+    hasRoom = true;
+    repair();
+
+    assertThat(stored()).containsExactly("a", "b");
+    try (var aside = Files.walk(folder.resolve("replica/aside"))) {
+      assertThat(aside).noneMatch(file -> file.toString().endsWith(".segment"));
+    }
   }
 
   @Test
@@ -211,7 +230,8 @@ class DiscardedReplicaTest {
         TestMetadata.metadataCache(folder, metadata),
         handle,
         handle.taken().orElseThrow(),
-        Duration.ofDays(1));
+        Duration.ofDays(1),
+        _ -> hasRoom);
     for (int round = 0; round < 20; round++) {
       loop.runFor(500);
       if (!peers.waiting(FetchRange.class).isEmpty()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
@@ -51,7 +52,8 @@ class LocalShardReplicasTest {
         LocalShardReplicasTest::noLog,
         metadataCache,
         control,
-        new ForestMemoryLimits(4, 0, 0, 1_000));
+        new ForestMemoryLimits(4, 0, 0, 1_000),
+        () -> new NodeReport.Disk(0, false));
 
     loop.runFor(500);
     assertThat(replica).as("before control has answered").exists();

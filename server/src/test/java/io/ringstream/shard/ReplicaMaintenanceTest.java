@@ -161,7 +161,8 @@ class ReplicaMaintenanceTest {
         metadataCache,
         replicaHandle,
         replicaHandle.taken().orElseThrow(),
-        Duration.ofDays(1));
+        Duration.ofDays(1),
+        _ -> true);
     loop.runFor(1_000);
   }
 

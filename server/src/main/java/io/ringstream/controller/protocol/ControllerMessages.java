@@ -85,7 +85,13 @@ public final class ControllerMessages {
    * @param entry a committed entry of its log, at or after those that the other figures come from
    */
   public record ReportShardProgress(
-      int node, int shard, long end, long stampedThrough, LogEntryId entry, long waitingLinks)
+      int node,
+      int shard,
+      long end,
+      long stampedThrough,
+      LogEntryId entry,
+      long waitingLinks,
+      long storedBytes)
       implements RpcRequest<ShardProgressResponse> {}
 
   /**
@@ -94,9 +100,16 @@ public final class ControllerMessages {
    *
    * @param end how far watermarks cover the shard
    * @param creditLinks how many more links it may accept before it reports again
+   * @param room how much of the disks it may fill before it reports again
+   * @param greatestRoom a batch beyond this need not wait, since only a cut can make room for it
    */
   public record ShardProgressResponse(
-      long end, List<WatermarkRange> stamps, long creditLinks, boolean diskFull) {}
+      long end,
+      List<WatermarkRange> stamps,
+      long creditLinks,
+      boolean diskFull,
+      DiskCredit room,
+      DiskCredit greatestRoom) {}
 
   /**
    * A head's long poll for a watermark. If {@code fresh}, the reply is at least as new as anything

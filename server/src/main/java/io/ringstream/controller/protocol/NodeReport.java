@@ -31,11 +31,47 @@ public record NodeReport(
   /**
    * The room that a cut needs for a second forest counts as used.
    *
-   * @param full it takes no more links; this comes a little before {@code fill} reaches 1
+   * @param full it takes no more links; this comes a margin before {@code fill} reaches 1
+   * @param shards what the replicas held at least, when the disk was measured
    */
-  public record Disk(double fill, boolean full) {
+  public record Disk(
+      double fill, boolean full, long freeBytes, long marginBytes, List<ShardSize> shards) {
+    private static final long UNKNOWN_BYTES = 1L << 60;
+
+    /** A disk whose size is not known. */
+    public Disk(double fill, boolean full) {
+      this(fill, full, full ? 0 : UNKNOWN_BYTES, 0, List.of());
+    }
+
     public boolean hasOnlyItsReserve() {
       return fill >= 1;
+    }
+
+    /** Links and their index may not take the last half of the margin, which a purge needs. */
+    public long usableBytes() {
+      return freeBytes - marginBytes / 2;
+    }
+
+    public ShardSize sizeOf(int shard) {
+      return shards.stream()
+          .filter(size -> size.shard() == shard)
+          .findFirst()
+          .orElse(ShardSize.empty(shard));
+    }
+
+    public Disk including(List<ShardSize> sizes) {
+      return new Disk(fill, full, freeBytes, marginBytes, sizes);
+    }
+  }
+
+  /**
+   * How many of a shard's positions a replica holds, and the bytes of its segments.
+   *
+   * @param purgeSteps grows while a purge makes progress
+   */
+  public record ShardSize(int shard, long positions, long bytes, long purgeSteps) {
+    public static ShardSize empty(int shard) {
+      return new ShardSize(shard, 0, 0, 0);
     }
   }
 

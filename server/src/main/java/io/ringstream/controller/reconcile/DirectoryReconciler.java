@@ -1,6 +1,8 @@
 package io.ringstream.controller.reconcile;
 
+import com.google.common.base.Suppliers;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -10,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -58,8 +61,9 @@ public final class DirectoryReconciler {
     // A replica that is about to leave may be the only one with the stages that retire now.
     DirectoryAssignment unmoved = directory.withRetired(retired);
     directory = unmoved;
+    Supplier<DiskRoom> room = Suppliers.memoize(() -> new DiskRoom(liveness, metadata));
     for (int partition = 0; partition < directory.partitions().size(); partition++) {
-      List<Integer> replicas = repaired(metadata, generation.with(directory), partition);
+      List<Integer> replicas = repaired(metadata, generation.with(directory), partition, room);
       if (!replicas.equals(directory.replicas(partition))) {
         directory = directory.withReplicas(partition, replicas);
       }
@@ -67,7 +71,7 @@ public final class DirectoryReconciler {
     if (directory.equals(unmoved)
         && metadata.workers().stream().allMatch(liveness::isReady)
         && liveness.hasAllReplicas(generation)) {
-      directory = balanced(metadata, generation.with(unmoved));
+      directory = balanced(metadata, generation.with(unmoved), room);
     }
     return directory;
   }
@@ -122,7 +126,10 @@ public final class DirectoryReconciler {
 
   /** Changes at most one replica. One that must go stays until the others have everything. */
   private List<Integer> repaired(
-      ClusterMetadata metadata, ForestGeneration generation, int partition) {
+      ClusterMetadata metadata,
+      ForestGeneration generation,
+      int partition,
+      Supplier<DiskRoom> room) {
     List<Integer> replicas = generation.directory().replicas(partition);
     List<Integer> target = generation.directory().target(partition);
     Optional<Integer> leaver =
@@ -130,26 +137,31 @@ public final class DirectoryReconciler {
             .filter(
                 node ->
                     !metadata.workers().contains(node)
-                        || liveness.silentMillis(node) >= replaceAfterMillis)
+                        || liveness.isAwayFor(node, replaceAfterMillis))
             .findFirst();
     if (leaver.isEmpty() && target.size() == ClusterMetadata.REPLICAS) {
       return target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))
           ? target
           : replicas;
     }
-    return metadata.workers().stream()
-        .filter(node -> liveness.isUp(node) && !target.contains(node))
-        .min(Comparator.comparingLong(node -> load(generation, node)))
-        .map(
-            joiner ->
-                target.size() < ClusterMetadata.REPLICAS
-                    ? Stream.concat(replicas.stream(), Stream.of(joiner)).toList()
-                    : moved(generation, partition, leaver.orElseThrow(), joiner))
-        .orElse(replicas);
+    Integer joiner =
+        metadata.workers().stream()
+            .filter(node -> liveness.isUp(node) && !target.contains(node))
+            .filter(node -> room.get().fitsPartition(node, generation, partition))
+            .min(Comparator.comparingLong(node -> load(generation, node)))
+            .orElse(null);
+    if (joiner == null) {
+      return replicas;
+    }
+    room.get().assign(joiner, generation, partition);
+    return target.size() < ClusterMetadata.REPLICAS
+        ? Stream.concat(replicas.stream(), Stream.of(joiner)).toList()
+        : moved(generation, partition, leaver.orElseThrow(), joiner);
   }
 
   /** Moves one replica from the fullest node to the emptiest. */
-  private DirectoryAssignment balanced(ClusterMetadata metadata, ForestGeneration generation) {
+  private DirectoryAssignment balanced(
+      ClusterMetadata metadata, ForestGeneration generation, Supplier<DiskRoom> room) {
     DirectoryAssignment directory = generation.directory();
     Comparator<Integer> byLoad = Comparator.comparingLong(node -> load(generation, node));
     int fullest = Collections.max(metadata.workers(), byLoad);
@@ -164,7 +176,8 @@ public final class DirectoryReconciler {
         .filter(
             partition ->
                 directory.target(partition).contains(fullest)
-                    && !directory.target(partition).contains(emptiest))
+                    && !directory.target(partition).contains(emptiest)
+                    && room.get().fitsPartition(emptiest, generation, partition))
         .min(
             Comparator.comparing(
                 partition ->

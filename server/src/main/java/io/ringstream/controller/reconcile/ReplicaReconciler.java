@@ -1,6 +1,7 @@
 package io.ringstream.controller.reconcile;
 
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
@@ -113,7 +114,7 @@ public final class ReplicaReconciler {
    * cancelled.
    */
   private boolean mustGo(ClusterMetadata metadata, ReplicaPlacement placement, int node) {
-    return liveness.silentMillis(node) >= replaceAfterMillis
+    return liveness.isAwayFor(node, replaceAfterMillis)
         || (!metadata.workers().contains(node) && (placement.isAtRest() || liveness.isDown(node)));
   }
 
@@ -140,8 +141,10 @@ public final class ReplicaReconciler {
     if (group != ClusterMetadata.CONTROLLER_GROUP && isFillingAReplica(placement, group)) {
       return Optional.empty();
     }
+    var room = new DiskRoom(liveness, metadata);
     return metadata.workers().stream()
         .filter(node -> liveness.isUp(node) && !target.contains(node))
+        .filter(node -> group == ClusterMetadata.CONTROLLER_GROUP || room.fitsShard(node, group))
         .min(Comparator.comparingLong(node -> load(metadata, node)))
         .map(
             joiner -> {
@@ -174,12 +177,14 @@ public final class ReplicaReconciler {
     if (load(metadata, fullest) - load(metadata, emptiest) < 2) {
       return;
     }
+    var room = new DiskRoom(liveness, metadata);
     IntStream.range(0, metadata.shards().size())
         .boxed()
         .filter(
             shard ->
                 metadata.placement(shard).target().contains(fullest)
-                    && !metadata.placement(shard).target().contains(emptiest))
+                    && !metadata.placement(shard).target().contains(emptiest)
+                    && room.fitsShard(emptiest, shard))
         .min(Comparator.comparingInt(shard -> metadata.placement(shard).target().indexOf(fullest)))
         .ifPresent(
             shard ->

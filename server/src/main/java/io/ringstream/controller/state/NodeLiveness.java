@@ -53,6 +53,9 @@ public final class NodeLiveness {
 
   private final Map<Integer, ShortReports> shortReports = new TreeMap<>();
 
+  private final Map<Integer, NodeReport.ShardSize> shardSizes = new HashMap<>();
+  private final StallTracker stalls = new StallTracker();
+
   /** When a shard's leader first and last reported less than was acknowledged. */
   private record ShortReports(long firstMillis, long lastMillis) {}
 
@@ -151,6 +154,19 @@ public final class NodeLiveness {
     }
   }
 
+  /** Notes a shard's size as its leader reports it, which is newer than any heartbeat. */
+  public void noteSize(NodeReport.ShardSize size) {
+    shardSizes.put(size.shard(), size);
+  }
+
+  NodeReport.ShardSize shardSize(int shard) {
+    return shardSizes.getOrDefault(shard, NodeReport.ShardSize.empty(shard));
+  }
+
+  public StallTracker stalls() {
+    return stalls;
+  }
+
   public boolean hasShortShard() {
     forgetOldShortReports();
     return !shortReports.isEmpty();
@@ -188,6 +204,11 @@ public final class NodeLiveness {
   public long silentMillis(int node) {
     Heard last = heard.get(node);
     return listeningMillis() - (last == null ? sinceMillis : last.atMillis());
+  }
+
+  /** Whether the node is down, and has been silent for that long. */
+  public boolean isAwayFor(int node, long millis) {
+    return isDown(node) && silentMillis(node) >= millis;
   }
 
   public boolean isLate(int node, long millis) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -90,7 +91,7 @@ public final class ConfigFile {
             required(ConfigKey.MEMORY, UnitParser::bytes),
             optional(ConfigKey.FOREST_MEMORY, UnitParser::bytes, Long.MAX_VALUE)),
         required(ConfigKey.REPLACE_AFTER, UnitParser::duration),
-        required(ConfigKey.SCRUB_EVERY, UnitParser::duration),
+        required(ConfigKey.SCRUB_EVERY, ConfigFile::period),
         optional(ConfigKey.DISK_LIMIT, UnitParser::bytes, Long.MAX_VALUE),
         required(ConfigKey.TRUST_DISK, ConfigFile::flag),
         security());
@@ -147,6 +148,14 @@ public final class ConfigFile {
       throw new StartupException(
           "The setting %s cannot be \"%s\": %s.".formatted(setting.key(), text, bad.getMessage()));
     }
+  }
+
+  private static Duration period(String text) {
+    Duration period = UnitParser.duration(text);
+    if (period.toSeconds() < 1) {
+      throw new IllegalArgumentException("write 1s or more");
+    }
+    return period;
   }
 
   private static List<String> lines(Path file) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ public final class Indexer {
   private static final long IDLE_MILLIS = 500;
   private static final long RETRY_MILLIS = 5_000;
   private static final int READ_LINKS = 8192;
+  private static final int MAX_BYTES_PER_LINK = 64;
 
   /** Room that the index leaves on the disk, so that it never takes the log's last bytes. */
   private static final long RESERVE_BYTES = 64 << 20;
@@ -31,6 +33,7 @@ public final class Indexer {
   private final LinkStore store;
   private final LinkIndex index;
   private final Settings settings;
+  private final LongPredicate takeRoom;
 
   private @Nullable IndexRunMerger merge;
   private long tailSinceMillis;
@@ -51,8 +54,10 @@ public final class Indexer {
     }
   }
 
-  /** Works on {@code loop} until the index is closed. */
-  public Indexer(EventLoop loop, LinkStore store, LinkIndex index, Settings settings) {
+  /** Works on {@code loop} until the index is closed. It waits while {@code takeRoom} refuses. */
+  public Indexer(
+      EventLoop loop, LinkStore store, LinkIndex index, Settings settings, LongPredicate takeRoom) {
+    this.takeRoom = takeRoom;
     this.loop = loop;
     this.store = store;
     this.index = index;
@@ -94,7 +99,7 @@ public final class Indexer {
     if (span == null) {
       return false;
     }
-    requireDisk(settings.builderBytes());
+    requireDisk(Math.min(settings.builderBytes(), span.length() * MAX_BYTES_PER_LINK));
     var builder =
         new IndexRunBuilder(settings.seed(), index.nextSerial(), span.from(), purgedThrough);
     for (long at = span.from(); at < span.to() && !isFull(builder); ) {
@@ -193,7 +198,7 @@ public final class Indexer {
   }
 
   private void requireDisk(long bytes) throws IOException {
-    if (index.usableDiskBytes() < bytes + RESERVE_BYTES) {
+    if (index.usableDiskBytes() < bytes + RESERVE_BYTES || !takeRoom.test(bytes)) {
       throw new IOException("the disk is nearly full");
     }
   }

@@ -123,6 +123,11 @@ public final class LinkStore implements AutoCloseable {
     return closed.bytes() + openBytes();
   }
 
+  /** The size of the damaged files that are kept until their links are back. */
+  public long damagedBytes() {
+    return directory.damagedFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
   /** The closed segments, in order. */
   public List<SegmentInfo> segments() {
     return closed.segments().stream().map(ClosedSegment::describe).toList();

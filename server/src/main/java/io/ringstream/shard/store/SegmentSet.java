@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * The closed segments in use, in order and never overlapping. Any thread may call it.
@@ -103,6 +104,14 @@ final class SegmentSet {
       directory.condemn(directory.fileOf(segment), damage);
       directory.sync();
     }
+  }
+
+  synchronized void deleteIf(Predicate<PositionRange> isNeedless) {
+    List<ClosedSegment> needless =
+        segments.stream().filter(segment -> isNeedless.test(segment.span())).toList();
+    segments.removeAll(needless);
+    bytes = bytesOf(segments);
+    needless.forEach(directory::delete);
   }
 
   private synchronized Opened open(long position) {

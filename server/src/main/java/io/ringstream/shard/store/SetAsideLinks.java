@@ -54,6 +54,18 @@ public final class SetAsideLinks {
         .anyMatch(segment -> segment.span().overlaps(gap));
   }
 
+  /** Deletes the segments whose links the replica has again, so that no shard is on disk twice. */
+  public void deleteReplaced(LinkStore replica, TermHistory history) {
+    long closedEnd = replica.closedEnd();
+    List<PositionRange> gaps = replica.gaps();
+    for (Path store : stores()) {
+      long end = Math.min(closedEnd, TermHistory.savedIn(store).agreementWith(history));
+      opened
+          .computeIfAbsent(store, SetAsideLinks::open)
+          .deleteIf(span -> span.to() <= end && gaps.stream().noneMatch(span::overlaps));
+    }
+  }
+
   /** Must be called after the stores have been deleted, since their names will be used again. */
   public void forget() {
     opened.clear();

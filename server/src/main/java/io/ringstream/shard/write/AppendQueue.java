@@ -34,6 +34,7 @@ public final class AppendQueue {
   private final FairQueue<PendingBatch> queue = new FairQueue<>();
   private final Map<Long, Arriving> arriving = new HashMap<>();
   private long links;
+  private long bytes;
 
   /** The memory that all of a node's append queues share. */
   public static final class MemoryPool {
@@ -93,6 +94,7 @@ public final class AppendQueue {
             new CompletableFuture<>());
     queue.add(waiting);
     links += waiting.links();
+    bytes += waiting.bytes();
     return waiting.reply();
   }
 
@@ -116,6 +118,16 @@ public final class AppendQueue {
   void release(PendingBatch batch) {
     memoryPool.freeBytes += batch.bytes();
     links -= batch.links();
+    bytes -= batch.bytes();
+  }
+
+  /** The bytes of all whole batches that have yet to be released. */
+  long bytes() {
+    return bytes;
+  }
+
+  void refuseAll(Predicate<PendingBatch> which, Supplier<RuntimeException> why) {
+    queue.takeAll(which).forEach(batch -> refuse(batch, why.get()));
   }
 
   /** The links of all whole batches that have yet to be released. */
@@ -125,9 +137,7 @@ public final class AppendQueue {
 
   /** A sender's batches may have waited at different gateways, so their deadlines have no order. */
   void expire(long nowMillis, Supplier<RuntimeException> why) {
-    queue
-        .takeAll(batch -> batch.deadlineMillis() - MARGIN_MILLIS < nowMillis)
-        .forEach(batch -> refuse(batch, why.get()));
+    refuseAll(batch -> batch.deadlineMillis() - MARGIN_MILLIS < nowMillis, why);
     List.copyOf(arriving.keySet()).stream()
         .filter(batch -> requireNonNull(arriving.get(batch)).deadlineMillis() < nowMillis)
         .forEach(batch -> forget(arriving.remove(batch)));

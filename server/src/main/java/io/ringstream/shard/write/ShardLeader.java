@@ -53,6 +53,7 @@ public final class ShardLeader {
   private final AppendQueue appendQueue;
   private final Limits limits;
   private final SmallBatchAllowance allowance = new SmallBatchAllowance();
+  private final DiskAllowance disk = new DiskAllowance();
   private final Deque<PendingFragment> toAppend = new ArrayDeque<>();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
   private List<WatermarkRange> watermarks = List.of();
@@ -168,7 +169,10 @@ public final class ShardLeader {
   }
 
   private boolean mayTakeMore() {
-    return !appendQueue.isEmpty() && creditLinks > linksSinceReport && !diskFull;
+    return !appendQueue.isEmpty()
+        && creditLinks > linksSinceReport
+        && !diskFull
+        && disk.coversAll(appendQueue, loop.nowMillis());
   }
 
   private boolean hasWatermarksToStore() {
@@ -244,6 +248,7 @@ public final class ShardLeader {
   }
 
   private void enqueue(PendingBatch batch) {
+    disk.noteTaken(batch);
     batch.fragments().forEach(fragment -> toAppend.add(new PendingFragment(batch, fragment)));
   }
 
@@ -253,6 +258,7 @@ public final class ShardLeader {
       if (taken.get(i).fragment().last()) {
         PendingBatch batch = taken.get(i).batch();
         appendQueue.release(batch);
+        disk.noteStored(batch);
         settle(outcomes.get(i), batch.deadlineMillis(), batch.reply());
       }
     }
@@ -303,6 +309,7 @@ public final class ShardLeader {
       return;
     }
     long linksBefore = linksSinceReport;
+    DiskAllowance.Total stored = disk.stored();
     lastReportMillis = loop.nowMillis();
     long end = machine.store().end();
     long stampedThrough = machine.stampedThrough();
@@ -314,10 +321,19 @@ public final class ShardLeader {
     }
     var report =
         new ReportShardProgress(
-            endpoint.self(), shard, end, stampedThrough, entry, appendQueue.links());
+            endpoint.self(),
+            shard,
+            end,
+            stampedThrough,
+            entry,
+            appendQueue.links(),
+            machine.store().bytes());
     loop.when(
         controller.call(report, REPORT_TIMEOUT_MILLIS),
-        covered -> covered(covered, linksBefore),
+        covered -> {
+          disk.grant(covered.room(), stored, loop.nowMillis());
+          covered(covered, linksBefore);
+        },
         _ -> {
           reporting = false;
           proceed();
@@ -348,9 +364,31 @@ public final class ShardLeader {
     diskFull = covered.diskFull();
     unacknowledged.removeIf(this::acknowledge);
     if (!diskFull && !mayTakeMore()) {
-      appendQueue.takeWhile(batch -> allowance.spend(batch.links())).forEach(this::enqueue);
+      appendQueue.refuseAll(
+          batch -> !covered.greatestRoom().covers(batch.bytes(), batch.links()),
+          ShardLeader::tooLargeForTheDisks);
+      appendQueue.takeWhile(this::enqueueIfItFits);
     }
     proceed();
+  }
+
+  /** When credit is short, some batches may fit though not all that wait do. */
+  private boolean enqueueIfItFits(PendingBatch batch) {
+    long takenLinks =
+        linksSinceReport + toAppend.stream().mapToLong(next -> next.fragment().links()).sum();
+    boolean fits =
+        disk.covers(batch, loop.nowMillis())
+            && (creditLinks > takenLinks || allowance.spend(batch.links()));
+    if (fits) {
+      enqueue(batch);
+    }
+    return fits;
+  }
+
+  private static Refusal tooLargeForTheDisks() {
+    return new Refusal(
+        Code.DISK_FULL,
+        "A disk is too full for a batch of this size. Nothing was saved: order a cut or free some space, or send smaller batches.");
   }
 
   private RuntimeException whyWaiting() {

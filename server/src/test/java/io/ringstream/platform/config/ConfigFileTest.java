@@ -79,6 +79,12 @@ class ConfigFileTest {
     assertThatThrownBy(settings::config).hasMessageContaining(sentence);
   }
 
+  @Test
+  void scrubbingWithoutAPauseIsRefused() throws IOException {
+    Path file = file(LEAST + "scrub-every = 0s");
+    assertThatThrownBy(() -> ConfigFile.read(file)).hasMessageContaining("1s or more");
+  }
+
   private Path file(String text) throws IOException {
     return Files.writeString(dir.resolve("node.conf"), text);
   }

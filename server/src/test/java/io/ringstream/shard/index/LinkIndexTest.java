@@ -159,7 +159,7 @@ class LinkIndexTest {
       index.close();
     }
     index = new LinkIndex(folder.resolve("index"), end, 0);
-    new Indexer(loop, store, index, SMALL_RUNS);
+    new Indexer(loop, store, index, SMALL_RUNS, _ -> true);
   }
 
   private void append(int links, IntFunction<String> name) {

@@ -24,7 +24,8 @@ public final class LocalShards implements WatermarkLinkReader.Factory, AutoClose
             .toList();
     for (ShardStateMachine replica : replicas) {
       replica.open(null);
-      new Indexer(indexLoop, replica.store(), replica.index(), Indexer.Settings.of(1, 100_000));
+      new Indexer(
+          indexLoop, replica.store(), replica.index(), Indexer.Settings.of(1, 100_000), _ -> true);
     }
   }
 

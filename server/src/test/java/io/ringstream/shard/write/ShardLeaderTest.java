@@ -8,6 +8,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Batch;
@@ -53,6 +54,8 @@ class ShardLeaderTest {
   private ControllerClient controller;
   private ShardLeader leader;
   private long batchesSent;
+  private DiskCredit room = DiskCredit.UNLIMITED;
+  private DiskCredit greatestRoom = DiskCredit.UNLIMITED;
 
   @BeforeEach
   void open(@TempDir Path data) {
@@ -171,7 +174,7 @@ class ShardLeaderTest {
   @Test
   void aFullDiskRefusesEvenASmallBatchThatHasCredit() {
     var batch = save("a", 2);
-    respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true));
+    respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true, room, greatestRoom));
 
     tickAfter(TIMEOUT_MILLIS - 500);
 
@@ -205,6 +208,35 @@ class ShardLeaderTest {
     assertFailed(appended, RpcException.Kind.UNKNOWN);
     assertFailed(queued, RpcException.Kind.DECLINED);
     assertThat(log.waitingAppends()).isZero();
+  }
+
+  @Test
+  void aBatchWaitsUntilTheDisksHaveRoomForAllOfItsForest() {
+    room = new DiskCredit(1 << 20, 3 * LARGE / 2);
+    grantCredit(AMPLE_CREDIT);
+    save("a", LARGE);
+    var second = save("b", LARGE);
+    commit();
+    assertThat(log.waitingAppends()).isZero();
+
+    loop.runFor(TIMEOUT_MILLIS);
+    leader.tick();
+    assertRefused(second, Code.BACKPRESSURE);
+    assertThat(machine.store().end()).isEqualTo(LARGE);
+  }
+
+  @Test
+  void aBatchThatCanNeverFitIsRefusedAndASmallerOneGoesOn() {
+    room = new DiskCredit(1 << 20, LARGE / 2);
+    greatestRoom = room;
+    grantCredit(AMPLE_CREDIT);
+    var large = save("a", LARGE);
+    save("b", LARGE / 3);
+    grantCredit(AMPLE_CREDIT);
+    commit();
+
+    assertRefused(large, Code.DISK_FULL);
+    assertThat(machine.store().end()).isEqualTo(LARGE / 3);
   }
 
   @Test
@@ -283,12 +315,13 @@ class ShardLeaderTest {
   }
 
   private void grantCredit(long links) {
-    respond(new ShardProgressResponse(0, List.of(), links, false));
+    respond(new ShardProgressResponse(0, List.of(), links, false, room, greatestRoom));
   }
 
   private void cover(WatermarkRange... ranges) {
     long end = ranges[ranges.length - 1].to();
-    respond(new ShardProgressResponse(end, List.of(ranges), AMPLE_CREDIT, false));
+    respond(
+        new ShardProgressResponse(end, List.of(ranges), AMPLE_CREDIT, false, room, greatestRoom));
   }
 
   private void respond(ShardProgressResponse response) {

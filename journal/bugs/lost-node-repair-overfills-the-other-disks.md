@@ -1,0 +1,18 @@
+# One node dies, and the repair fills the other nodes' disks until they stop too
+
+**Found by** an independent test of recovery.
+
+**How it showed.** Four nodes had disks at 78%, and one died. Each survivor was given a fourth replica, and copied it until the disk had no byte left.
+
+**Cause.** Only new batches were held against a disk's room, and only against the room at the last measurement. Nothing counted what the cluster had already decided to write.
+
+**Fix.** `controller.state.DiskRoom` keeps one account for each node: its free bytes, less what its replicas of shards and partitions still lack, less the forest
+of the links that are acknowledged and not yet in the directory. A replica is placed only where it fits with the disk's margin to spare. Otherwise it waits, and the status says so.
+Shards' leaders get the rest as credit (`DiskCredit`), in bytes and in links.
+
+On each node, `shard.LocalDiskRoom` holds back the filling of gaps and the index when only half the margin is left. That covers a node that returns with a smaller disk, and
+makes the index respect `disk-limit`. A replica that waits for room still purges, so a cut ends the wait.
+
+**Test.** `DiskRoomTest`, `LocalDiskRoomTest`.
+
+**Cost.** A shard stays at two replicas while no disk has room for a third. Heartbeats and progress reports have new fields.

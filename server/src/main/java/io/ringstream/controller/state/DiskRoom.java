@@ -1,0 +1,223 @@
+package io.ringstream.controller.state;
+
+import io.ringstream.controller.protocol.DiskCredit;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.NodeReport.ShardSize;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingCheckpoint;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The room on each running node's disk at one moment, less all that the cluster has already
+ * promised to write there: what its replicas of shards and partitions lack, and the forest of the
+ * links that are acknowledged and not yet in the directory. Batches and new replicas get only what
+ * is left.
+ */
+public final class DiskRoom {
+  /** One replica of an entity in the directory takes up to 100 bytes, and a cut 1.25 times that. */
+  private static final long ENTITY_BYTES = 225;
+
+  private static final double FOREST_WITH_RESERVE = 2.25;
+
+  /** Until the ring has seen a link, both of its entities may be new. */
+  private static final long LINK_BYTES = 2 * ENTITY_BYTES;
+
+  private static final long INDEX_BYTES_PER_LINK = 12;
+
+  /** About the most that a shard's log holds besides its segments. */
+  private static final long LOG_BYTES = 32 << 20;
+
+  private final NodeLiveness liveness;
+  private final ClusterMetadata metadata;
+  private final Map<Integer, Account> accounts = new HashMap<>();
+  private final ShardSize[] shardSizes;
+
+  private static final class Account {
+    final NodeReport.Disk disk;
+    long promisedBytes;
+    int shards;
+    double forestShare;
+
+    Account(NodeReport.Disk disk) {
+      this.disk = disk;
+    }
+  }
+
+  /** Counts no links on their way to the directory, which is enough for placing replicas. */
+  public DiskRoom(NodeLiveness liveness, ClusterMetadata metadata) {
+    this.liveness = liveness;
+    this.metadata = metadata;
+    this.shardSizes = new ShardSize[metadata.shards().size()];
+    for (int node : metadata.memberIds()) {
+      liveness.nodeReport(node).ifPresent(report -> accounts.put(node, new Account(report.disk())));
+    }
+    for (int shard = 0; shard < shardSizes.length; shard++) {
+      countShard(shard);
+    }
+    countPartitions(metadata.serving());
+  }
+
+  /** Also counts the links on their way to the directory. */
+  public static DiskRoom of(
+      NodeLiveness liveness, ControllerState state, HeadReportTracker ringProgress) {
+    ForestGeneration serving = state.metadata().serving();
+    var room = new DiskRoom(liveness, state.metadata());
+    room.countRing(
+        ringProgress.progress(serving).orElse(state.checkpoint(serving)), state.ledger().saved());
+    return room;
+  }
+
+  private void countRing(RingCheckpoint reached, long savedLinks) {
+    int firstUnretired = Math.max(reached.firstStage(), metadata.serving().directory().retired());
+    long sealedBlocks =
+        IntStream.range(firstUnretired, reached.endStage() - 1).mapToLong(reached::blocks).sum();
+    long bytes = sealedBlocks * ENTITY_BYTES + Math.max(0, savedLinks - reached.fed()) * LINK_BYTES;
+    accounts.values().forEach(it -> it.promisedBytes += (long) (bytes * it.forestShare));
+  }
+
+  /** Whether a disk of that shard takes no more links. */
+  public boolean isFull(int shard) {
+    return accountsOf(shard).stream().anyMatch(account -> account.disk.full());
+  }
+
+  /** What the shard may take before it reports again. */
+  public DiskCredit credit(int shard) {
+    return credit(shard, true);
+  }
+
+  /** What it could take if all writes under way turned out to need no room. */
+  public DiskCredit greatestCredit(int shard) {
+    return credit(shard, false);
+  }
+
+  /** Whether the node could take a replica of that shard, and then still take links. */
+  public boolean fitsShard(int node, int shard) {
+    return metadata.placement(shard).holders().contains(node)
+        || fits(node, bytesToCopy(shardSizes[shard], ShardSize.empty(shard)));
+  }
+
+  /** A generation that is being built lives on the room that is reserved for it. */
+  public boolean fitsPartition(int node, ForestGeneration generation, int partition) {
+    return generation.id() != metadata.serving().id()
+        || generation.directory().replicas(partition).contains(node)
+        || fits(node, (long) (FOREST_WITH_RESERVE * partitionBytes(generation, partition)));
+  }
+
+  /** Counts a replica of a partition that has been assigned since this object was made. */
+  public void assign(int node, ForestGeneration generation, int partition) {
+    Account account = accounts.get(node);
+    if (account != null && generation.id() == metadata.serving().id()) {
+      account.promisedBytes += (long) (FOREST_WITH_RESERVE * partitionBytes(generation, partition));
+    }
+  }
+
+  /** Whether the node's disk is not full, but all its room is promised. */
+  public boolean isAllPromised(int node) {
+    Account account = accounts.get(node);
+    return account != null
+        && !account.disk.full()
+        && account.promisedBytes > account.disk.usableBytes();
+  }
+
+  private boolean fits(int node, long bytes) {
+    Account account = accounts.get(node);
+    return account != null
+        && (bytes == 0
+            || account.promisedBytes + bytes
+                <= account.disk.freeBytes() - account.disk.marginBytes());
+  }
+
+  private DiskCredit credit(int shard, boolean lessPromised) {
+    List<Account> holders = accountsOf(shard);
+    if (holders.isEmpty()) {
+      // A new active controller has yet to hear of these disks.
+      return lessPromised ? DiskCredit.SMALL : DiskCredit.UNLIMITED;
+    }
+    long bytes = Long.MAX_VALUE;
+    for (Account account : holders) {
+      long room = account.disk.usableBytes() - (lessPromised ? account.promisedBytes : 0);
+      // Each byte is written to the log and to a segment.
+      bytes = Math.min(bytes, share(room / 2, account.shards, DiskCredit.SMALL.bytes()));
+    }
+    long links = Long.MAX_VALUE;
+    for (Account account : accounts.values()) {
+      // Stages retire without a replica that is out of room, and its own shards take no links.
+      if (account.forestShare > 0 && !account.disk.full()) {
+        long room = account.disk.freeBytes() - (lessPromised ? account.promisedBytes : 0);
+        long all = (long) (room / (LINK_BYTES * account.forestShare));
+        links = Math.min(links, share(all, shardSizes.length, DiskCredit.SMALL.links()));
+      }
+    }
+    return new DiskCredit(bytes, links);
+  }
+
+  private static long share(long all, int shards, long small) {
+    return Math.max(0, Math.max(all / shards, Math.min(all, small)));
+  }
+
+  private List<Account> accountsOf(int shard) {
+    return metadata.placement(shard).target().stream()
+        .filter(accounts::containsKey)
+        .map(accounts::get)
+        .toList();
+  }
+
+  private void countShard(int shard) {
+    ShardSize size = liveness.shardSize(shard);
+    for (int node : metadata.placement(shard).holders()) {
+      Account account = accounts.get(node);
+      if (account != null && account.disk.sizeOf(shard).positions() > size.positions()) {
+        size = account.disk.sizeOf(shard);
+      }
+    }
+    shardSizes[shard] = size;
+    for (Account account : accountsOf(shard)) {
+      account.shards++;
+      account.promisedBytes += bytesToCopy(size, account.disk.sizeOf(shard));
+    }
+  }
+
+  /** Replicas purge and repack at different times, so one that lacks nothing may be smaller. */
+  private static long bytesToCopy(ShardSize whole, ShardSize held) {
+    long links = whole.positions() - held.positions();
+    long bytes = links <= 0 ? 0 : Math.max(0, whole.bytes() - held.bytes());
+    return bytes + Math.min(bytes, LOG_BYTES) + Math.clamp(links * INDEX_BYTES_PER_LINK, 0, bytes);
+  }
+
+  private void countPartitions(ForestGeneration generation) {
+    DirectoryAssignment directory = generation.directory();
+    int partitions = directory.partitions().size();
+    for (int partition = 0; partition < partitions; partition++) {
+      for (int node : directory.target(partition)) {
+        Account account = accounts.get(node);
+        if (account != null) {
+          account.forestShare += 1.0 / partitions;
+          if (!liveness.isCurrent(node, generation, partition)) {
+            long lacking =
+                partitionBytes(generation, partition) - bytesOn(node, generation, partition);
+            account.promisedBytes += (long) (FOREST_WITH_RESERVE * Math.max(0, lacking));
+          }
+        }
+      }
+    }
+  }
+
+  private long partitionBytes(ForestGeneration generation, int partition) {
+    return generation.directory().replicas(partition).stream()
+        .mapToLong(node -> bytesOn(node, generation, partition))
+        .max()
+        .orElse(0);
+  }
+
+  private long bytesOn(int node, ForestGeneration generation, int partition) {
+    return liveness
+        .partition(node, generation.id(), partition)
+        .map(NodeReport.Partition::bytes)
+        .orElse(0L);
+  }
+}

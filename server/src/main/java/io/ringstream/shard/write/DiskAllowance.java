@@ -1,0 +1,58 @@
+package io.ringstream.shard.write;
+
+import io.ringstream.controller.protocol.DiskCredit;
+
+/**
+ * Counts a leader's batches against its {@link DiskCredit}, from when they are taken for the log
+ * until a progress report has told the controller of them.
+ */
+final class DiskAllowance {
+  private DiskCredit credit = DiskCredit.SMALL;
+  private long grantedMillis;
+  private Total taken = Total.NONE;
+  private Total stored = Total.NONE;
+  private Total reported = Total.NONE;
+
+  /** A running total, since this leader began. */
+  record Total(long bytes, long links) {
+    static final Total NONE = new Total(0, 0);
+
+    Total plus(long moreBytes, long moreLinks) {
+      return new Total(bytes + moreBytes, links + moreLinks);
+    }
+  }
+
+  /** What a progress report that is made now includes. */
+  Total stored() {
+    return stored;
+  }
+
+  void grant(DiskCredit granted, Total included, long nowMillis) {
+    credit = granted;
+    reported = included;
+    grantedMillis = nowMillis;
+  }
+
+  /** Whether the credit covers every batch that the queue has yet to release. */
+  boolean coversAll(AppendQueue queue, long nowMillis) {
+    return covers(stored.plus(queue.bytes(), queue.links()), nowMillis);
+  }
+
+  boolean covers(PendingBatch batch, long nowMillis) {
+    return covers(taken.plus(batch.bytes(), batch.links()), nowMillis);
+  }
+
+  void noteTaken(PendingBatch batch) {
+    taken = taken.plus(batch.bytes(), batch.links());
+  }
+
+  void noteStored(PendingBatch batch) {
+    stored = stored.plus(batch.bytes(), batch.links());
+  }
+
+  private boolean covers(Total total, long nowMillis) {
+    return credit
+        .aged(nowMillis - grantedMillis)
+        .covers(total.bytes() - reported.bytes(), total.links() - reported.links());
+  }
+}

@@ -1,0 +1,160 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.reconcile.ReplicaReconciler;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.DiskRoom;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.SecurityConfig;
+import io.ringstream.watch.WatchState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Four nodes, each with three shards of 1,000 MB and a margin of 100 MB. */
+class DiskRoomTest {
+  private static final long MB = 1_000_000;
+  private static final long POSITIONS = 1_000;
+
+  private long nowMillis;
+  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final HeadReportTracker ring = new HeadReportTracker(() -> nowMillis);
+  private ClusterMetadata metadata = TestMetadata.founding(4);
+  private long savedLinks;
+
+  @Test
+  void aLostReplicaThatFitsNowhereWaitsAndTheStatusSaysSo() {
+    loseNode3(900 * MB);
+
+    assertThat(shardsOf(3)).hasSize(3);
+    assertThat(warnings())
+        .contains("Node 3 is down: start it again.")
+        .anyMatch(it -> it.startsWith("No other disk has room for node 3's replicas of shards"));
+  }
+
+  @Test
+  void aLostReplicaThatFitsIsMadeElsewhere() {
+    loseNode3(1_200 * MB);
+
+    assertThat(shardsOf(3)).isEmpty();
+    assertThat(warnings()).noneMatch(it -> it.contains("room"));
+  }
+
+  @Test
+  void aCopyUnderWayLeavesOnlyTheRestOfTheDiskToBatches() {
+    beat(1_200 * MB, 0, 1, 2, 3);
+    assertThat(room().credit(0).covers(100 * MB, 0)).isTrue();
+
+    loseNode3(1_200 * MB);
+
+    assertThat(room().credit(0).covers(100 * MB, 0)).isFalse();
+    assertThat(room().credit(0).covers(MB, 0)).isTrue();
+  }
+
+  @Test
+  void bytesThatALeaderHasStoredCountBeforeAnyDiskIsMeasuredAgain() {
+    beat(200 * MB, 0, 1, 2, 3);
+    assertThat(room().credit(1).covers(MB, 0)).isTrue();
+
+    liveness.noteSize(new NodeReport.ShardSize(0, POSITIONS + 1, 1_140 * MB, 0));
+
+    assertThat(room().credit(1).covers(MB, 0)).isFalse();
+    assertThat(room().greatestCredit(1).covers(MB, 0)).isTrue();
+  }
+
+  @Test
+  void linksThatTheRingHasYetToTakeInCountWithTheirForest() {
+    metadata =
+        metadata.with(
+            metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1, 2)), 0, 0)));
+    beat(200 * MB, 0, 1, 2, 3);
+    assertThat(room().credit(0).covers(0, 50_000)).isTrue();
+    assertThat(room().greatestCredit(0).covers(0, 2_400_000)).isFalse();
+
+    savedLinks = 500_000;
+
+    assertThat(room().credit(0).covers(0, 1)).isFalse();
+    assertThat(warnings()).anyMatch(it -> it.contains("so batches wait"));
+  }
+
+  @Test
+  void aNodeThatIsUpIsNotReplacedHoweverShortTheSetting() {
+    beat(9_000 * MB, 0, 1, 2, 3);
+
+    reconcile(Duration.ZERO);
+
+    assertThat(metadata.groups()).allMatch(group -> metadata.placement(group).isAtRest());
+  }
+
+  private void loseNode3(long freeBytes) {
+    nowMillis += 60_000;
+    beat(freeBytes, 0, 1, 2);
+    reconcile(Duration.ofSeconds(10));
+  }
+
+  private void reconcile(Duration replaceAfter) {
+    var next = new NextControllerState(state());
+    new ReplicaReconciler(liveness, replaceAfter).reconcile(next);
+    metadata = next.metadata();
+  }
+
+  private void beat(long freeBytes, int... nodes) {
+    for (int node : nodes) {
+      List<Integer> shards = shardsOf(node);
+      var sizes =
+          shards.stream()
+              .map(it -> new NodeReport.ShardSize(it, POSITIONS, 1_000 * MB, 0))
+              .toList();
+      var replicas =
+          shards.stream()
+              .map(it -> new NodeReport.ReplicaStatus(it, true, true, Set.of(), null))
+              .toList();
+      var disk = new NodeReport.Disk(0.5, false, freeBytes, 100 * MB, sizes);
+      liveness.heard(
+          node,
+          new NodeReport(node, 1, disk, 1, 0, replicas, List.of(), List.of(), Status.Delays.NONE));
+    }
+  }
+
+  private List<Integer> shardsOf(int node) {
+    return IntStream.range(0, 4)
+        .filter(shard -> metadata.placement(shard).target().contains(node))
+        .boxed()
+        .toList();
+  }
+
+  private DiskRoom room() {
+    return DiskRoom.of(liveness, state(), ring);
+  }
+
+  private List<String> warnings() {
+    var security = new SecurityConfig(null, null, false);
+    return new StatusBuilder(state(), liveness, ring, new IngestCredits(4), security)
+        .describe(0, new ControllerMessages.GetStatus(0, 0), List.of())
+        .warnings();
+  }
+
+  private ControllerState state() {
+    var ledger =
+        new ControllerState.Ledger(
+            1,
+            new long[] {savedLinks, 0, 0, 0},
+            Collections.nCopies(4, List.of()),
+            Map.of(),
+            List.of());
+    return new ControllerState(1, metadata, ledger, List.of(), WatchState.EMPTY);
+  }
+}
