@@ -9,6 +9,7 @@ import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
@@ -55,12 +56,15 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
 import io.ringstream.watch.GenerationSwitchBarrier;
@@ -71,6 +75,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -86,6 +91,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActiveController implements CommitBatcher.Listener {
   private static final long HOLD_MILLIS = 250;
+  private static final long NEXT_HEARTBEAT_MILLIS = 1_000;
   private static final long RECONCILE_EVERY_MILLIS = 80;
   private static final long MAX_CREDIT_LINKS = 500_000;
 
@@ -306,6 +312,31 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.pendingRequest(
         by(author, pendingState -> change.accept(members, pendingState)),
         state -> members.roll(state.metadata()));
+  }
+
+  /**
+   * A node that has just been stopped was last heard at its old address, so this waits for its next
+   * heartbeat.
+   */
+  CompletableFuture<Roll> addNode(AddNode request) {
+    var roll = new CompletableFuture<Roll>();
+    addOnceHeard(request, loop.nowMillis(), roll);
+    return roll;
+  }
+
+  private void addOnceHeard(AddNode request, long askedMillis, CompletableFuture<Roll> roll) {
+    Optional<NodeAddress> heard = liveness.announcedAfter(request.node(), askedMillis);
+    if (hasEnded()) {
+      roll.completeExceptionally(RpcException.notLeader(RpcException.NOBODY));
+    } else if (heard.isEmpty() && loop.nowMillis() - askedMillis < NEXT_HEARTBEAT_MILLIS) {
+      loop.after(RECONCILE_EVERY_MILLIS, () -> addOnceHeard(request, askedMillis, roll));
+    } else {
+      Futures.relay(
+          changeMembers(
+              request.author(),
+              (all, pendingState) -> all.admit(pendingState, request.node(), heard)),
+          roll);
+    }
   }
 
   CompletableFuture<AccessTokens> tokens(Author author, Consumer<NextControllerState> change) {

@@ -64,6 +64,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,7 @@ public final class ControllerReplica {
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
   private @Nullable ActiveController activeController;
   private volatile Supplier<List<String>> policyWarnings = List::of;
+  private volatile BooleanSupplier isUnreachable = () -> false;
   private boolean mayFound;
   private boolean asking;
   private boolean warnedOfDisagreement;
@@ -164,12 +166,7 @@ public final class ControllerReplica {
                 .holds(lift.author(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
     endpoint.serve(ListHolds.class, _ -> activeController().holds(READER, _ -> {}));
     endpoint.serve(ListPolicies.class, _ -> activeController().policies(READER, _ -> {}));
-    endpoint.serve(
-        AddNode.class,
-        ask ->
-            activeController()
-                .changeMembers(
-                    ask.author(), (all, pendingState) -> all.admit(pendingState, ask.node())));
+    endpoint.serve(AddNode.class, ask -> activeController().addNode(ask));
     endpoint.serve(
         DrainNode.class,
         ask ->
@@ -233,6 +230,13 @@ public final class ControllerReplica {
     policyWarnings = warnings;
   }
 
+  /**
+   * A leader that nobody can call hears no heartbeat, so it could not mark itself in the metadata.
+   */
+  public void resignWhile(BooleanSupplier unreachable) {
+    isUnreachable = unreachable;
+  }
+
   public boolean isActive() {
     return activeController != null && !activeController.hasEnded();
   }
@@ -254,19 +258,22 @@ public final class ControllerReplica {
       replicaHandle
           .taken()
           .ifPresent(taken -> taken.log().reconfigure(metadata.control().target(), false));
-      if (metadata.isSlow(config.id())) {
-        replicaHandle
-            .taken()
-            .ifPresent(
-                taken ->
-                    taken
-                        .log()
-                        .handOver(metadataCache.fitToLead(ClusterMetadata.CONTROLLER_GROUP)));
-      }
+      replicaHandle.taken().ifPresent(taken -> taken.log().handOver(successors(metadata)));
     } else if (client.isConfirmed(metadata)) {
       replicaHandle.leave();
     }
     succeed();
+  }
+
+  /** The members to which this one should hand the lead. Of two, the other could not call it. */
+  private List<Integer> successors(ClusterMetadata metadata) {
+    List<Integer> members = metadata.control().target();
+    if (isUnreachable.getAsBoolean() && members.size() >= ClusterMetadata.REPLICAS) {
+      return members.stream().filter(node -> node != config.id()).toList();
+    }
+    return metadata.isSlow(config.id())
+        ? metadataCache.fitToLead(ClusterMetadata.CONTROLLER_GROUP)
+        : List.of();
   }
 
   private MetadataResponse metadataResponse(GetMetadata ask) {

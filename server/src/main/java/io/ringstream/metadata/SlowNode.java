@@ -5,6 +5,9 @@ package io.ringstream.metadata;
  * lead no group, host no stage, and serve no read that another node can serve.
  */
 public record SlowNode(int node, Cause cause) {
+  /** The network delay that a node reports while it can call the others, and none can call it. */
+  public static final int UNREACHABLE_MILLIS = 60_000;
+
   /** The resource in which the node lags. */
   public enum Cause {
     CPU,

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Status.Delays;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.SlowNode;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ public final class LatencyProbes {
   private final EventLoop loop;
   private final Rpc peers;
   private final MetadataCache metadataCache;
+  private final InboundProbe inbound;
   private final Window cpu = new Window(SAMPLES / 2);
   private final Window disk = new Window(SAMPLES / 2);
 
@@ -62,19 +65,28 @@ public final class LatencyProbes {
   private long syncStartMillis;
   private int nextPeer;
 
-  LatencyProbes(Machine machine, Rpc peers, MetadataCache metadataCache) {
+  LatencyProbes(Machine machine, Rpc peers, MetadataCache metadataCache, InboundProbe inbound) {
+    this.inbound = inbound;
     this.machine = machine;
     this.loop = machine.loop();
     this.peers = peers;
     this.metadataCache = metadataCache;
     this.sampledAtMillis = loop.nowMillis();
-    peers.serve(Ping.class, _ -> completedFuture(RpcRequest.Done.DONE));
+    peers.serve(
+        Ping.class,
+        _ -> {
+          inbound.notePing();
+          return completedFuture(RpcRequest.Done.DONE);
+        });
     loop.execute(this::tick);
   }
 
   /** Any thread may call. */
   Delays delays() {
-    return new Delays(cpu.value, disk.value, network.value);
+    return new Delays(
+        cpu.value,
+        disk.value,
+        inbound.isUnreachable() ? SlowNode.UNREACHABLE_MILLIS : network.value);
   }
 
   /**
@@ -130,13 +142,16 @@ public final class LatencyProbes {
             : metadata.memberIds().stream().filter(node -> node != peers.self()).toList();
     long sentMillis = loop.nowMillis();
     var quickest = new CompletableFuture<Long>();
+    var pinged = new ArrayList<Integer>();
     for (int i = 0; i < Math.min(PINGED_PEERS, others.size()); i++) {
       nextPeer = (nextPeer + 1) % others.size();
+      pinged.add(others.get(nextPeer));
       peers
           .call(others.get(nextPeer), new Ping(), PING_TIMEOUT_MILLIS)
           .thenRun(() -> quickest.complete(loop.nowMillis() - sentMillis));
     }
     loop.when(quickest, network::add, _ -> {});
+    inbound.sample(pinged);
   }
 
   /** One of the last few samples, by rank. Those not yet taken count as 0. */

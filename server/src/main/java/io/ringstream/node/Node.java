@@ -146,7 +146,11 @@ public final class Node implements ClusterApi {
     metadataCache.watch(loops.main(), this::advise);
     this.tokens =
         new TokenService(config, loops.main(), metadataCache, controller, world.calendar());
-    this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache);
+    var inbound =
+        new InboundProbe(
+            config.self(), world.machine().loop(), world.peers(), controller::cannotCall);
+    replicaHandle.resignWhile(inbound::isUnreachable);
+    this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache, inbound);
     this.audit = new AuditService(loops.main(), loops.scan(), metadataCache.archive(), controller);
     new ArchiveFollower(
         new LoopRpc(world.peers(), loops.maintenance()),

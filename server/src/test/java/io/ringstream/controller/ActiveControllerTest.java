@@ -2,15 +2,20 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages.AddNode;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.LogEntryId;
@@ -117,6 +122,41 @@ class ActiveControllerTest {
     commit();
 
     assertThat(offer).isCompletedExceptionally();
+  }
+
+  @Test
+  void aMemberIsAddedOnlyAtAnAddressThatItGivesAfterTheRequest() {
+    var moved = new NodeAddress(1, "elsewhere", 1, 2);
+    heartbeat(TestMetadata.members(SHARDS).get(1));
+    var whileSilent = controller.addNode(new AddNode(1, Author.cluster("test")));
+    commitFor(2_000);
+    assertThat(whileSilent.exceptionNow()).hasMessageContaining("has not contacted");
+
+    var added = controller.addNode(new AddNode(1, Author.cluster("test")));
+    commitFor(100);
+    heartbeat(moved);
+    commitFor(500);
+    assertThat(added.resultNow().node(1).orElseThrow().address()).isEqualTo(moved.address());
+  }
+
+  private void heartbeat(NodeAddress node) {
+    var disk = new NodeReport.Disk(0, false);
+    controller.heartbeat(
+        new Heartbeat(
+            node,
+            0,
+            new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE)));
+  }
+
+  private void commitFor(long millis) {
+    for (long end = loop.nowMillis() + millis; loop.nowMillis() < end; runRound()) {
+      if (log.waitingAppends() > 0) {
+        log.commit();
+      }
+      if (log.waitingConfirmations() > 0) {
+        log.confirm();
+      }
+    }
   }
 
   private static Token admin(String name) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.SlowNode;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -28,7 +29,10 @@ class LatencyProbesTest {
     metadataCache.adopt(MetadataUpdate.of(TestMetadata.founding(2), 0));
     probes =
         new LatencyProbes(
-            new LatencyProbes.Machine(loop, () -> 0, () -> sync), peers, metadataCache);
+            new LatencyProbes.Machine(loop, () -> 0, () -> sync),
+            peers,
+            metadataCache,
+            new InboundProbe(TestMetadata.members(2).getFirst(), loop, peers, _ -> {}));
     loop.runFor(1_000);
   }
 
@@ -50,6 +54,27 @@ class LatencyProbesTest {
     sync = completedFuture(0);
     loop.runFor(5_000);
     assertThat(probes.delays().diskMs()).isZero();
+  }
+
+  @Test
+  void aNodeThatItsPeersCannotCallBackSaysSoUntilOneDoes() {
+    for (int second = 0; second < InboundProbe.UNREACHABLE_AFTER_SAMPLES; second++) {
+      assertThat(probes.delays().networkMs()).isZero();
+      peers.reply(InboundProbe.CallBack.class, _ -> true, new InboundProbe.CallBackResult(false));
+      loop.runFor(1_000);
+    }
+    assertThat(probes.delays().networkMs()).isEqualTo(SlowNode.UNREACHABLE_MILLIS);
+
+    peers.ask(new LatencyProbes.Ping());
+    loop.runFor(1_000);
+    assertThat(probes.delays().networkMs()).isZero();
+  }
+
+  @Test
+  void aNodeThatIsCutOffBothWaysDoesNotBlameItsPort() {
+    loop.runFor(20_000);
+
+    assertThat(probes.delays().networkMs()).isZero();
   }
 
   private void answerAfter(int... millis) {

@@ -23,6 +23,7 @@ final class Network {
   private final long meanDelayMicros;
   private final Map<Integer, Port> ports = new TreeMap<>();
   private final Set<Integer> unpowered = new HashSet<>();
+  private final Set<Integer> blockedPorts = new HashSet<>();
   private final List<Barrier> barriers = new ArrayList<>();
   private final Set<RingEpochId> ringEpochsSeen = new HashSet<>();
   private final Set<List<?>> retirementsSeen = new HashSet<>();
@@ -67,6 +68,15 @@ final class Network {
   void block(Barrier barrier, long micros) {
     barriers.add(barrier);
     world.after(micros, () -> barriers.remove(barrier));
+  }
+
+  /** No request reaches the node any more, while its own requests and their replies travel. */
+  void blockPort(int node) {
+    blockedPorts.add(node);
+  }
+
+  boolean isPortBlocked(int node) {
+    return blockedPorts.contains(node);
   }
 
   void unblock(Barrier barrier) {

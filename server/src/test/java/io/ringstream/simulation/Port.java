@@ -121,6 +121,12 @@ final class Port implements Rpc {
           .completeExceptionally(RpcException.declined("node " + lane.node() + " is unknown"));
       return;
     }
+    if (network.isPortBlocked(lane.node())) {
+      loop.after(
+          Math.clamp((call.deadlineMicros() - world.nowMicros()) / MILLI, 0, 2_000),
+          () -> call.reply().completeExceptionally(RpcException.unknown("no reply in time")));
+      return;
+    }
     lines
         .computeIfAbsent(
             lane, _ -> new Line(world, network, this, lane.node(), () -> lines.remove(lane)))

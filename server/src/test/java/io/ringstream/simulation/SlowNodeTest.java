@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One slow machine in an otherwise healthy cluster. The times are simulated, and so are exact. */
 class SlowNodeTest {
@@ -76,6 +77,26 @@ class SlowNodeTest {
     world.runFor(30 * SECOND);
     assertThat(sick.node().isSlow()).isFalse();
     assertThat(shardLeaders(status(sick))).contains(victim);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workLeavesANodeThatNobodyCanCall(boolean leadsControl) {
+    Status healthy = start();
+    int victim = leadsControl ? healthy.controlLeader() : stageHosts(healthy).getFirst();
+    List<Host> others =
+        fleet.hosts().stream().filter(host -> host != fleet.hosts().get(victim)).toList();
+
+    fleet.network().blockPort(victim);
+    sendToAnswerMicros(others, 20);
+
+    assertThat(sendToAnswerMicros(others, 10).getLast()).isLessThan(5 * SECOND);
+    Status status = status(others.getFirst());
+    assertThat(status.warnings())
+        .anyMatch(text -> text.startsWith("Node %d can call the others, but".formatted(victim)));
+    assertThat(status.controlLeader()).isNotEqualTo(victim);
+    assertThat(shardLeaders(status)).doesNotContain(victim);
+    assertThat(stageHosts(status)).doesNotContain(victim);
   }
 
   @Test

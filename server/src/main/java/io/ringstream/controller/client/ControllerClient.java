@@ -37,6 +37,7 @@ public final class ControllerClient {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final LeaderClient search;
+  private final PeerAddresses addresses;
   private final long sinceMillis;
   private long confirmedVersion = UNCONFIRMED;
   private boolean confirming;
@@ -52,7 +53,8 @@ public final class ControllerClient {
     this.metadataCache = metadataCache;
     this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderClient(endpoint, this::candidates);
-    metadataCache.watch(endpoint.loop(), metadata -> endpoint.peers().meet(metadata.members()));
+    this.addresses = new PeerAddresses(endpoint.peers());
+    metadataCache.watch(endpoint.loop(), addresses::adopt);
   }
 
   /** Any thread may call. The future completes on the main loop. */
@@ -104,6 +106,11 @@ public final class ControllerClient {
               _ -> confirming = false);
     }
     return metadata.version() >= confirmedVersion;
+  }
+
+  /** Notes a peer that calls this node, and that this node cannot call. Any thread may call. */
+  public void cannotCall(NodeAddress caller) {
+    endpoint.loop().execute(() -> addresses.cannotCall(caller, controllerReachable));
   }
 
   public int leader() {

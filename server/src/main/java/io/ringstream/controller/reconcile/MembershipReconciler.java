@@ -11,6 +11,7 @@ import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.config.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +30,12 @@ public final class MembershipReconciler {
   }
 
   /**
-   * Makes the node a worker, at the address in its heartbeats, so that no address is typed twice.
+   * Makes the node a worker, at the address in its heartbeats, so that no address is typed twice. A
+   * silent member may be about to start at another address, so only its draining can be ended.
+   *
+   * @param heard the address in a heartbeat that came after the request
    */
-  public void admit(NextControllerState pendingState, int id) {
+  public void admit(NextControllerState pendingState, int id, Optional<NodeAddress> heard) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata.removed().contains(id)) {
       throw conflict(
@@ -39,9 +43,8 @@ public final class MembershipReconciler {
           id);
     }
     NodeAddress member =
-        liveness
-            .announced(id)
-            .or(() -> metadata.member(id))
+        heard
+            .or(() -> metadata.member(id).filter(_ -> metadata.draining().contains(id)))
             .orElseThrow(
                 () ->
                     Refusal.unavailable(
@@ -67,6 +70,7 @@ public final class MembershipReconciler {
               metadata.members(),
               Stream.concat(metadata.draining().stream(), Stream.of(id)).toList());
       requireCapacity(next, id);
+      requireNoFullDisk(next, id);
       LOG.info("Node {} is draining", id);
       pendingState.revise(next);
     }
@@ -125,6 +129,9 @@ public final class MembershipReconciler {
             "The ring is too long just now to do without node " + id + ": ask again in a moment.");
       }
     }
+  }
+
+  private void requireNoFullDisk(ClusterMetadata without, int id) {
     if (without.workers().stream()
         .anyMatch(node -> liveness.nodeReport(node).filter(its -> its.disk().full()).isPresent())) {
       throw conflict(

@@ -145,7 +145,9 @@ public final class ReplicaReconciler {
     return metadata.workers().stream()
         .filter(node -> liveness.isUp(node) && !target.contains(node))
         .filter(node -> group == ClusterMetadata.CONTROLLER_GROUP || room.fitsShard(node, group))
-        .min(Comparator.comparingLong(node -> load(metadata, node)))
+        .min(
+            Comparator.<Integer, Boolean>comparing(metadata::isSlow)
+                .thenComparingLong(node -> load(metadata, node)))
         .map(
             joiner -> {
               if (leaver < 0) {

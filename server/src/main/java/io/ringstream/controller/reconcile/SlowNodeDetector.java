@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,8 @@ public final class SlowNodeDetector {
 
   static final int MARK_AFTER_SECONDS = 5;
   static final int CLEAR_AFTER_SECONDS = 30;
+  static final int WARM_UP_SECONDS = 60;
+  private static final int WARM_UP_NETWORK_MILLIS = 250;
 
   /** Each relapse doubles the time for which a node must be healthy, up to this. */
   private static final int MAX_CLEAR_AFTER_SECONDS = 32 * CLEAR_AFTER_SECONDS;
@@ -49,6 +52,21 @@ public final class SlowNodeDetector {
     int laggingSeconds;
     int wellSeconds;
     int clearAfterSeconds = CLEAR_AFTER_SECONDS;
+    @Nullable Long incarnation;
+    int warmUpSeconds;
+
+    void noteSecond(long seenIncarnation) {
+      boolean restarted = incarnation != null && incarnation != seenIncarnation;
+      warmUpSeconds = restarted ? WARM_UP_SECONDS : Math.max(0, warmUpSeconds - 1);
+      incarnation = seenIncarnation;
+    }
+
+    /** A ping waits for the node's own network thread, which is busy while it catches up. */
+    boolean excuses(Comparison comparison) {
+      return warmUpSeconds > 0
+          && comparison.cause() == Cause.NETWORK
+          && comparison.millis() < WARM_UP_NETWORK_MILLIS;
+    }
   }
 
   /** One node's delay in one resource, and that of the peer with which it is compared. */
@@ -96,6 +114,7 @@ public final class SlowNodeDetector {
 
     var slow = new ArrayList<>(metadata.slow());
     slow.removeIf(marked -> metadata.member(marked.node()).isEmpty() || recovers(marked.node()));
+    markUnreachable(metadata, up, slow);
     long affected =
         Stream.concat(slow.stream(), lagging.stream())
             .map(SlowNode::node)
@@ -104,7 +123,7 @@ public final class SlowNodeDetector {
             .count();
     if (up.size() >= ClusterMetadata.REPLICAS && affected <= maxSlow(up.size())) {
       lagging.stream()
-          .filter(next -> !metadata.isSlow(next.node()))
+          .filter(next -> !metadata.isSlow(next.node()) && !isUnreachable(liveness, next.node()))
           .filter(next -> history(next.node()).laggingSeconds >= MARK_AFTER_SECONDS)
           .findFirst()
           .ifPresent(
@@ -116,8 +135,32 @@ public final class SlowNodeDetector {
     return slow;
   }
 
+  /** Such a node can do no work at all, so it is marked at once, as long as most nodes are left. */
+  private void markUnreachable(ClusterMetadata metadata, List<Integer> up, List<SlowNode> slow) {
+    List<Integer> unreachable = up.stream().filter(node -> isUnreachable(liveness, node)).toList();
+    if (2 * unreachable.size() < up.size()) {
+      for (int node : unreachable) {
+        if (slow.stream().noneMatch(marked -> marked.node() == node)) {
+          slow.add(new SlowNode(node, Cause.NETWORK));
+          LOG.warn(describe(metadata, liveness, slow.getLast()));
+        }
+      }
+    }
+  }
+
+  private static boolean isUnreachable(NodeLiveness liveness, int node) {
+    return liveness
+        .nodeReport(node)
+        .filter(report -> report.delays().networkMs() == SlowNode.UNREACHABLE_MILLIS)
+        .isPresent();
+  }
+
   /** What the status and the log say about a slow node. */
   public static String describe(ClusterMetadata metadata, NodeLiveness liveness, SlowNode slow) {
+    if (isUnreachable(liveness, slow.node())) {
+      return "Node %d can call the others, but they cannot call it. Work is kept away from it: check its address, and the firewall on its port for peers."
+          .formatted(slow.node());
+    }
     Comparison seen = compare(metadata, liveness, slow.node(), slow.cause());
     String symptom =
         switch (slow.cause()) {
@@ -137,9 +180,14 @@ public final class SlowNodeDetector {
     // A node that lacks CPU is late in the other probes too, so the CPU is compared first.
     List<Comparison> all =
         Stream.of(Cause.values()).map(cause -> compare(metadata, liveness, node, cause)).toList();
-    Optional<Cause> cause =
-        all.stream().filter(Comparison::lags).map(Comparison::cause).findFirst();
     History history = history(node);
+    history.noteSecond(liveness.nodeReport(node).orElseThrow().incarnation());
+    Optional<Cause> cause =
+        all.stream()
+            .filter(Comparison::lags)
+            .filter(it -> !history.excuses(it))
+            .map(Comparison::cause)
+            .findFirst();
     history.laggingSeconds = cause.isPresent() ? history.laggingSeconds + 1 : 0;
     history.wellSeconds = all.stream().allMatch(Comparison::isWell) ? history.wellSeconds + 1 : 0;
     if (history.wellSeconds > MAX_CLEAR_AFTER_SECONDS) {

@@ -137,8 +137,12 @@ public final class NodeLiveness {
   }
 
   public Optional<NodeAddress> announced(int node) {
+    return announcedAfter(node, clock.getAsLong() - SILENCE_MILLIS);
+  }
+
+  public Optional<NodeAddress> announcedAfter(int node, long millis) {
     return Optional.ofNullable(announcements.get(node))
-        .filter(last -> clock.getAsLong() - last.atMillis() < SILENCE_MILLIS)
+        .filter(last -> last.atMillis() > millis)
         .map(Announcement::node);
   }
 

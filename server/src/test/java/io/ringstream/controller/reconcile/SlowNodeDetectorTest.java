@@ -21,6 +21,7 @@ class SlowNodeDetectorTest {
   private static final Delays SLOW_DISK = new Delays(0, 450, 1);
 
   private long nowMillis;
+  private long incarnation = 1;
   private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
   private final SlowNodeDetector slowNodes = new SlowNodeDetector(liveness, () -> nowMillis);
   private ClusterMetadata metadata = TestMetadata.founding(8);
@@ -89,6 +90,27 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void aNodeThatNobodyCanCallIsMarkedAtOnceAndBeyondTheQuarter() {
+    var unreachable = new Delays(0, 2, SlowNode.UNREACHABLE_MILLIS);
+    pass(10, Map.of(1, SLOW_DISK, 2, SLOW_DISK));
+
+    assertThat(pass(1, Map.of(1, SLOW_DISK, 2, SLOW_DISK, 3, unreachable)))
+        .contains(new SlowNode(3, Cause.NETWORK));
+    assertThat(SlowNodeDetector.describe(metadata, liveness, metadata.slow().getLast()))
+        .contains("they cannot call it");
+  }
+
+  @Test
+  void aNodeThatHasJustRestartedIsNotMarkedForSomewhatSlowRoundTrips() {
+    var warmingUp = new Delays(0, 2, 150);
+    pass(1, Map.of());
+    incarnation++;
+
+    assertThat(pass(SlowNodeDetector.WARM_UP_SECONDS, Map.of(3, warmingUp))).isEmpty();
+    assertThat(pass(MARK_AFTER_SECONDS, Map.of(3, warmingUp))).hasSize(1);
+  }
+
+  @Test
   void ofTwoNodesNeitherIsMarked() {
     metadata = TestMetadata.founding(2);
     assertThat(pass(60, Map.of(1, SLOW_DISK))).isEmpty();
@@ -105,7 +127,8 @@ class SlowNodeDetectorTest {
         var disk = new NodeReport.Disk(0, false);
         liveness.heard(
             node,
-            new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), delays.apply(node)));
+            new NodeReport(
+                incarnation, 1, disk, 4, 0, List.of(), List.of(), List.of(), delays.apply(node)));
       }
       metadata = metadata.withSlow(slowNodes.judge(metadata));
     }

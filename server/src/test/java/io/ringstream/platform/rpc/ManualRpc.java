@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 public final class ManualRpc implements Rpc {
   private record Call(RpcRequest<?> request, long timeoutMillis, CompletableFuture<Object> reply) {}
 
+  private final Map<Integer, NodeAddress> addresses = new HashMap<>();
   private final List<Call> waiting = new ArrayList<>();
   private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
 
@@ -67,7 +68,13 @@ public final class ManualRpc implements Rpc {
   }
 
   @Override
-  public void meet(Collection<NodeAddress> members) {}
+  public void meet(Collection<NodeAddress> members) {
+    members.forEach(member -> addresses.put(member.id(), member));
+  }
+
+  public NodeAddress addressOf(int node) {
+    return addresses.get(node);
+  }
 
   private <Q> Call oldest(Class<Q> type, Predicate<Q> which) {
     return waiting.stream()

@@ -1,0 +1,58 @@
+package io.ringstream.controller.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.rpc.ManualRpc;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeerAddressesTest {
+  private static final NodeAddress MOVED = new NodeAddress(1, "elsewhere", 1, 2);
+
+  private final ClusterMetadata metadata = TestMetadata.founding(2);
+  private final NodeAddress committed = metadata.members().getLast();
+  private final ManualRpc peers = new ManualRpc();
+  private final PeerAddresses addresses = new PeerAddresses(peers);
+
+  @BeforeEach
+  void adopt() {
+    addresses.adopt(metadata);
+  }
+
+  @Test
+  void aNewAddressIsLeftToTheControllerIfThereIsOne() {
+    addresses.cannotCall(MOVED, true);
+
+    assertThat(peers.addressOf(1)).isEqualTo(committed);
+  }
+
+  @Test
+  void withoutAControllerAMemberIsCalledWhereItSaysUntilTheMetadataNamesAnAddress() {
+    addresses.cannotCall(MOVED, false);
+    addresses.adopt(metadata.withVersion(9));
+    assertThat(peers.addressOf(1)).isEqualTo(MOVED);
+
+    var third = new NodeAddress(1, "third", 1, 2);
+    addresses.adopt(metadata.withMembers(List.of(metadata.members().getFirst(), third), List.of()));
+    assertThat(peers.addressOf(1)).isEqualTo(third);
+  }
+
+  @Test
+  void aMemberThatMovesBackIsCalledAtItsOldAddressAgain() {
+    addresses.cannotCall(MOVED, false);
+    addresses.cannotCall(committed, true);
+
+    assertThat(peers.addressOf(1)).isEqualTo(committed);
+  }
+
+  @Test
+  void aNodeThatIsNoMemberIsNeverCalled() {
+    addresses.cannotCall(new NodeAddress(7, "stranger", 1, 2), false);
+
+    assertThat(peers.addressOf(7)).isNull();
+  }
+}
