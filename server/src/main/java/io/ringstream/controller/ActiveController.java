@@ -164,8 +164,13 @@ final class ActiveController implements CommitBatcher.Listener {
         new CommitBatcher(log, machine, loop, MinAppendInterval.controllerMillis(shards), this);
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
+
     this.fence = new ChangeFence(log, loop::nowMillis);
     this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
+
+    liveness
+        .archives()
+        .noteArchived(rounds.state().metadata().retiredJobs(), rounds.state().auditArchived());
   }
 
   boolean hasEnded() {
@@ -358,6 +363,7 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   HistoryPage archivePage(PullHistory request) {
+    liveness.archives().noteSaved(request.node(), request.jobs(), request.audit());
     return retention.pull(rounds.state(), request);
   }
 
@@ -424,6 +430,7 @@ final class ActiveController implements CommitBatcher.Listener {
   public void committed(ControllerState state) {
     diskRoom = null;
     liveness.committed(state.metadata());
+    liveness.archives().noteArchived(state.metadata().retiredJobs(), state.auditArchived());
     jobLogger.committed(state.metadata());
     ringProgress.committed(state);
     watches.committed();

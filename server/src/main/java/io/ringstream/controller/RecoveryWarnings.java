@@ -136,6 +136,12 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
         .anyMatch(work -> work.node() == node)) {
       replicas.add("the forest");
     }
+    if (liveness
+        .stalls()
+        .stalled(Kind.ARCHIVE_COPY)
+        .contains(new Work(Kind.ARCHIVE_COPY, node, -1))) {
+      replicas.add("the past jobs and the audit log");
+    }
     return liveness
         .nodeReport(node)
         .filter(_ -> !replicas.isEmpty())

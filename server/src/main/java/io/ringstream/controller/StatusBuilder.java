@@ -88,6 +88,7 @@ record StatusBuilder(
     boolean caughtUp =
         liveness.isReady(id)
             && liveness.hasPurged(id, metadata.lastPurgedCut())
+            && liveness.archives().isComplete(id)
             && metadata.groups().stream()
                 .allMatch(
                     group ->

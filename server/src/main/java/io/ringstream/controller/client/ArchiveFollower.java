@@ -28,7 +28,7 @@ public final class ArchiveFollower {
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final JobAndAuditArchive archive;
-  private int turn;
+  private int turn = 1;
 
   public ArchiveFollower(
       LoopRpc maintenance,
@@ -59,7 +59,7 @@ public final class ArchiveFollower {
       return completedFuture(page);
     }
     List<Integer> members = metadata.memberIds();
-    int peer = members.get(Math.floorMod(maintenance.self() + ++turn, members.size()));
+    int peer = members.get(Math.floorMod(maintenance.self() + turn, members.size()));
     return maintenance.call(peer, new CopyHistory(pull.jobs(), pull.audit()), TIMEOUT_MILLIS);
   }
 
@@ -75,6 +75,7 @@ public final class ArchiveFollower {
   }
 
   private void rest() {
+    turn++;
     maintenance.loop().after(IDLE_MILLIS, this::pull);
   }
 

@@ -11,7 +11,8 @@ public record DiskCredit(long bytes, long links) {
   public static final DiskCredit SMALL = new DiskCredit(2 << 20, 16_384);
 
   public boolean covers(long batchBytes, long batchLinks) {
-    return batchBytes / Math.max(0.5, bytes) + batchLinks / Math.max(0.5, links) <= 1;
+    return batchBytes / Math.max(0.5, (double) bytes) + batchLinks / Math.max(0.5, (double) links)
+        <= 1;
   }
 
   /** Other shards fill the same disks meanwhile, so a large credit halves every second. */

@@ -140,7 +140,7 @@ public final class MembershipReconciler {
     }
   }
 
-  private static int holds(ClusterMetadata metadata, int id) {
+  private int holds(ClusterMetadata metadata, int id) {
     Stream<List<Integer>> logs =
         metadata.groups().stream().map(group -> metadata.placement(group).holders());
     Stream<List<Integer>> forest =
@@ -150,7 +150,17 @@ public final class MembershipReconciler {
                     Stream.concat(
                         generation.ring().assignments().stream().map(StageAssignment::holders),
                         generation.directory().partitions().stream()));
-    return (int) Stream.concat(logs, forest).filter(holders -> holders.contains(id)).count();
+    int replicas =
+        (int) Stream.concat(logs, forest).filter(holders -> holders.contains(id)).count();
+    return replicas == 0 && isNeededForItsArchive(metadata, id) ? 1 : replicas;
+  }
+
+  private boolean isNeededForItsArchive(ClusterMetadata metadata, int id) {
+    List<Integer> others =
+        metadata.workers().stream().filter(node -> node != id && !liveness.isDown(node)).toList();
+    return !liveness.isDown(id)
+        && liveness.archives().countCovering(id, others)
+            < Math.min(ClusterMetadata.REPLICAS, others.size());
   }
 
   private static void requireMember(ClusterMetadata metadata, int id) {

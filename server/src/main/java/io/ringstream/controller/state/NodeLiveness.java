@@ -55,6 +55,7 @@ public final class NodeLiveness {
 
   private final Map<Integer, NodeReport.ShardSize> shardSizes = new HashMap<>();
   private final StallTracker stalls = new StallTracker();
+  private final ArchiveCopies archives = new ArchiveCopies();
 
   /** When a shard's leader first and last reported less than was acknowledged. */
   private record ShortReports(long firstMillis, long lastMillis) {}
@@ -89,6 +90,9 @@ public final class NodeLiveness {
         last != null && last.nodeReport().incarnation() == nodeReport.incarnation()
             ? Math.max(last.purgedThrough(), nodeReport.purgedThrough())
             : nodeReport.purgedThrough();
+    if (last != null && last.nodeReport().incarnation() != nodeReport.incarnation()) {
+      archives.forget(node);
+    }
     heard.put(node, new Heard(nodeReport, purgedThrough, listeningMillis()));
     gone.remove(node);
   }
@@ -169,6 +173,10 @@ public final class NodeLiveness {
 
   public StallTracker stalls() {
     return stalls;
+  }
+
+  public ArchiveCopies archives() {
+    return archives;
   }
 
   public boolean hasShortShard() {

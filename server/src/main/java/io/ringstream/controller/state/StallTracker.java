@@ -21,6 +21,7 @@ public final class StallTracker {
     ELECTION(5),
     CATCH_UP(30),
     PARTITION_COPY(30),
+    ARCHIVE_COPY(30),
     PURGE(60);
 
     private final int patienceSeconds;
@@ -34,7 +35,7 @@ public final class StallTracker {
    * One piece of work.
    *
    * @param node on which it happens; -1 for an election
-   * @param subject a group or a partition; -1 for a purge
+   * @param subject a group or a partition; -1 for a purge or the archive
    */
   public record Work(Kind kind, int node, int subject) {}
 
@@ -93,6 +94,11 @@ public final class StallTracker {
                   .sum();
           marks.put(new Work(Kind.PARTITION_COPY, node, partition), bytes);
         }
+      }
+    }
+    for (int node : metadata.memberIds()) {
+      if (liveness.isUp(node) && !liveness.archives().isComplete(node)) {
+        marks.put(new Work(Kind.ARCHIVE_COPY, node, -1), liveness.archives().savedRecords(node));
       }
     }
     metadata.jobs().stream()

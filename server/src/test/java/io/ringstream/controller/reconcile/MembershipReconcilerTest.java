@@ -8,6 +8,7 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.watch.WatchState;
 import java.util.List;
@@ -35,5 +36,23 @@ class MembershipReconcilerTest {
     reconciler.drain(pendingState, 1);
 
     assertThat(pendingState.metadata().draining()).containsExactly(1);
+  }
+
+  @Test
+  void aNodeIsNotRemovedUntilTheOthersHaveCopiedItsAuditLog() {
+    ClusterMetadata metadata = pendingState.metadata();
+    pendingState.revise(metadata.withMembers(TestMetadata.members(5), List.of(4)));
+    liveness.archives().noteArchived(0, 1_500);
+    liveness.archives().noteSaved(4, 0, 1_500);
+    List.of(0, 1, 2, 3)
+        .forEach(node -> liveness.archives().noteSaved(node, 0, node < 2 ? 1_500 : 300));
+
+    assertThatThrownBy(() -> reconciler.remove(pendingState, 4))
+        .hasMessageContaining("still holds");
+    assertThat(liveness.archives().isComplete(2)).isFalse();
+
+    liveness.archives().noteSaved(2, 0, 1_500);
+    reconciler.remove(pendingState, 4);
+    assertThat(pendingState.metadata().removed()).containsExactly(4);
   }
 }
