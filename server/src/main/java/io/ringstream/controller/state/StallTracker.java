@@ -52,8 +52,8 @@ public final class StallTracker {
         .forEach(
             (work, mark) -> {
               Progress last = unfinished.get(work);
-              boolean stands = last != null && last.mark() == mark;
-              next.put(work, new Progress(mark, stands ? last.secondsUnchanged() + 1 : 0));
+              int seconds = last != null && last.mark() == mark ? last.secondsUnchanged() + 1 : 0;
+              next.put(work, new Progress(mark, seconds));
             });
     unfinished = next;
   }

@@ -125,7 +125,7 @@ public final class LinkStore implements AutoCloseable {
 
   /** The size of the damaged files that are kept until their links are back. */
   public long damagedBytes() {
-    return directory.damagedFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+    return directory.damagedBytes();
   }
 
   /** The closed segments, in order. */

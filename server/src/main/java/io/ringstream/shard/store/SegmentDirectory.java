@@ -102,6 +102,18 @@ final class SegmentDirectory {
     return damaged.stream().filter(Files::exists).toList();
   }
 
+  long damagedBytes() {
+    long bytes = 0;
+    for (Path file : damaged) {
+      try {
+        bytes += Files.size(file);
+      } catch (IOException _) {
+        // An operator has removed it, or it is too damaged to count.
+      }
+    }
+    return bytes;
+  }
+
   void deleteDamaged(List<Path> files) {
     files.forEach(SegmentDirectory::delete);
     sync();
