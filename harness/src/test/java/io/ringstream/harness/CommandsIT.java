@@ -140,7 +140,16 @@ class CommandsIT {
   void growingFileIsFollowedThroughARotation() throws Exception {
     Path log = Files.writeString(dir.resolve("log"), "c1 c2\nc2 c");
     Path output = dir.resolve("output");
-    Process send = Script.start(output, "send", "--follow", log, "--dir", cluster.dir());
+    Process send =
+        Script.start(
+            output,
+            "send",
+            "--follow",
+            log,
+            "--state",
+            dir.resolve("state"),
+            "--dir",
+            cluster.dir());
     try {
       awaitConnected("c1 c2");
       Files.writeString(log, "3\n", APPEND);

@@ -93,7 +93,8 @@ public final class KafkaCommand implements Callable<Integer> {
     BodyOptions options =
         labels.options(format, true).withDefaultSensor("kafka:" + String.join(",", topics));
     var workers =
-        new Workers(new MessageValidator(reading(options)), remote.secret(), resendOpenBatches);
+        new Workers(
+            new MessageValidator(reading(options)), remote.secretFingerprint(), resendOpenBatches);
     Admin admin = kafka.admin();
     try (var producer = kafka.producer();
         var consumer = kafka.consumer()) {

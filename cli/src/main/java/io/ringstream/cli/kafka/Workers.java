@@ -1,6 +1,5 @@
 package io.ringstream.cli.kafka;
 
-import io.ringstream.api.Secrets;
 import io.ringstream.cli.terminal.Failure;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -13,9 +12,9 @@ final class Workers {
   private final String token;
   private final boolean acceptsOtherSecrets;
 
-  Workers(MessageValidator validator, String secret, boolean acceptsOtherSecrets) {
+  Workers(MessageValidator validator, String token, boolean acceptsOtherSecrets) {
     this.validator = validator;
-    this.token = Secrets.sha256("kafka " + secret).substring(0, 8);
+    this.token = token;
     this.acceptsOtherSecrets = acceptsOtherSecrets;
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.cli.remote;
 
 import static picocli.CommandLine.ScopeType.INHERIT;
 
+import io.ringstream.api.Secrets;
 import io.ringstream.cli.local.Manifest;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
@@ -77,9 +78,9 @@ public final class Remote {
         .timeout(Objects.requireNonNullElse(timeout, usualTimeout));
   }
 
-  /** The secret that requests are sent with, or "" if there is none. */
-  public String secret() throws IOException {
-    return Objects.requireNonNullElse(location().token(), "");
+  /** Tells secrets apart, and is too short to show anything of one. */
+  public String secretFingerprint() throws IOException {
+    return Secrets.sha256("fingerprint " + location().token()).substring(0, 8);
   }
 
   public Terminal terminal() {

@@ -17,6 +17,7 @@ final class Header {
   private final Map<String, String> lines = new LinkedHashMap<>();
   private final CsvLines csv = new CsvLines();
   private CsvLines.Kind lastKind = CsvLines.Kind.ROW;
+  private boolean isInherited;
 
   Header(BodyFormat format) {
     this.format = format;
@@ -25,7 +26,11 @@ final class Header {
   /** Whether this line describes rows and is none. To be asked once about each line, in order. */
   boolean claims(byte[] bytes, int from, int to) {
     if (format == BodyFormat.CSV) {
-      lastKind = csv.next(text(bytes, from, to));
+      String line = text(bytes, from, to);
+      if (isInherited) {
+        inheritUnlessHeader(line);
+      }
+      lastKind = csv.next(line);
       if (lastKind == CsvLines.Kind.ROW && csv.hasBegun()) {
         lines.putIfAbsent("columns", CsvLines.NO_HEADER);
       }
@@ -49,14 +54,29 @@ final class Header {
     ZEEK_KEYS.stream().filter(line::startsWith).forEach(key -> lines.put(key, line));
   }
 
-  int lineCount() {
-    return lines.size();
+  /** With {@code isNewFile}, these lines hold only if the file has no header of its own. */
+  void restore(String text, boolean isNewFile) {
+    if (format != BodyFormat.CSV) {
+      text.lines().map(line -> line.getBytes(UTF_8)).forEach(line -> add(line, 0, line.length));
+    } else if (!text.isEmpty()) {
+      lines.put("columns", text.stripTrailing());
+      isInherited = isNewFile;
+      if (!isNewFile) {
+        csv.next(text.stripTrailing());
+      }
+    }
   }
 
-  byte[] bytes() {
-    return lines.isEmpty()
-        ? new byte[0]
-        : (String.join("\n", lines.values()) + "\n").getBytes(UTF_8);
+  String text() {
+    return lines.isEmpty() ? "" : String.join("\n", lines.values()) + "\n";
+  }
+
+  private void inheritUnlessHeader(String line) {
+    CsvLines.Kind kind = new CsvLines().next(line);
+    if (kind == CsvLines.Kind.ROW) {
+      csv.next(text().stripTrailing());
+    }
+    isInherited = kind == CsvLines.Kind.COMMENT;
   }
 
   private static String text(byte[] bytes, int from, int to) {

@@ -1,5 +1,9 @@
 package io.ringstream.cli.send;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.github.luben.zstd.ZstdInputStream;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.DecompressedBody;
@@ -8,10 +12,14 @@ import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A file, or standard input.
@@ -21,7 +29,7 @@ import java.util.List;
 record Input(Path path, boolean named) {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int ZSTD_MAGIC_BYTES = 4;
+  static final int MAGIC_BYTES = 4;
 
   /** Finds them all first, so that a mistyped name stops the command before anything is sent. */
   static List<Input> find(List<Path> paths) throws IOException {
@@ -46,21 +54,76 @@ record Input(Path path, boolean named) {
   /** Undoes gzip or zstd, which are known by their first bytes. */
   static InputStream decompressed(InputStream raw) throws IOException {
     var in = new BufferedInputStream(raw, BUFFER_BYTES);
-    in.mark(ZSTD_MAGIC_BYTES);
-    byte[] head = in.readNBytes(ZSTD_MAGIC_BYTES);
-    in.reset();
-    if (head.length >= 2 && head[0] == 0x1f && head[1] == (byte) 0x8b) {
-      return new StrictGzipStream(in);
+    byte[] head = peek(in);
+    if (DecompressedBody.isZstd(head)) {
+      return new ZstdInputStream(in);
     }
-    return DecompressedBody.isZstd(head) ? new ZstdInputStream(in) : in;
+    return isCompressed(head) ? new StrictGzipStream(in) : in;
   }
 
+  static boolean isCompressed(byte[] head) {
+    return DecompressedBody.isZstd(head)
+        || (head.length >= 2 && head[0] == 0x1f && head[1] == (byte) 0x8b);
+  }
+
+  /** Copies the stream to a file in that folder, which is gone once it is closed. */
+  static FileChannel spool(InputStream in, Path folder) throws IOException {
+    Path path = Files.createTempFile(folder, "ringstream", null);
+    FileChannel file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
+    try {
+      in.transferTo(Channels.newOutputStream(file));
+      return file;
+    } catch (IOException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * The plain content. A checksum comes last, and one flipped bit can give rows with wrong names,
+   * so what is compressed is first read through once.
+   */
   InputStream open() throws IOException {
-    return path.equals(STANDARD_INPUT) ? System.in : new FileInputStream(path.toFile());
+    var raw =
+        new BufferedInputStream(
+            path.equals(STANDARD_INPUT) ? System.in : new FileInputStream(path.toFile()),
+            BUFFER_BYTES);
+    if (!isCompressed(peek(raw))) {
+      return raw;
+    }
+    FileChannel file;
+    try (raw) {
+      file =
+          !path.equals(STANDARD_INPUT) && Files.isRegularFile(path)
+              ? FileChannel.open(path)
+              : spool(raw, Path.of(System.getProperty("java.io.tmpdir")));
+    }
+    try (InputStream trial = decompressed(leavingOpen(file.position(0)))) {
+      trial.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException damage) {
+      file.close();
+      String why = Objects.requireNonNullElse(damage.getMessage(), "it ends too early");
+      throw new Failure("it is damaged (" + why + "), so none of it was sent.");
+    }
+    return decompressed(Channels.newInputStream(file.position(0)));
   }
 
   String name() {
     return path.equals(STANDARD_INPUT) ? "standard input" : path.toString();
+  }
+
+  private static byte[] peek(BufferedInputStream in) throws IOException {
+    in.mark(MAGIC_BYTES);
+    byte[] head = in.readNBytes(MAGIC_BYTES);
+    in.reset();
+    return head;
+  }
+
+  private static InputStream leavingOpen(FileChannel file) {
+    return new BufferedInputStream(Channels.newInputStream(file)) {
+      @Override
+      public void close() {}
+    };
   }
 
   /** Links to folders are left out, as Zeek's "current" would have some logs sent twice. */

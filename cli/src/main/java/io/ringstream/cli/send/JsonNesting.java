@@ -5,6 +5,9 @@ final class JsonNesting {
   private int depth;
   private boolean inString;
   private boolean escaped;
+  private boolean isArrayOpen;
+  private boolean isArrayNew;
+  private boolean hasHadUnclosedArray;
   private byte previous;
   private byte lastMark;
 
@@ -19,7 +22,11 @@ final class JsonNesting {
       escaped = !escaped && next == '\\';
     } else if (depth == 0 && (next == '[' || next == ']' || next == ',')) {
       sent = ' ';
+      followOuterArray(next);
     } else if (next > ' ') {
+      // A message such as "[warn" is no array of records.
+      isArrayOpen &= !isArrayNew || next == '{';
+      isArrayNew = false;
       follow(next);
     }
     previous = next;
@@ -28,6 +35,16 @@ final class JsonNesting {
 
   boolean isBetweenRecords() {
     return depth == 0 && !inString && (previous == '}' || previous == '\n');
+  }
+
+  boolean hasUnclosedArray() {
+    return isArrayOpen || hasHadUnclosedArray;
+  }
+
+  private void followOuterArray(byte mark) {
+    isArrayNew = mark == '[';
+    hasHadUnclosedArray |= isArrayOpen && isArrayNew;
+    isArrayOpen = isArrayNew || (isArrayOpen && mark == ',');
   }
 
   private void follow(byte mark) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +38,9 @@ import picocli.CommandLine.Parameters;
 public final class SendCommand implements Callable<Integer> {
   /** Long enough to sit out the loss of a node, which nobody should have to send again for. */
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration STOPPING_LIMIT = Duration.ofSeconds(10);
+  private static final Duration ROTATED_LOG_QUIET = Duration.ofSeconds(1);
 
   @Parameters(
       paramLabel = "FILE",
@@ -59,40 +63,36 @@ public final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = {"-f", "--follow"},
-      description = "Send one file from its start, and go on as it grows and is rotated.")
+      description =
+          "Send one file, and go on as it grows and is rotated. A later run goes on where this one ends.")
   private boolean follow;
+
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description = "Where --follow keeps its place. Default: a file in ~/.ringstream/follow.")
+  private @Nullable Path state;
+
+  private @Nullable Integer exitCode;
 
   @Mixin private Remote remote;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     List<Input> inputs = Input.find(paths);
     if (follow && (paths.size() != 1 || !Files.isRegularFile(paths.getFirst()))) {
       throw new Failure("--follow takes one file: name exactly one.");
     }
-    var totals = new SendTotals();
+    if (state != null && !follow) {
+      throw new Failure("Only --follow keeps its place: add that, or leave --state out.");
+    }
+    Terminal terminal = remote.terminal();
+    var totals = new SendTotals(terminal::note, follow);
     try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::retrying).connect()) {
       requireReachable();
-      var uploader =
-          new Uploader(cluster.producer("send"), totals, remote.terminal(), format, this::options);
-      try (var _ =
-          follow ? CtrlC.calls(uploader::stop) : CtrlC.says(() -> regret(totals, uploader))) {
-        if (follow) {
-          follow(inputs.getFirst(), uploader);
-        } else {
-          sendAll(inputs, uploader);
-        }
-        return report(totals, uploader);
-      }
-    }
-  }
-
-  private void regret(SendTotals totals, Uploader uploader) {
-    if (!uploader.lastSent().isEmpty()) {
-      String saved = Formatting.count(totals.report().links(), "link");
-      remote
-          .terminal()
-          .note("Stopped at %s, with at least %s saved.".formatted(uploader.lastSent(), saved));
+      return follow
+          ? follow(inputs.getFirst(), cluster, totals, terminal)
+          : sendAll(inputs, cluster, totals, terminal);
     }
   }
 
@@ -108,34 +108,80 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private static void sendAll(List<Input> inputs, Uploader uploader) {
-    try (uploader) {
-      inputs.stream()
-          .takeWhile(_ -> !uploader.isOver())
-          .forEach(input -> uploader.send(input, input::open));
+  private int sendAll(
+      List<Input> inputs, Ringstream cluster, SendTotals totals, Terminal terminal) {
+    var uploader = new Uploader(cluster.producer("send"), totals, terminal, format, this::options);
+    try (var _ = CtrlC.says(() -> reportSignal(totals))) {
+      try (uploader) {
+        inputs.stream().takeWhile(_ -> !uploader.isOver()).forEach(uploader::send);
+      }
+      return report(totals);
     }
   }
 
-  private static void follow(Input input, Uploader uploader) {
-    try (uploader) {
-      while (!uploader.isOver()) {
-        uploader.send(input, () -> new GrowingFile(input.path(), uploader::isOver));
+  /** The command's own thread may be waiting for its input, so it cannot be left to report. */
+  private void reportSignal(SendTotals totals) {
+    totals.fail("Stopped by a signal.", Exit.INTERRUPTED);
+    try {
+      totals.awaitReplies(STOPPING_LIMIT);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+    report(totals);
+  }
+
+  private int follow(Input input, Ringstream cluster, SendTotals totals, Terminal terminal)
+      throws IOException, InterruptedException {
+    Consumer<String> onLoss = sentence -> totals.warn(input.name() + ": " + sentence);
+    try (var stateFile =
+            new FollowStateFile(state == null ? FollowStateFile.usualPath(input.path()) : state);
+        var log =
+            new FollowedLog(
+                new LogFolder(input.path(), stateFile.folder()), ROTATED_LOG_QUIET, onLoss)) {
+      var reader = new LogReader(log, format, onLoss);
+      var follower =
+          new Follower(
+              input, stateFile, log, reader, destination(input, cluster), totals, terminal);
+      try (var _ = CtrlC.calls(follower::stop)) {
+        try {
+          follower.run();
+        } catch (IOException | Failure broken) {
+          totals.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
+        }
+        return report(totals);
       }
     }
+  }
+
+  private Follower.Destination destination(Input input, Ringstream cluster) throws IOException {
+    return new Follower.Destination(
+        (batch, as) ->
+            cluster.save(
+                batch.producer(),
+                batch.sequence(),
+                batch.excerpt().body(),
+                options(as).withDefaultSensor(input.sensor())),
+        skipErrors,
+        remote.secretFingerprint());
   }
 
   private BodyOptions options(BodyFormat recognised) {
     return labels.options(recognised, skipErrors);
   }
 
-  private int report(SendTotals totals, Uploader uploader) {
-    if (totals.hasFailed() && !uploader.lastSent().isEmpty()) {
-      totals.fail("Nothing after " + uploader.lastSent() + " was sent.", Exit.INVALID);
+  /** Prints once, though a signal's thread and the command's may both get here. */
+  private synchronized int report(SendTotals totals) {
+    if (exitCode == null) {
+      SendTotals.Report report = totals.report();
+      exitCode = totals.exitCode();
+      // Standard output may have gone with the rest of a pipeline.
+      try {
+        remote.show(report, terminal -> draw(report, terminal));
+      } finally {
+        report.errors().forEach(remote.terminal()::note);
+      }
     }
-    SendTotals.Report report = totals.report();
-    remote.show(report, terminal -> draw(report, terminal));
-    report.errors().forEach(remote.terminal()::note);
-    return totals.exitCode();
+    return exitCode;
   }
 
   private static void draw(SendTotals.Report report, Terminal terminal) {

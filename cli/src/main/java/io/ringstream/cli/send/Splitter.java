@@ -20,6 +20,9 @@ final class Splitter {
   /** Well past what a node takes, so that the node is the one to skip or refuse a long record. */
   private static final int MAX_RECORD_BYTES = 8 << 20;
 
+  /** A node refuses a batch with over 50,000 unreadable records, whatever else it has. */
+  private static final int MAX_RECORDS = 40_000;
+
   private final int excerptBytes;
   private final Consumer<Excerpt> sink;
   private final Header header;
@@ -33,14 +36,51 @@ final class Splitter {
   private long firstLine;
   private long lastLine;
   private boolean inRecord;
+  private long offset;
+  private long wholeLine = 1;
+  private long recordsBefore;
+  private boolean sharesLines;
 
-  /** {@code head} is how the input begins, which tells Zeek's JSON from its TSV. */
-  Splitter(BodyFormat format, byte[] head, int excerptBytes, Consumer<Excerpt> sink) {
+  Splitter(BodyFormat format, boolean isJson, int excerptBytes, Consumer<Excerpt> sink) {
     this.excerptBytes = excerptBytes;
     this.sink = sink;
     this.header = new Header(format);
-    this.json = isJson(format, head) ? new JsonNesting() : null;
+    this.json = isJson ? new JsonNesting() : null;
     this.buffer = new byte[excerptBytes + MAX_RECORD_BYTES];
+  }
+
+  /** Whether that format is JSON, in an input that does or does not begin as JSON does. */
+  static boolean isJson(BodyFormat format, boolean beginsAsJson) {
+    return switch (format) {
+      case LINKS, SURICATA, OCSF, ECS -> true;
+      case CSV, EDGES -> false;
+      case ZEEK -> beginsAsJson;
+    };
+  }
+
+  static boolean beginsAsJson(String head) {
+    return head.matches("(?s)[\\s\ufeff]*[{\\[].*");
+  }
+
+  /**
+   * The bytes to come are from that offset and line on.
+   *
+   * @param isNewFile whether the header is that of an earlier file, and holds only if this has none
+   */
+  synchronized void resume(long atOffset, long atLine, String headerLines, boolean isNewFile) {
+    offset = atOffset;
+    line = atLine;
+    wholeLine = atLine;
+    header.restore(headerLines, isNewFile);
+  }
+
+  synchronized String header() {
+    return header.text();
+  }
+
+  /** The record whose end has not come. */
+  synchronized String unfinished() {
+    return new String(buffer, whole, length - whole, UTF_8);
   }
 
   synchronized void feed(byte[] bytes, int count) {
@@ -52,10 +92,12 @@ final class Splitter {
   /** Hands over the whole records that are waiting. */
   synchronized void flush() {
     if (records > 0) {
-      byte[] prefix = header.bytes();
+      byte[] prefix = header.text().getBytes(UTF_8);
       byte[] body = Arrays.copyOf(prefix, prefix.length + whole);
       System.arraycopy(buffer, 0, body, prefix.length, whole);
-      sink.accept(new Excerpt(body, header.lineCount(), firstLine, lastLine, records));
+      recordsBefore += records;
+      var end = new Excerpt.End(offset - (length - whole), wholeLine, recordsBefore, sharesLines);
+      sink.accept(new Excerpt(body, header.text(), firstLine, lastLine, records, end));
     }
     System.arraycopy(buffer, whole, buffer, 0, length - whole);
     length -= whole;
@@ -69,6 +111,9 @@ final class Splitter {
       endRecord();
     }
     flush();
+    if (json != null && json.hasUnclosedArray()) {
+      throw new Failure("an array has no closing bracket, so the input was cut short.");
+    }
   }
 
   private void accept(byte next) {
@@ -79,13 +124,15 @@ final class Splitter {
       throw new Failure("Line " + line + " has a record of over 8 MiB: is --format right?");
     }
     buffer[length++] = next;
+    offset++;
     if (inRecord && (json == null ? next == '\n' : json.isBetweenRecords())) {
       endRecord();
     } else if (!inRecord && next == '\n') {
       whole = length;
     }
     line += next == '\n' ? 1 : 0;
-    if (whole >= excerptBytes) {
+    wholeLine = whole == length ? line : wholeLine;
+    if (whole >= excerptBytes || records == MAX_RECORDS) {
       flush();
     }
   }
@@ -96,6 +143,7 @@ final class Splitter {
     }
     inRecord = true;
     recordLine = line;
+    sharesLines |= line == lastLine;
   }
 
   private void endRecord() {
@@ -114,13 +162,5 @@ final class Splitter {
 
   private static boolean isSpace(byte next) {
     return next == ' ' || next == '\n' || next == '\r' || next == '\t';
-  }
-
-  private static boolean isJson(BodyFormat format, byte[] head) {
-    return switch (format) {
-      case LINKS, SURICATA, OCSF, ECS -> true;
-      case CSV, EDGES -> false;
-      case ZEEK -> new String(head, UTF_8).matches("(?s)[\\s\ufeff]*[{\\[].*");
-    };
   }
 }

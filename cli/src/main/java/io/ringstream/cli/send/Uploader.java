@@ -3,7 +3,6 @@ package io.ringstream.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
@@ -38,13 +37,6 @@ final class Uploader implements AutoCloseable {
   /** One thread for the progress line, as the other may be held up by backpressure. */
   private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(2);
 
-  private volatile boolean stopped;
-  private volatile String lastSent = "";
-
-  interface Opener {
-    InputStream open() throws IOException;
-  }
-
   Uploader(
       Producer producer,
       SendTotals totals,
@@ -59,9 +51,8 @@ final class Uploader implements AutoCloseable {
     everyTick(() -> terminal.progress(totals.progress()));
   }
 
-  void send(Input input, Opener opener) {
-    try (InputStream raw = opener.open();
-        InputStream in = Input.decompressed(raw)) {
+  void send(Input input) {
+    try (InputStream in = input.open()) {
       byte[] head = readHead(in);
       Optional<BodyFormat> format = formatOf(input, head);
       if (format.isPresent()) {
@@ -72,18 +63,14 @@ final class Uploader implements AutoCloseable {
     }
   }
 
-  /** Any thread may call this. What has been read is still sent. */
-  void stop() {
-    stopped = true;
+  /** Half a line can look like another format than its own, so only whole ones are judged. */
+  static String wholeLines(byte[] head) {
+    String text = new String(head, UTF_8);
+    return text.endsWith("}") ? text : text.substring(0, text.lastIndexOf('\n') + 1);
   }
 
   boolean isOver() {
-    return stopped || totals.hasFailed();
-  }
-
-  /** Such as "line 7 of conn.log", or "" if nothing was sent. */
-  String lastSent() {
-    return lastSent;
+    return totals.hasFailed();
   }
 
   /** Waits for every reply. */
@@ -97,8 +84,9 @@ final class Uploader implements AutoCloseable {
   private void split(Input input, InputStream in, byte[] head, BodyFormat format)
       throws IOException {
     BodyOptions reading = options.apply(format).withDefaultSensor(input.sensor());
+    boolean isJson = Splitter.isJson(format, Splitter.beginsAsJson(new String(head, UTF_8)));
     var splitter =
-        new Splitter(format, head, EXCERPT_BYTES, excerpt -> post(input, excerpt, reading));
+        new Splitter(format, isJson, EXCERPT_BYTES, excerpt -> post(input, excerpt, reading));
     var trickle = everyTick(splitter::flush);
     try {
       splitter.feed(head, head.length);
@@ -116,10 +104,9 @@ final class Uploader implements AutoCloseable {
   }
 
   private void post(Input input, Excerpt excerpt, BodyOptions reading) {
-    if (totals.hasFailed()) {
+    if (!totals.mayLeave(input, excerpt)) {
       return;
     }
-    lastSent = "line " + excerpt.lastLine() + " of " + input.name();
     boolean skips = reading.skipErrors() || !reading.format().equals("links");
     producer
         .send(excerpt.body(), reading)
@@ -127,7 +114,7 @@ final class Uploader implements AutoCloseable {
             (receipt, failure) -> {
               switch (failure) {
                 case null -> totals.saved(input, excerpt, receipt);
-                case Refusal refusal when skips && refusal.code() == Code.INVALID_LINK ->
+                case Refusal refusal when skips && SendTotals.isAllUnreadable(refusal) ->
                     totals.unreadable(input, excerpt, refusal);
                 case Refusal refusal -> totals.refused(input, excerpt, refusal);
                 default -> totals.fail(failure.toString(), Exit.BUG);
@@ -148,10 +135,8 @@ final class Uploader implements AutoCloseable {
     return head.toByteArray();
   }
 
-  /** Half a line can look like another format than its own, so only whole ones are judged. */
   private boolean showsEnough(byte[] head) {
-    String text = new String(head, UTF_8);
-    String whole = text.endsWith("}") ? text : text.substring(0, text.lastIndexOf('\n') + 1);
+    String whole = wholeLines(head);
     return !whole.isBlank()
         && (givenFormat != null || BodyFormat.recognise(whole.getBytes(UTF_8)).isPresent());
   }

@@ -3,13 +3,17 @@ package io.ringstream.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class InputTest {
   @Test
@@ -24,6 +28,19 @@ class InputTest {
     byte[] file = Bytes.concat(gzip("a b\n"), second);
 
     assertThatIOException().isThrownBy(() -> read(file));
+  }
+
+  @Test
+  void nothingIsReadFromAFileWhoseChecksumIsWrong(@TempDir Path dir) throws IOException {
+    byte[] file = gzip("a b\n".repeat(100_000));
+    var input = new Input(Files.write(dir.resolve("log.gz"), file), true);
+    try (var whole = input.open()) {
+      assertThat(whole.readAllBytes()).hasSize(400_000);
+    }
+    file[file.length - 5] ^= 1;
+    Files.write(input.path(), file);
+
+    assertThatThrownBy(input::open).hasMessageContaining("none of it was sent");
   }
 
   private static String read(byte[] file) throws IOException {

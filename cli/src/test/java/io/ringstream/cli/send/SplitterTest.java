@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.ringstream.api.Json;
@@ -58,7 +59,9 @@ class SplitterTest {
   void everyPieceOfZeeksTableHasTheHeaderInForceAndKnowsItsLine() {
     String log = "#separator ,\n#path,a\n#fields,x\n1\n\n2\n#close,now\n#separator ,\n#fields,y\n3";
     assertThat(split(BodyFormat.ZEEK, log, 1))
-        .extracting(SplitterTest::text, excerpt -> excerpt.lineInInput(excerpt.headerLines() + 1))
+        .extracting(
+            SplitterTest::text,
+            excerpt -> excerpt.lineInInput((int) excerpt.header().lines().count() + 1))
         .containsExactly(
             tuple("#separator ,\n#path,a\n#fields,x\n1\n", 4L),
             tuple("#separator ,\n#path,a\n#fields,x\n2\n", 6L),
@@ -91,9 +94,24 @@ class SplitterTest {
   }
 
   @Example
+  void arrayThatIsCutShortBetweenRecordsIsAnError() {
+    for (String input : List.of("[{},\n{},\n", "[{}", "[", "[{},\n[{}]")) {
+      assertThatThrownBy(() -> split(BodyFormat.LINKS, input, 1))
+          .hasMessageContaining("no closing bracket");
+    }
+    assertThat(split(BodyFormat.SURICATA, "[warn\n{}\n", 1)).hasSize(2);
+  }
+
+  @Example
+  void noExcerptHasSoManyRecordsThatItsBadOnesCouldRefuseItsGoodOnes() {
+    assertThat(split(BodyFormat.CSV, "a,b\n" + ",\n".repeat(80_000), 512 << 10))
+        .allMatch(excerpt -> excerpt.records() <= 50_000);
+  }
+
+  @Example
   void halfWrittenLineWaitsForItsEnd() {
     var excerpts = new ArrayList<Excerpt>();
-    var splitter = new Splitter(BodyFormat.EDGES, new byte[0], 1000, excerpts::add);
+    var splitter = new Splitter(BodyFormat.EDGES, false, 1000, excerpts::add);
     splitter.feed("a b\nc d".getBytes(UTF_8), 7);
     splitter.flush();
     splitter.feed("e\n".getBytes(UTF_8), 2);
@@ -120,7 +138,12 @@ class SplitterTest {
   private static List<Excerpt> split(BodyFormat format, String input, int excerptBytes) {
     byte[] bytes = input.getBytes(UTF_8);
     var excerpts = new ArrayList<Excerpt>();
-    var splitter = new Splitter(format, bytes, excerptBytes, excerpts::add);
+    var splitter =
+        new Splitter(
+            format,
+            Splitter.isJson(format, Splitter.beginsAsJson(input)),
+            excerptBytes,
+            excerpts::add);
     splitter.feed(bytes, bytes.length);
     splitter.finish();
     return excerpts;

@@ -60,6 +60,8 @@ final class FormatDetector {
       return Set.of();
     } else if (ZeekDefaultColumns.of(row) != null) {
       return Set.of(BodyFormat.ZEEK);
+    } else if (row.endsWith("}") && row.contains("\"")) {
+      return Set.of(); // The second half of a line of JSON.
     }
     List<String> words = EdgeListFormat.words(row);
     boolean isEdge = words.size() == 2 || (words.size() == 3 && words.get(2).matches("[-0-9.]+"));

@@ -1,0 +1,51 @@
+package io.ringstream.cli.send;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+
+/**
+ * Knows a log again by its content, under any name: by its first bytes, and by those just before an
+ * offset in it. A name or an inode would not do, as both outlive a truncation.
+ *
+ * <pre>
+ * | head |  …  | tail | offset
+ * </pre>
+ */
+record Fingerprint(int headBytes, String headHash, long offset, String tailHash) {
+  static final int HEAD_BYTES = 4096;
+  static final int TAIL_BYTES = 1024;
+
+  static Fingerprint of(byte[] head, long offset, byte[] tail) {
+    return new Fingerprint(head.length, hash(head), offset, hash(tail));
+  }
+
+  static String hash(byte[] bytes) {
+    return Hashing.sha256().hashBytes(bytes).toString().substring(0, 32);
+  }
+
+  /** Fewer bytes come back if the file ends first. */
+  static byte[] read(FileChannel file, long from, long to) throws IOException {
+    var bytes = ByteBuffer.allocate(Math.toIntExact(to - from));
+    int count = 0;
+    while (bytes.hasRemaining() && count >= 0) {
+      count = file.read(bytes, from + bytes.position());
+    }
+    return Arrays.copyOf(bytes.array(), bytes.position());
+  }
+
+  static long tailStart(long offset) {
+    return Math.max(0, offset - TAIL_BYTES);
+  }
+
+  boolean matchesHead(byte[] head) {
+    return hash(Arrays.copyOf(head, Math.min(head.length, headBytes))).equals(headHash);
+  }
+
+  boolean matches(FileChannel file) throws IOException {
+    return matchesHead(read(file, 0, headBytes))
+        && hash(read(file, tailStart(offset), offset)).equals(tailHash);
+  }
+}

@@ -1,0 +1,180 @@
+package io.ringstream.cli.send;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * What a followed log held between two rotations. It stays open, so it can be read after it has
+ * been renamed or deleted. Whatever is read is checked afterwards to be of this content, and not of
+ * one that has been written over it.
+ */
+final class LogFile implements AutoCloseable {
+  /** For a file that has no inode of its own any more. */
+  static final String NO_KEY = "";
+
+  private static final byte[] NOTHING = {};
+
+  private long bornMillis;
+  private FileChannel channel;
+  private String key;
+  private byte[] head = NOTHING;
+  private Fingerprint seen = Fingerprint.of(NOTHING, 0, NOTHING);
+  private Fingerprint taken = seen;
+  private boolean endsMidLine;
+  private boolean isDestroyed;
+  private long changedNanos = System.nanoTime();
+
+  /** Bytes of the file from {@code offset} on, after those that a fingerprint there would need. */
+  record Slice(byte[] head, byte[] withTail, long offset) {
+    byte[] bytes() {
+      return Arrays.copyOfRange(withTail, index(offset), withTail.length);
+    }
+
+    Fingerprint at(long end) {
+      return Fingerprint.of(
+          head, end, Arrays.copyOfRange(withTail, index(Fingerprint.tailStart(end)), index(end)));
+    }
+
+    private int index(long inFile) {
+      return (int) (inFile - Fingerprint.tailStart(offset));
+    }
+  }
+
+  /**
+   * @param key the inode
+   * @param bornMillis the file's time of modification when it was first seen. Later files of the
+   *     log were modified after that.
+   */
+  LogFile(FileChannel channel, String key, long bornMillis) {
+    this.channel = channel;
+    this.key = key;
+    this.bornMillis = bornMillis;
+  }
+
+  /** Goes on from where an earlier run had read to. */
+  void skipTo(Fingerprint place, long bornThenMillis) {
+    seen = place;
+    taken = place;
+    bornMillis = bornThenMillis;
+  }
+
+  /** Notes what has been appended. Returns false if the content has been emptied or overwritten. */
+  boolean look() throws IOException {
+    if (isDestroyed) {
+      return true;
+    }
+    long size = channel.size();
+    byte[] newHead = Fingerprint.read(channel, 0, Math.min(size, Fingerprint.HEAD_BYTES));
+    byte[] tail = Fingerprint.read(channel, Fingerprint.tailStart(size), size);
+    if (!seen.matches(channel)) {
+      return false;
+    }
+    if (size >= seen.offset() && tail.length == size - Fingerprint.tailStart(size)) {
+      if (size > seen.offset()) {
+        touch();
+      }
+      head = newHead;
+      seen = Fingerprint.of(head, size, tail);
+      endsMidLine = size > 0 && tail[tail.length - 1] != '\n';
+    }
+    return true;
+  }
+
+  /** The next bytes, if there are any and they are still there. */
+  Optional<Slice> peek(int maxBytes) throws IOException {
+    if (!hasUnreadBytes()) {
+      return Optional.empty();
+    }
+    long from = taken.offset();
+    long to = from + Math.min(maxBytes, unreadBytes());
+    var slice = new Slice(head, Fingerprint.read(channel, Fingerprint.tailStart(from), to), from);
+    if (!seen.matches(channel) || slice.withTail().length < to - Fingerprint.tailStart(from)) {
+      return Optional.empty();
+    }
+    return Optional.of(slice);
+  }
+
+  void take(Slice slice, int bytes) {
+    taken = slice.at(slice.offset() + bytes);
+  }
+
+  /** What a copy must match, for reading to go on in it. */
+  Fingerprint place() {
+    return taken.offset() == 0 ? Fingerprint.of(head, 0, NOTHING) : taken;
+  }
+
+  /** Goes on in a copy. Returns how many bytes had been seen that the copy lacks. */
+  long moveTo(LogFile copy) throws IOException {
+    long seenBytes = seen.offset();
+    boolean wasMidLine = endsMidLine;
+    channel.close();
+    channel = copy.channel;
+    key = copy.key;
+    seen = place();
+    look();
+    long lacking = Math.max(0, seenBytes - seen.offset());
+    endsMidLine |= lacking > 0 && wasMidLine;
+    return lacking;
+  }
+
+  /** No copy has been found, so nothing more can be read. */
+  void markDestroyed() {
+    isDestroyed = true;
+    key = NO_KEY;
+  }
+
+  /** Whether the other file has all that has been seen of this one. */
+  boolean isContinuedBy(LogFile other) throws IOException {
+    return !isDestroyed && seen.offset() > 0 && seen.matches(other.channel);
+  }
+
+  boolean has(Fingerprint place) throws IOException {
+    return place.matches(channel);
+  }
+
+  /** Whether a file is this one, or a copy of it that may be unfinished. */
+  boolean isSameAs(String otherKey, byte[] otherHead) {
+    return (!key.equals(NO_KEY) && key.equals(otherKey))
+        || (otherHead.length <= head.length
+            && Arrays.equals(head, 0, otherHead.length, otherHead, 0, otherHead.length));
+  }
+
+  void touch() {
+    changedNanos = System.nanoTime();
+  }
+
+  boolean isQuiet(long quietNanos) {
+    return isDestroyed || System.nanoTime() - changedNanos >= quietNanos;
+  }
+
+  boolean hasUnreadBytes() {
+    return !isDestroyed && unreadBytes() > 0;
+  }
+
+  long unreadBytes() {
+    return seen.offset() - taken.offset();
+  }
+
+  boolean endsMidLine() {
+    return endsMidLine;
+  }
+
+  String headHash() {
+    return seen.headHash();
+  }
+
+  String key() {
+    return key;
+  }
+
+  long bornMillis() {
+    return bornMillis;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,216 @@
+package io.ringstream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.ingest.format.BodyFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A poll without a read is what happens while the cluster is down. */
+@Timeout(60)
+class LogReaderTest {
+  @TempDir Path dir;
+
+  private final List<String> losses = new ArrayList<>();
+  private long clockMillis = 1_767_225_600_000L;
+  private Path path;
+  private FollowedLog log;
+  private LogReader reader;
+  private FollowState state;
+
+  @BeforeEach
+  void start() throws IOException {
+    path = dir.resolve("log");
+    write("");
+    open();
+    state = new FollowState(FollowState.VERSION, log.start(), null, "", 1, null);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    log.close();
+  }
+
+  @Test
+  void rotatedLogIsFollowedUntilItsWriterHasMovedOn() throws IOException {
+    write("a b\n");
+    rename("log.1");
+    assertThat(read()).containsExactly("a b");
+
+    Files.writeString(dir.resolve("log.1"), "late line\n", APPEND);
+    write("c d\n");
+
+    assertThat(read()).containsExactly("late line", "c d");
+    assertThat(read()).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void filesThatAreRotatedAndDeletedDuringAnOutageAreStillRead() throws IOException {
+    for (String line : List.of("a b\n", "c d\n", "e f\n")) {
+      write(line);
+      log.poll();
+      Files.delete(path);
+    }
+
+    assertThat(read()).containsExactly("a b", "c d", "e f");
+  }
+
+  @Test
+  void emptiedLogThatHasGrownPastItsOldLengthIsReadFromItsCopyAndItsStart() throws IOException {
+    write("a b\n");
+    assertThat(read()).containsExactly("a b");
+    write("c d\n");
+    copyAndEmpty("log.1");
+    write("the-new content\ne f\n");
+
+    assertThat(read()).containsExactly("c d", "the-new content", "e f");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void linesThatAreDestroyedUnreadAreReported() throws IOException {
+    write("a b\n");
+    log.poll();
+    Files.writeString(path, "the-new content\n");
+
+    assertThat(read()).containsExactly("the-new content");
+    assertThat(losses).singleElement().asString().contains("4 bytes that had not been sent");
+  }
+
+  @Test
+  void neitherHalfOfALineThatARotationCutIsSent() throws IOException {
+    write("a b\nhost:1 host:2");
+    assertThat(read()).containsExactly("a b");
+    copyAndEmpty("log.1");
+    write("2 1767225600\nc d\n");
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).hasSize(2);
+  }
+
+  @Test
+  void formatOutlastsARotationAmidALine() throws IOException {
+    String link = "{\"src\":\"a\",\"dst\":\"b\"}";
+    write(link + "\n{\"src\":");
+    read();
+    copyAndEmpty("log.1");
+    write("\"c\",\"dst\":\"d\"}\n" + link + "\n");
+
+    assertThat(read()).containsExactly(link);
+    assertThat(reader.format()).isEqualTo(BodyFormat.LINKS);
+  }
+
+  @Test
+  void headerOutlastsATruncationAndARestartUntilAFileHasItsOwn() throws IOException {
+    write("dst,src\na,b\n");
+    read();
+    copyAndEmpty("log.1");
+    write("c,d\n");
+    assertThat(read()).containsExactly("dst,src", "c,d");
+
+    restart();
+    write("e,f\n");
+    assertThat(read()).containsExactly("dst,src", "e,f");
+
+    rename("log.2");
+    write("# by fw-1\nfrom,to\ng,h\n");
+    assertThat(read()).containsExactly("from,to", "g,h");
+  }
+
+  @Test
+  void restartReadsWhatWasRotatedAndCompressedMeanwhileAndNothingOlder() throws IOException {
+    write("old line\n");
+    read();
+    rename("log.3");
+    write("a b\n");
+    read();
+
+    write("c d\n");
+    compress(rename("log.2"));
+    write("e f\n");
+    copyAndEmpty("log.1");
+    write("g h\n");
+    Files.writeString(dir.resolve("log.other"), "not ours\n");
+    restart();
+
+    assertThat(read()).containsExactly("c d", "e f", "g h");
+    restart();
+    assertThat(read()).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void logThatIsReplacedByALongerCopyIsNotSentAgain() throws IOException {
+    write("a b\n");
+    read();
+    Files.delete(path);
+    write("a b\nc d\n");
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  private void open() {
+    log = new FollowedLog(new LogFolder(path, dir), Duration.ZERO, losses::add);
+    reader = new LogReader(log, null, losses::add);
+  }
+
+  private void restart() throws IOException {
+    log.close();
+    open();
+    reader.resume(state);
+  }
+
+  private List<String> read() throws IOException {
+    log.poll();
+    var lines = new ArrayList<String>();
+    for (var batch = reader.next(); batch.isPresent(); batch = reader.next()) {
+      new String(batch.get().excerpt().body(), UTF_8).lines().forEach(lines::add);
+      state = batch.get().state();
+    }
+    return lines;
+  }
+
+  private void write(String text) throws IOException {
+    stamp(Files.writeString(path, text, CREATE, APPEND));
+  }
+
+  private Path rename(String name) throws IOException {
+    Path rotated = Files.move(path, dir.resolve(name));
+    write("");
+    return rotated;
+  }
+
+  private void copyAndEmpty(String name) throws IOException {
+    stamp(Files.copy(path, dir.resolve(name)));
+    stamp(Files.writeString(path, ""));
+  }
+
+  private static void compress(Path file) throws IOException {
+    Path packed = file.resolveSibling(file.getFileName() + ".gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      Files.copy(file, out);
+    }
+    Files.setLastModifiedTime(packed, Files.getLastModifiedTime(file));
+    Files.delete(file);
+  }
+
+  private void stamp(Path file) throws IOException {
+    clockMillis += 1000;
+    Files.setLastModifiedTime(file, FileTime.fromMillis(clockMillis));
+  }
+}

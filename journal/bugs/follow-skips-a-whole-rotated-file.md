@@ -1,0 +1,13 @@
+# `send --follow` skipped a whole file if the log was rotated twice while it was held up
+
+**Found by:** an independent test of the senders.
+
+**How it showed:** During an outage of 25 s, the 400 links of the middle file were never sent, and nothing was
+printed.
+
+**Cause:** The only thread that looked at the path was blocked by the producer.
+
+**Fix:** `FollowedLog` is polled while a batch waits, and holds every file open that has had the name. It finds
+those that it never saw in the folder.
+
+**Test:** `LogReaderTest.filesThatAreRotatedAndDeletedDuringAnOutageAreStillRead`.
