@@ -8,6 +8,7 @@ import json
 import numbers
 import os
 import random
+import re
 import secrets
 import socket
 import ssl
@@ -16,7 +17,7 @@ import time
 import urllib.parse
 import warnings
 
-__all__ = ["Client", "Refusal", "UnknownEntity", "to_networkx"]
+__all__ = ["Client", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
 
 _BATCH_BYTES = 1 << 20
 _REPLY_SECONDS = 8  # A node needs at most 5.
@@ -25,6 +26,7 @@ _SLOWEST_BYTES_PER_SECOND = 8 << 10
 _SHUN_SECONDS = 10
 _POLL_SECONDS = 0.2
 _PREFIXES = ("", "host:", "domain:", "account:")
+_PREFIXED = re.compile(r"(?![a-f]{1,4}:[0-9a-f]{0,4}:)[a-z]+:(?!//)")  # No URL, and no IPv6 address.
 _NAME_BYTES = 512
 _LINK = ("src", "dst", "time", "sensor", "tags", "kind", "sender", "received")
 _GROUP = ("group", "size", "member")
@@ -49,6 +51,15 @@ class UnknownEntity(UserWarning):
         super().__init__(f"No unmuted link names {name!r}.{hint}")
         self.name = name
         self.suggestions = list(suggestions)
+
+
+class MissedAlerts(UserWarning):
+    """The alerts from `first` to `last` were dropped before this reader got them."""
+
+    def __init__(self, first, last):
+        super().__init__(f"The cluster no longer keeps the alerts {first} to {last}.")
+        self.first = first
+        self.last = last
 
 
 class Refusal(Exception):
@@ -148,8 +159,8 @@ class Client:
 
     def lookup(self, entities, *, frame=False, **options):
         """The group and size of up to 10,000 entities, at one watermark."""
-        query = {"min_watermark": self.watermark, **options}
-        answer = self._call("POST", "/v1/lookup", query, _encode({"entities": list(entities)}))
+        body = _encode({"entities": _names(entities)})
+        answer = self._call("POST", "/v1/lookup", self._not_older(options), body)
         return _rows(answer, "entities", frame, ("entity", "group", "size"))
 
     def members(self, entity, *, page_size=1000, frame=False, **options):
@@ -206,13 +217,8 @@ class Client:
 
     def ask(self, question, **query):
         """The whole answer to GET /v1/QUESTION. `allow_stale=True` takes an older graph."""
-        answer = self._call("GET", "/v1/" + question, {"min_watermark": self.watermark, **query})
-        for name in answer.get("unknown", ()):
-            try:
-                meant = self.suggestions(name)
-            except Refusal:
-                meant = []  # The answer stands without a suggestion.
-            warnings.warn(UnknownEntity(name, meant), stacklevel=3)
+        answer = self._call("GET", "/v1/" + question, self._not_older(query))
+        self._warn_of(answer.get("unknown", ()))
         return answer
 
     def suggestions(self, unknown):
@@ -226,7 +232,7 @@ class Client:
         return [each["entity"] for each in found["entities"] if each["group"] is not None]
 
     def status(self):
-        return self._nodes.call("GET", "/v1/status")
+        return self._call("GET", "/v1/status")
 
     def dry_run(self, drop):
         """What a cut with this CEL predicate would drop, and what holds would save."""
@@ -257,7 +263,9 @@ class Client:
         return self._order("DELETE", kind, id, None, wait)
 
     def orders(self, kind):
-        return self._call("GET", "/v1/" + kind)[kind]
+        orders = self._call("GET", "/v1/" + kind)[kind]
+        self._see(max(map(_watermark_of, orders), default=0))
+        return orders
 
     def order(self, kind, id):
         return self._call("GET", _path(kind, id))
@@ -294,6 +302,10 @@ class Client:
         Without `b`, it alerts for each name that is an entity. The same call again changes nothing.
         """
         lists = {"a": _names(a), "b": None if b is None else _names(b)}
+        bare = [name for name in lists["a"] + (lists["b"] or []) if not _PREFIXED.match(name)]
+        if bare:
+            hint = "a prefix such as host: or domain:, which names from logs always have."
+            warnings.warn(f"{len(bare)} of the names, such as {bare[0]!r}, lack {hint}", stacklevel=2)
         body = _encode({**lists, "webhook": webhook, "authorization": authorization})
         return self._call("PUT", "/v1/watches/" + urllib.parse.quote(id, safe=""), body=body)
 
@@ -306,15 +318,23 @@ class Client:
     def alerts(self, after=0, *, follow=False):
         """Yields each alert after that number, in order.
 
-        With `follow`, it then waits for new ones for ever, through outages too.
+        With `follow`, it then waits for new ones for ever, through outages too. It warns of
+        MissedAlerts, and raises a Refusal if the cluster has never given that number.
         """
         while True:
             try:
-                page = self._call("GET", "/v1/alerts", {"after": after, "limit": 1000})["alerts"]
+                page = self._call("GET", "/v1/alerts", {"after": after, "limit": 1000})
             except Refusal as refusal:
                 if not (follow and refusal.is_temporary):
                     raise
-                page = []
+                page = {"alerts": [], "newest": after}
+            if after > page["newest"]:
+                detail = f"There is no alert {after}: the newest is {page['newest']}. "
+                detail += "A restored cluster numbers its alerts from 1 again, so start from 0."
+                raise Refusal(422, {"code": "invalid_request", "detail": detail})
+            page = page["alerts"]
+            if page and page[0]["number"] > after + 1:
+                warnings.warn(MissedAlerts(after + 1, page[0]["number"] - 1), stacklevel=2)
             for alert in page:
                 self._see(alert["watermark"])
                 after = alert["number"]
@@ -335,11 +355,30 @@ class Client:
     def _listing(self, question, field, **query):
         """A page may be empty, so only a `next` of None ends it."""
         page = self.ask(question, **query)
+        is_empty = not page[field]
         yield from page[field]
         while page["next"] is not None:
             later = {"cursor": page["next"], "min_watermark": page["watermark"]}
             page = self.ask(question, **(query | later))
+            is_empty &= not page[field]
             yield from page[field]
+        names = [query[end] for end in ("entity", "other") if query.get(end) is not None]
+        if is_empty and names and "unknown" not in page:  # Pages of links do not say.
+            found = self.lookup(names, allow_stale=query.get("allow_stale"))["entities"]
+            self._warn_of(each["entity"] for each in found if each["group"] is None)
+
+    def _not_older(self, query):
+        """A later page of a listing is of the first page's watermark, however old."""
+        floor = 0 if query.get("cursor") else self.watermark
+        return query | {"min_watermark": max(floor, int(query.get("min_watermark") or 0))}
+
+    def _warn_of(self, unknown):
+        for name in unknown:
+            try:
+                meant = self.suggestions(name)
+            except Refusal:
+                meant = []  # The answer stands without a suggestion.
+            warnings.warn(UnknownEntity(name, meant), stacklevel=4)
 
     def _become_producer(self):
         """Once in each process: a forked one's batches must not pass for its parent's retries."""
@@ -349,7 +388,7 @@ class Client:
 
     def _call(self, method, path, query=None, body=None, headers=None):
         reply = self._nodes.call(method, path + _query_string(query or {}), body, headers)
-        self._see(reply.get("watermark") or reply.get("scope", 0))
+        self._see(_watermark_of(reply))
         return reply
 
     def _see(self, watermark):
@@ -447,7 +486,13 @@ def _unavailable(url, why, retry_after=0):
     return 503, retry_after, {"code": "unavailable", "detail": f"{url.geturl()}: {why}"}
 
 
+def _watermark_of(reply):
+    return reply.get("watermark") or reply.get("scope", 0)
+
+
 def _names(names):
+    if hasattr(names, "columns"):
+        raise TypeError("A frame is no list of names: give one of its columns.")
     return [names] if isinstance(names, str) else [] if names is None else list(names)
 
 
@@ -481,7 +526,11 @@ def _frame(rows, columns):
     table = pandas.DataFrame(list(rows), columns=columns)
     for column in _TIMES.intersection(columns):
         # One at a time: some times have fractions and others none, which to_datetime refuses.
-        table[column] = pandas.to_datetime(list(map(pandas.Timestamp, table[column])), utc=True)
+        times = [datetime.datetime.fromisoformat(it.replace("Z", "+00:00")) for it in table[column]]
+        try:
+            table[column] = pandas.to_datetime(times, utc=True)
+        except pandas.errors.OutOfBoundsDatetime:  # Its nanoseconds reach from 1677 to 2262.
+            table[column] = pandas.Series(times, dtype=object)
     return table
 
 

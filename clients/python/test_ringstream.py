@@ -24,7 +24,7 @@ import unittest.mock
 import networkx
 import pandas
 
-from ringstream import Client, Refusal, UnknownEntity, to_networkx
+from ringstream import Client, MissedAlerts, Refusal, UnknownEntity, to_networkx
 
 NODE = os.environ["RINGSTREAM_URL"].split(",")[0]
 
@@ -235,6 +235,38 @@ class ClientTest(unittest.TestCase):
         client.summary()
 
         self.assertEqual(relay.seen[-1][0], f"/v1/summary?min_watermark={watermark}")
+
+    def test_no_question_asks_for_less_than_any_reply_has_shown(self):
+        Client().send([(self.hub, self.hub)])
+        shown = self.client.status()["watermark"]
+        with unittest.mock.patch.object(self.client._nodes, "call", return_value={}) as call:
+            self.client.summary(min_watermark=0)
+        self.assertIn(f"min_watermark={shown}", call.call_args.args[1])
+
+    def test_one_name_is_looked_up_whole(self):
+        self.client.send([(self.hub, self.hub)])
+        self.assertEqual([row["size"] for row in self.client.lookup(self.hub)["entities"]], [1])
+        self.assertRaises(TypeError, self.client.lookup, pandas.DataFrame({"entity": [self.hub]}))
+
+    def test_links_trees_and_watches_warn_of_a_name_without_its_prefix(self):
+        bare = secrets.token_hex(8)
+        for listing in self.client.links, self.client.tree:
+            with self.assertWarns(UnknownEntity):
+                list(listing(bare))
+        with self.assertWarnsRegex(UserWarning, "lack a prefix"):
+            self.client.watch(bare, self.hub, bare)
+
+    def test_a_frame_holds_a_time_of_any_year(self):
+        self.client.send([{"src": self.hub, "dst": self.hub, "time": "1601-01-01T00:00:00Z"}])
+        self.assertEqual(self.client.links(self.hub, frame=True)["time"][0].year, 1601)
+
+    def test_a_reader_of_alerts_is_told_of_a_gap_and_of_a_number_that_was_never_given(self):
+        with self.assertRaisesRegex(Refusal, "There is no alert"):
+            next(self.client.alerts(after=10**9))
+        page = {"alerts": [{"number": 9, "watermark": 0}], "oldest": 9, "newest": 9}
+        with unittest.mock.patch.object(self.client._nodes, "call", return_value=page):
+            with self.assertWarnsRegex(MissedAlerts, "4 to 8"):
+                next(self.client.alerts(after=3))
 
     def test_a_dead_node_is_passed_over_and_alone_it_is_reported(self):
         with socket.socket() as deaf:

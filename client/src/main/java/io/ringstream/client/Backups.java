@@ -42,7 +42,7 @@ public final class Backups {
   public void restore(String stream, long sequence, byte[] page) {
     Request request =
         new Request("PUT", "/v1/restore/streams", stream).query("sequence", sequence).body(page);
-    transport.saw(transport.call(request, Receipt.class, timeout).watermark());
+    transport.call(request, Receipt.class, timeout);
   }
 
   public Job restore(Backup.Mute mute) {

@@ -15,7 +15,7 @@ public final class Jobs {
   private final String path;
   private final Duration timeout;
 
-  private record Listing(@JsonAlias({"cuts", "mutes", "taggings"}) List<Job> jobs) {}
+  record Listing(@JsonAlias({"cuts", "mutes", "taggings"}) List<Job> jobs) {}
 
   Jobs(Transport transport, String path, Duration timeout) {
     this.transport = transport;
@@ -58,8 +58,6 @@ public final class Jobs {
   }
 
   private Job call(Request request) {
-    Job job = transport.call(request, Job.class, timeout);
-    transport.saw(job.watermark() == null ? job.scope() : job.watermark());
-    return job;
+    return transport.call(request, Job.class, timeout);
   }
 }

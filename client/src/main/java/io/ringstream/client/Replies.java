@@ -5,12 +5,16 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
+import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
+import io.ringstream.api.DryRun;
 import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Status;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -72,6 +76,21 @@ final class Replies {
         .or(() -> GENERAL_CODES.stream().filter(code -> code.status() == status).findFirst())
         .filter(code -> hasNodesType && code.status() == status)
         .map(code -> new Refusal(code, detail, where));
+  }
+
+  /** The highest watermark that a reply shows, or 0. */
+  static long watermarkOf(Object result) {
+    return switch (result) {
+      case Answer answer -> answer.watermark();
+      case Receipt receipt -> receipt.watermark();
+      case Status status -> status.watermark();
+      case DryRun dryRun -> dryRun.watermark();
+      case Backup backup -> backup.watermark();
+      case Job job -> Objects.requireNonNullElse(job.watermark(), job.scope());
+      case Jobs.Listing all -> all.jobs().stream().mapToLong(Replies::watermarkOf).max().orElse(0);
+      case Alert.Page page -> page.alerts().stream().mapToLong(Alert::watermark).max().orElse(0);
+      default -> 0;
+    };
   }
 
   private static boolean isComplete(Object result, JsonNode members) {

@@ -371,9 +371,7 @@ public final class Ringstream implements AutoCloseable {
 
   private <T extends Answer> T ask(Request question, Class<T> type, long minWatermark) {
     question.query("min_watermark", minWatermark);
-    T answer = call(allowStale ? question.query("allow_stale", true) : question, type);
-    transport.saw(answer.watermark());
-    return answer;
+    return call(allowStale ? question.query("allow_stale", true) : question, type);
   }
 
   <T extends Answer> T after(T previous, @Nullable String next, Request page, Class<T> type) {

@@ -81,6 +81,7 @@ final class Transport implements AutoCloseable {
             ? upload(request, type, deadline)
             : attempt(request, type, replyLimit.toNanos())) {
           case Outcome.Served<T>(T reply) -> {
+            saw(Replies.watermarkOf(reply));
             return reply;
           }
           case Outcome.Refused<T>(Refusal refusal, Duration retryAfter) -> {
@@ -121,9 +122,7 @@ final class Transport implements AutoCloseable {
             .header("Ringstream-Producer", producer)
             .header("Ringstream-Sequence", Long.toString(sequence))
             .body(body);
-    Receipt receipt = call(request, Receipt.class, timeout, waitedOut);
-    saw(receipt.watermark());
-    return receipt;
+    return call(request, Receipt.class, timeout, waitedOut);
   }
 
   long watermark() {

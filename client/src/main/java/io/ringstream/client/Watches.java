@@ -1,8 +1,10 @@
 package io.ringstream.client;
 
 import io.ringstream.api.Alert;
+import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Watch;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +18,9 @@ public final class Watches {
 
   private final Transport transport;
   private final Duration timeout;
+
+  /** The numbers of alerts that were dropped before a reader got them, both included. */
+  public record Gap(long first, long last) {}
 
   private record Listing(List<Watch> watches) {}
 
@@ -44,28 +49,54 @@ public final class Watches {
     transport.call(new Request("DELETE", PATH, id), Listing.class, timeout);
   }
 
-  /** The next page of alerts. Later answers are no older than these, so they show the paths. */
+  /**
+   * The next page of alerts. Later answers are no older than these, so they show the paths. It is
+   * refused if the cluster has never given the number {@code after}.
+   */
   public Alert.Page alerts(long after) {
     Request request = new Request("GET", "/v1/alerts").query("after", after).query("limit", PAGE);
     Alert.Page page = transport.call(request, Alert.Page.class, timeout);
-    page.alerts().forEach(alert -> transport.saw(alert.watermark()));
+    if (after > page.newest()) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "There is no alert %d: the newest is %d. A restored cluster numbers its alerts from 1 again, so start from 0."
+              .formatted(after, page.newest()));
+    }
     return page;
   }
 
   /**
    * Gives {@code listener} each alert after that number, once and in order, until the thread is
-   * interrupted. It outlasts an outage of any length.
+   * interrupted. It outlasts an outage of any length. If the cluster no longer keeps some of those
+   * alerts, it logs a warning and goes on.
    */
   public void follow(long after, Consumer<Alert> listener) throws InterruptedException {
+    follow(
+        after,
+        listener,
+        gap ->
+            System.getLogger(Watches.class.getName())
+                .log(
+                    Level.WARNING,
+                    "The cluster no longer keeps the alerts %d to %d."
+                        .formatted(gap.first(), gap.last())));
+  }
+
+  /** The same, but {@code onGap} is told of the alerts that are no longer kept. */
+  public void follow(long after, Consumer<Alert> listener, Consumer<Gap> onGap)
+      throws InterruptedException {
     long last = after;
     while (true) {
       List<Alert> alerts = alertsIfAvailable(last);
       if (alerts.isEmpty()) {
         Thread.sleep(POLL_INTERVAL);
-      } else {
-        alerts.forEach(listener);
-        last = alerts.getLast().number();
+        continue;
       }
+      if (alerts.getFirst().number() > last + 1) {
+        onGap.accept(new Gap(last + 1, alerts.getFirst().number() - 1));
+      }
+      alerts.forEach(listener);
+      last = alerts.getLast().number();
     }
   }
 

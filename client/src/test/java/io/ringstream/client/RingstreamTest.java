@@ -49,6 +49,37 @@ class RingstreamTest {
   }
 
   @Test
+  void aWatermarkCountsWhicheverReplyShowsIt() throws IOException {
+    try (var node =
+            replying(
+                Reply.ok("{'whole':true,'watermark':1}"),
+                Reply.ok("{'watermark':2,'would_drop':0}"),
+                Reply.ok("{'cuts':[{'state':'done','scope':1,'watermark':3}]}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      cluster.status();
+      assertThat(cluster.watermark()).isEqualTo(1);
+      cluster.dryRun("true");
+      assertThat(cluster.watermark()).isEqualTo(2);
+      cluster.cuts().list();
+      assertThat(cluster.watermark()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aReaderOfAlertsIsToldOfAGapAndOfANumberThatWasNeverGiven() throws IOException {
+    var gaps = new ArrayList<Watches.Gap>();
+    try (var node =
+            replying(
+                Reply.ok("{'alerts':[{'number':9,'watermark':1}],'oldest':9,'newest':9}"),
+                Reply.ok("{'alerts':[],'oldest':1,'newest':2}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      assertThatThrownBy(() -> cluster.watches().follow(3, _ -> {}, gaps::add))
+          .hasMessageContaining("There is no alert 9");
+    }
+    assertThat(gaps).containsExactly(new Watches.Gap(4, 8));
+  }
+
+  @Test
   void laterPagesStayAtTheWatermarkOfTheFirst() throws IOException {
     try (var node = replying(Reply.ok("{'watermark':7,'stale':false,'next':'c1'}"), AT_7);
         var cluster = Ringstream.connect(List.of(node.url()))) {

@@ -1,5 +1,6 @@
 package io.ringstream.harness;
 
+import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.Handmade.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ARROW_DOWN;
@@ -10,6 +11,7 @@ import static org.openqa.selenium.Keys.TAB;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -167,6 +169,43 @@ class ConsoleCanvasIT extends ConsoleFixture {
     browser.await(".warning", "were not checked");
     browser.click(".warning a");
     browser.await("h2", "2 matching entities");
+  }
+
+  @Test
+  void quotesColumnsAndALogsOwnSpellingsAreNoAllClear() {
+    client.save(
+        line("host:2001:db8::bad", "account:o'neil@corp", Instant.EPOCH, "")
+            + line("account:bo b@corp", "host:10.7.7.7", Instant.EPOCH, ""));
+
+    paste(
+        """
+        "host:10.1.2.3","account:bo b@corp"
+        domain:c2.bad.example\tphishing
+        host:10.9.9.9,a server
+        ['10.1.3.1', (10.1.2.200)]
+        2001:0DB8:0000:0000:0000:0000:0000:0bad
+        ::ffff:a07:707
+        o'neil@corp.example.com
+        CORP\\O'Neil
+        """);
+
+    browser.await("h2", "10 of 10 indicators known");
+  }
+
+  @Test
+  void anOpenInvestigationNeitherListsNorExportsWhatACutHasDropped() throws IOException {
+    client.save(
+        line("d:a", "d:kept", Instant.EPOCH, "right")
+            + lines(300, i -> line("d:a", "d:secret-" + i, Instant.EPOCH, "wrong")));
+    lookAt("d:a");
+    browser.await("#more-links", "More");
+    browser.await("#pulse", "node");
+
+    client.jobCut("erase", "sensor == 'wrong'");
+    client.awaitCut("erase", Client::hasEnded);
+
+    browser.await("[aria-label=Links] footer", "All 1 stored link");
+    assertThat(Files.readString(download("investigation.csv"))).doesNotContain("secret");
   }
 
   @Test

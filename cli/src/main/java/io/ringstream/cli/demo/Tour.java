@@ -123,7 +123,7 @@ final class Tour {
   }
 
   private void awaitAlert(long number) throws InterruptedException {
-    for (int tick = 0; cluster.watches().alerts(number).newest() < number; tick++) {
+    for (int tick = 0; cluster.watches().alerts(0).newest() < number; tick++) {
       if (tick == MOST_TICKS_FOR_AN_ALERT) {
         throw new Failure("The demo cannot go on, because no alert came.");
       }

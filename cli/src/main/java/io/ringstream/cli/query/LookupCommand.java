@@ -22,20 +22,45 @@ import picocli.CommandLine.Command;
 public final class LookupCommand extends Question {
   private static final int MAX_NAMES = 10_000;
 
+  /** Each suggestion takes a question of its own. */
+  private static final int MAX_EXPLAINED = 3;
+
   @Override
   int ask(Ringstream cluster) {
-    List<String> names =
-        new BufferedReader(new InputStreamReader(System.in, UTF_8))
-            .lines()
-            .filter(line -> !line.isEmpty())
-            .limit(MAX_NAMES + 1)
-            .toList();
+    List<String> names = namesIn(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
     if (names.size() > MAX_NAMES) {
       throw new Failure(
           "One lookup takes " + Formatting.number(MAX_NAMES) + " names: split the list.");
     }
     Answer.Lookup found = cluster.lookup(names);
+    // A name may have spaces around it, so they go only if it is unknown with them.
+    List<String> stripped =
+        found.entities().stream()
+            .map(
+                it ->
+                    it.group() == null && !it.entity().isBlank()
+                        ? it.entity().strip()
+                        : it.entity())
+            .toList();
+    return report(cluster, stripped.equals(names) ? found : cluster.lookup(stripped));
+  }
+
+  /** Files from Windows begin with a byte order mark. */
+  static List<String> namesIn(BufferedReader input) {
+    return input
+        .lines()
+        .map(line -> line.startsWith("\uFEFF") ? line.substring(1) : line)
+        .filter(line -> !line.isEmpty())
+        .limit(MAX_NAMES + 1)
+        .toList();
+  }
+
+  private int report(Ringstream cluster, Answer.Lookup found) {
     show(found, terminal -> found.entities().forEach(entity -> terminal.print(line(entity))));
+    found.entities().stream()
+        .filter(entity -> entity.group() == null)
+        .limit(MAX_EXPLAINED)
+        .forEach(entity -> remote.terminal().note(unknown(cluster, found, entity.entity())));
     return Exit.yesIf(found.entities().stream().allMatch(entity -> entity.group() != null));
   }
 

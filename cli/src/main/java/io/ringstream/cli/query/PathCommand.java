@@ -39,6 +39,7 @@ public final class PathCommand extends LinkQuestion {
       show(chain, terminal -> draw(cluster, chain, terminal));
     } else {
       export.format.writeLinks(chain.links().stream(), remote.terminal()::print);
+      chain.unknown().forEach(name -> remote.terminal().note(unknown(cluster, chain, name)));
       remote.terminal().note((chain.truncated() ? "The chain is longer. " : "") + standing(chain));
     }
     return connected == null || (export.format != null && chain.truncated())

@@ -1,5 +1,6 @@
 package io.ringstream.cli.terminal;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 
 /** The exit codes. Scripts may rely on them. */
@@ -13,8 +14,11 @@ public final class Exit {
 
   private Exit() {}
 
+  /** A page whose cursor has expired can never be served, but its command can be run again. */
   public static int after(Refusal refusal) {
-    return refusal.code().isTemporary() ? UNAVAILABLE : INVALID;
+    return refusal.code().isTemporary() || refusal.code() == Code.CURSOR_EXPIRED
+        ? UNAVAILABLE
+        : INVALID;
   }
 
   public static int yesIf(boolean answer) {

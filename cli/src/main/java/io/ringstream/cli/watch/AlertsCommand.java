@@ -33,13 +33,16 @@ public final class AlertsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Ringstream cluster = remote.connect()) {
       Watches watches = cluster.watches();
+      if (watch != null && watches.list().stream().noneMatch(it -> it.id().equals(watch))) {
+        remote.terminal().note("There is no watch " + watch + " now: see ringstream watch list.");
+      }
       Alert.Page page;
       do {
         page = watches.alerts(after);
         page.alerts().forEach(this::print);
       } while (after < page.newest());
       if (follow) {
-        watches.follow(after, this::print);
+        watches.follow(after, this::print, _ -> {}); // A gap is noted as it is printed.
       }
     }
     return Exit.OK;

@@ -10,6 +10,7 @@ import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,14 +51,8 @@ public final class WatchCommand implements Callable<Integer> {
     try (Ringstream cluster = remote.connect()) {
       Watch.Saved saved = cluster.watches().set(id, watch);
       remote.show(saved, terminal -> describe(saved, terminal));
-      long bare = watch.a().stream().filter(name -> !WatchOptions.hasKind(name)).count();
-      if (bare > 0) {
-        remote
-            .terminal()
-            .note(
-                Formatting.count(bare, "name")
-                    + " lack a prefix such as host: or domain:, which names from logs always have.");
-      }
+      noteBare(watch.a(), "name");
+      noteBare(Objects.requireNonNullElse(watch.b(), List.of()), "target");
     }
   }
 
@@ -109,6 +104,18 @@ public final class WatchCommand implements Callable<Integer> {
           terminal ->
               (prefixes.isEmpty() ? List.of("No webhook is allowed.") : prefixes)
                   .forEach(terminal::print));
+    }
+  }
+
+  private void noteBare(List<String> names, String noun) {
+    long bare = names.stream().filter(name -> !WatchOptions.hasKind(name)).count();
+    if (bare > 0) {
+      remote
+          .terminal()
+          .note(
+              Formatting.count(bare, noun)
+                  + (bare == 1 ? " lacks" : " lack")
+                  + " a prefix such as host: or domain:, which names from logs always have.");
     }
   }
 

@@ -13,7 +13,9 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments of {@code ringstream watch add}. */
 final class WatchOptions {
-  private static final Pattern KIND = Pattern.compile("[a-z]+:.*");
+  /** Neither a URL's scheme nor the beginning of an IPv6 address is a prefix. */
+  private static final Pattern KIND =
+      Pattern.compile("(?![a-f]{1,4}:[0-9a-f]{0,4}:)[a-z]+:(?!//).*");
 
   @Parameters(
       paramLabel = "ID",

@@ -22,15 +22,16 @@ export class Refusal extends Error {
 /** The newest watermark answered so far. Another token may be another cluster's, so it starts over. */
 let newest = { token: null, watermark: 0 };
 
+function see(watermark) {
+  if (newest.token !== token()) newest = { token: token(), watermark: 0 };
+  return (newest.watermark = Math.max(newest.watermark, watermark));
+}
+
 /** A question about the graph. Its answer is never older than one that this tab has had. */
 export async function ask(question, terms = {}, tries = USUAL_TRIES, body = undefined) {
-  const path = () => {
-    if (newest.token !== token()) newest = { token: token(), watermark: 0 };
-    return `${question}?${new URLSearchParams({ min_watermark: newest.watermark, ...terms })}`;
-  };
+  const path = () => `${question}?${new URLSearchParams({ min_watermark: see(0), ...terms })}`;
   const asked = new Date().toISOString();
   const answer = await request(body ? "POST" : "GET", path, body, tries);
-  newest.watermark = Math.max(newest.watermark, answer.watermark);
   return { ...answer, asked };
 }
 
@@ -74,7 +75,11 @@ async function request(method, path, body, tries) {
   for (;;) {
     const used = token();
     const { status, json } = await exchange(method, path(), body, used);
-    if (status < 300) return json;
+    if (status < 300) {
+      // The status is polled unasked, and says how far the ring is behind. It is no answer.
+      if (used === token() && !("whole" in json)) see(json.watermark ?? 0);
+      return json;
+    }
     if (status === 401) {
       const reason = used ? "The cluster does not know the token that this tab has." : "";
       if (used === token()) await askForToken(reason);

@@ -84,6 +84,7 @@ export class Investigation {
   /** A question is asked once, so that an undo needs no answer, and the drawing keeps still. */
   listing(question, terms) {
     const key = JSON.stringify([question, terms]);
+    if ([...this.#listings.values()].some((it) => it.hasExpired)) this.#listings.clear();
     const listing =
       this.#listings.get(key) ??
       new Listing(question, { ...terms, ...this.freshness }, this.signal);

@@ -78,7 +78,7 @@ export function neighboursTable(work, list) {
   };
   const everyRow = async () =>
     [["entity", "links", "first", "last"]].concat(
-      (await list.all("neighbors")).map((row) => [
+      (await list.anew().all("neighbors")).map((row) => [
         row.entity,
         String(row.links),
         row.first,

@@ -9,6 +9,7 @@ import { linksPanel } from "../look/links.js";
 import { matchesPanel } from "../look/matches.js";
 import { membersPanel } from "../look/members.js";
 import { unknownPanel } from "../look/unknown.js";
+import { onNewGraph } from "../masthead.js";
 import { button, name, panel, stamp } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, number } from "../text.js";
@@ -21,7 +22,21 @@ import { edgeSummary, entityTools, foldTools } from "./toolbar.js";
 
 const LINKS_AT_A_TIME = 200;
 
+/** An investigation keeps its answers, so it starts again from its address if links are dropped. */
 export function explore(terms, freshness, signal) {
+  const place = el("div.answered");
+  let current = new AbortController();
+  const start = () => {
+    current.abort();
+    current = new AbortController();
+    fill(place, investigation(terms, freshness, AbortSignal.any([signal, current.signal])));
+  };
+  onNewGraph(signal, start);
+  start();
+  return place;
+}
+
+function investigation(terms, freshness, signal) {
   return answered("Group", async () => {
     const found = await ask("group", { entity: terms.a, ...freshness });
     if (found.group !== null) return workspace(readState(here().terms), found, freshness, signal);
@@ -165,8 +180,9 @@ function describe(work, drawn, answers) {
 }
 
 function storedLinks(work, ends, about, read = () => {}) {
-  const links = work.listing("links", { ...ends, ...where(work.state.filter) });
+  const terms = { ...ends, ...where(work.state.filter) };
   const produce = (wanted) => async (show) => {
+    const links = work.listing("links", terms);
     read(await links.atLeast(wanted));
     const rows = links.rows
       .slice(0, wanted)
@@ -174,7 +190,7 @@ function storedLinks(work, ends, about, read = () => {}) {
     const isAll = links.isComplete && rows.length === links.rows.length;
     const more = () => show(produce(wanted + 5 * LINKS_AT_A_TIME));
     return linksPanel(rows, {
-      everyLink: () => links.all("links"),
+      everyLink: () => links.anew().all("links"),
       footer: [
         el(
           "span",
@@ -194,7 +210,7 @@ function exportButtons(work, canvas) {
   const everyEdge = async () => {
     const [edges, hidden] = [new Map(), new Set(work.state.hidden)];
     for (const [a, list] of await neighboursOfOpen(work)) {
-      for (const { entity: b, ...counts } of await list.all("neighbors")) {
+      for (const { entity: b, ...counts } of await list.anew().all("neighbors")) {
         const key = JSON.stringify([a, b].sort());
         if (!hidden.has(b) && !edges.has(key)) edges.set(key, { a, b, ...counts });
       }

@@ -28,6 +28,7 @@ export async function investigate(question, terms, signal) {
 /** `rows` grows as pages are read. `answer` is the first page, and `next` is null after the last. */
 export class Listing {
   rows = [];
+  hasExpired = false;
   #reading = Promise.resolve();
 
   /** The rows of each page are in the field that is named like the question. */
@@ -50,6 +51,11 @@ export class Listing {
     return (this.#reading = this.#reading.then(read, read));
   }
 
+  /** The same question, asked again. A file must not be made from rows that a cut has dropped. */
+  anew() {
+    return new Listing(this.question, this.terms, this.signal);
+  }
+
   /** Every row, or a refusal that names the `command` which could give them. */
   async all(command) {
     await this.atLeast(MOST_ROWS + 1, Infinity);
@@ -59,7 +65,11 @@ export class Listing {
 
   async #page(limit) {
     const later = this.answer && { cursor: this.next, min_watermark: this.answer.watermark };
-    const page = await investigate(this.question, { ...this.terms, limit, ...later }, this.signal);
+    const terms = { ...this.terms, limit, ...later };
+    const page = await investigate(this.question, terms, this.signal).catch((refusal) => {
+      this.hasExpired ||= refusal.problem?.code === "cursor_expired";
+      throw refusal;
+    });
     this.answer ??= page;
     this.rows = this.rows.concat(page[this.question]);
     this.next = page.next;

@@ -1,6 +1,6 @@
 // Tables of entities and their groups: the results of a search, or a pasted list of indicators.
 import { address, lookAt } from "../address.js";
-import { call, lookup } from "../api.js";
+import { ask, lookup } from "../api.js";
 import { el } from "../dom.js";
 import { csvButton } from "../exports.js";
 import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
@@ -10,6 +10,7 @@ import { investigate } from "./listing.js";
 import { PREFIXED, indicatorsIn, isDomain, isPattern, refang, spellings } from "./spellings.js";
 
 const MOST_MATCHES = 1000;
+const OUT_OF_TIME = "The search ran out of time, so entities may match all the same. Try again.";
 
 /** Each may be asked about in four spellings, and a lookup takes 10,000 names. */
 const MOST_INDICATORS = 2500;
@@ -44,8 +45,8 @@ export async function matchesPanel(q, freshness, instead = () => null) {
     stamp(found),
     rows.length > 0
       ? table([["Entity", (row) => entity(row.entity)], ...groupColumns(rows)], rows)
-      : note("No entity matches ", name(q), "."),
-    !found.complete && note("Narrow the search to see the others."),
+      : found.complete && note("No entity matches ", name(q), "."),
+    !found.complete && note(rows.length > 0 ? "Narrow the search to see the others." : OUT_OF_TIME),
   );
 }
 
@@ -90,7 +91,7 @@ export function indicators(text, freshness) {
         rows,
       ),
       note(
-        "Only whole names are compared. To find a domain's subdomains, search for *.example.com.",
+        "Only whole names are compared. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words count only with a prefix, as in host:laptop-7.",
       ),
     );
   });
@@ -117,7 +118,7 @@ function notChecked(patterns) {
 export async function entityMeant(text) {
   if (PREFIXED.test(text)) return text;
   const question = { entities: spellings(text) };
-  const found = await call("POST", "lookup?allow_stale=true", question, 1).catch(() => null);
+  const found = await ask("lookup", { allow_stale: true }, 1, question).catch(() => null);
   const known = found?.entities.filter((it) => it.group) ?? [];
   return known.length === 1 ? known[0].entity : text;
 }

@@ -8,6 +8,7 @@ const IPV6 = String.raw`[\da-f]*:[\da-f]*:[\da-f:.]*`;
 const DOMAIN = String.raw`(?:[\p{L}\d_-]+\.)+\p{L}[\p{L}\d-]+`;
 const ADDRESS = new RegExp(`^(?:${IPV4}|${IPV6})$`, "i");
 const PATTERN = new RegExp(String.raw`^\*\.|^(?:[\d.]+|${IPV6})/\d{1,3}$`, "i");
+const ACCOUNT = /.[@\\]./;
 const AUTHORITY = /^[a-z]+:\/\/(?:[^/?#]*@)?([^/?#]+).*/i;
 const HOST = new RegExp(
   String.raw`^(?:(${IPV4}|${DOMAIN})\.?|\[(${IPV6})\])(?::\d+)?(?:[/?#].*)?$`,
@@ -29,42 +30,98 @@ export function refang(text) {
 }
 
 /**
- * A line that has an address or a domain among its fields is a row of a feed, and its other words
- * are dropped. Any other line is one name, since names may hold spaces and commas.
+ * A line that has an address, a domain or a name with a prefix among its fields is a row of a feed,
+ * and its other words are dropped. Any other line is one name, since names may hold spaces and commas.
  */
 export function indicatorsIn(text) {
   const lines = text.split(/[\r\n]+/).map((line) => line.trim());
-  const ofLine = (line) => {
-    const fields = line.split(/[\s,;"]+/);
-    const isHost = (field) => hostIn(field) || isPattern(field);
-    return !PREFIXED.test(line) && fields.some(isHost)
-      ? fields.filter((field) => isHost(field) || PREFIXED.test(field) || /.@./.test(field))
-      : line;
-  };
-  const all = lines.filter((line) => line && !line.startsWith("#")).flatMap(ofLine);
+  const all = lines.filter((line) => line && !line.startsWith("#")).flatMap(indicatorsOfLine);
   return [...new Set(all.map(rearm))];
+}
+
+function indicatorsOfLine(line) {
+  const cells = cellsOf(line);
+  const fields = cells.flatMap((cell) => (isOneName(cell, cells) ? cell : wordsOf(cell)));
+  const isSure = (field) => hostIn(field) || isPattern(field) || PREFIXED.test(field);
+  if (fields.some(isSure)) return fields.filter((it) => isSure(it) || ACCOUNT.test(it));
+  return cells.length > 1 && fields.some((it) => ACCOUNT.test(it))
+    ? fields.filter((it) => ACCOUNT.test(it))
+    : cells.length === 1
+      ? cells
+      : line;
+}
+
+/** No name has a tab, and a quote that begins a field of CSV is no part of its name. */
+function cellsOf(line) {
+  if (!/\t|(^|[,;] ?)"/.test(line)) return [line];
+  return [...line.matchAll(/"((?:[^"]|"")*)"|[^\t,;"]+/g)]
+    .map(([cell, quoted]) => quoted?.replaceAll('""', '"') ?? cell.trim())
+    .filter(Boolean);
+}
+
+/** A name with a prefix runs to the end of its cell, unless a whole address or account ends sooner. */
+function isOneName(cell, cells) {
+  const [first, ...others] = cell.split(/[\s,;]+/);
+  const rest = first.replace(PREFIXED, "");
+  const endsSooner = others.length > 0 && (hostIn(rest) || ACCOUNT.test(rest));
+  return PREFIXED.test(cell) && (cells.length > 1 || !endsSooner);
+}
+
+/** Lists in code and in prose put quotes or brackets around their items. */
+function wordsOf(cell) {
+  return cell
+    .split(/[\s,;"]+/)
+    .map((word) => (hostIn(word) ? word : word.replace(/^['`‘“(<[]+|['`’”)>\]]+$/g, "")));
 }
 
 /** The names that an indicator may stand for: at most four, the likeliest first. */
 export function spellings(indicator) {
   const text = refang(indicator);
   const [lower, host] = [text.toLowerCase(), hostIn(indicator)];
-  const likeliest = ADDRESS.test(host ?? "")
-    ? "host"
-    : !host && /@/.test(text)
-      ? "account"
-      : "domain";
-  const named = (kind) => `${kind}:${kind === "account" ? lower : (host ?? lower)}`;
-  const names = PREFIXED.test(text)
-    ? [text, lower, indicator]
-    : [...[likeliest, "host", "domain", "account"].map(named), indicator];
-  return [...new Set(names)].filter((it) => new TextEncoder().encode(it).length <= MOST_NAME_BYTES);
+  const [, kind, rest] = lower.match(/^(host|domain|account):(.*)/s) ?? [];
+  const plain = (prefix) => `${prefix}:${prefix === "account" ? lower : (host ?? lower)}`;
+  let names;
+  if (kind) {
+    const logged = { host: asLoggedHost, account: asLoggedAccount }[kind]?.(rest);
+    names = [text, lower, logged ?? lower];
+  } else if (ADDRESS.test(host ?? "")) {
+    names = [asLoggedHost(host), plain("host"), plain("domain")];
+  } else if (!host && /[@\\]/.test(text)) {
+    names = [asLoggedAccount(lower), plain("account"), plain("host")];
+  } else {
+    names = ["domain", "host", "account"].map(plain);
+  }
+  return [...new Set([...names, indicator])].filter(
+    (it) => new TextEncoder().encode(it).length <= MOST_NAME_BYTES,
+  );
+}
+
+/** As the log formats spell it: by RFC 5952, without a zone, and a mapped address as IPv4. */
+function asLoggedHost(address) {
+  const url = `http://[${address.replace(/%.*/, "")}]`;
+  if (!URL.canParse(url)) return `host:${address}`;
+  const short = new URL(url).hostname.slice(1, -1);
+  const [, ...halves] = short.match(/^::ffff:(\w+):(\w+)$/) ?? [];
+  const octets = halves.map((half) => parseInt(half, 16)).flatMap((it) => [it >> 8, it & 255]);
+  return `host:${octets.length > 0 ? octets.join(".") : short}`;
+}
+
+/** As the log formats spell it: the user, and the first label of the realm. */
+function asLoggedAccount(name) {
+  const [, realmFirst, userLast] = name.match(/^([^\\]*)\\(.*)/s) ?? [];
+  const [, userFirst, realmLast] = name.match(/^(.*)[/@](.*)/s) ?? [];
+  const [user, realm] = [userLast ?? userFirst, realmFirst ?? realmLast];
+  if (!user || name.startsWith("arn:")) return `account:${name}`;
+  const label = realm.split(".")[0];
+  return `account:${user.split("@")[0]}${label && `@${label}`}`;
 }
 
 /** The address or domain without its scheme, port, path and final dot, or null if there is none. */
 function hostIn(indicator) {
   if (isPattern(indicator)) return null;
-  const text = refang(indicator).toLowerCase();
+  const text = refang(indicator)
+    .toLowerCase()
+    .replace(/^([\da-f:]*:[\da-f]*)%\w+$/, "$1");
   if (ADDRESS.test(text) && !/^\d\d:\d\d:[\d.]+$/.test(text)) return text;
   const [, authority] = text.match(AUTHORITY) ?? [];
   const [, name, bracketed] = (authority ?? text).match(HOST) ?? [];

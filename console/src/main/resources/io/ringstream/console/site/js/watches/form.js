@@ -5,6 +5,8 @@ import { confirm, idField, panel } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, rearm } from "../text.js";
 
+/** Neither a URL's scheme nor the beginning of an IPv6 address is a prefix. */
+const PREFIX = /^(?![a-f]{1,4}:[\da-f]{0,4}:)[a-z]+:(?!\/\/)/;
 const PLAIN = { spellcheck: "false", autocomplete: "off" };
 
 export function watchForm(terms) {
@@ -75,7 +77,7 @@ async function save(form) {
     ));
   if (!agreed) return null;
   const { watch, secret } = await call("PUT", `watches/${id}`, body);
-  const bare = [...a, ...b].filter((name) => !/^[a-z]+:/.test(name)).length;
+  const bare = [...a, ...b].filter((name) => !PREFIX.test(name)).length;
   return el(
     "div.preview",
     {},
