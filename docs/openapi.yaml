@@ -702,7 +702,9 @@ paths:
       tags: [taggings]
       summary: Add a tag to the links saved so far that match a predicate
       description: |
-        Every cut ordered later sees the tag, even if the tagging has not finished.
+        Every cut ordered later sees the tag, even if the tagging has not finished. If the tagging fails or is
+        cancelled, the waiting cuts and taggings that may read its tag fail, also if only a hold reads it. After a
+        failure, new ones get 409 until a tagging with the same tag and predicate is ordered, or this one is dismissed.
         The same request again returns the same tagging; another under that id gets 409.
         It reads all stored links once to count `matched`, and is final once it is done. It fails if it would
         give a link more than 516 tags. Up to 500 taggings, or fewer with costly predicates, may be waiting for
@@ -747,7 +749,8 @@ paths:
       tags: [taggings]
       summary: Cancel a tagging
       description: |
-        Once the tagging has taken effect, this gets 409.
+        Once the tagging has taken effect, this gets 409. If it has failed, this dismisses it, so that cuts
+        may go on without its tags.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
@@ -847,6 +850,7 @@ paths:
       operationId: setPolicy
       tags: [policies]
       summary: Set or replace a policy
+      description: Changing a policy cancels its cut, unless that has taken effect.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -870,6 +874,7 @@ paths:
       operationId: removePolicy
       tags: [policies]
       summary: Remove a policy
+      description: This cancels its cut, unless that has taken effect.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
@@ -2027,15 +2032,17 @@ components:
     Aging:
       description: |
         When a disk is fuller than `threshold`, drops the oldest links so that about
-        the share `keep` is left. Links with any of `except_tags` stay. If a cut fails because what is
-        left would not fit, the next keeps that share of it again. After four such failures the policy
+        the share `keep` is left. Links with any of `except_tags` stay. It waits for the room that another cut
+        is making. Its cut has a `max_dropped` that catches a wrong estimate, and if it fails on that, the next
+        aims at half as much. After four such failures the policy
         orders nothing more, and the status warns of it, until it is changed, or removed and set again.
         Links of one time go together. It stops short of a time that would leave less than half of
         `keep`, even if it can then drop nothing.
 
         A link stays until both its `time` and its `received` are `min_age_seconds` old, so a flood
         cannot push recent links out. If the older links are under a tenth of what it should drop,
-        it drops nothing, and the status warns of it.
+        it drops nothing, and the status warns of it. So it does in a flood: if the young links beyond one and a
+        half times the older links' rate are over a fifth of all links.
       type: object
       required: [kind, threshold, keep]
       additionalProperties: false

@@ -28,7 +28,6 @@ disk. So a cut that dropped under 80% of its aim does not start that wait.
 
 ## What is still weak
 
-- A flood of up to about twenty times the old links, at a `keep` of 0.5, still makes aging delete all that is
-  older than the minimum age. A hold or a token's rate limit prevents that.
+- [A flood stops aging](bugs/flood-makes-aging-delete-all-real-history.md) only while it is under the minimum age.
 - When aging may drop nothing, the disks fill and batches are refused. That is deliberate: an operator can undo a refusal, and not a deletion.
 - The age goes by the clock of control's leader. A clock that jumps ahead by days shortens it by as much.

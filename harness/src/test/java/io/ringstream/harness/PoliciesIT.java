@@ -88,9 +88,13 @@ class PoliciesIT {
     assertThat(client.cuts()).isEmpty();
 
     set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 1L));
-    awaitWarning(client, "only about 0 of 700 links are past its minimum age");
-    assertThat(client.group("old:299").size()).isZero();
-    assertThat(client.summary().links()).isEqualTo(700);
+    awaitWarning(client, "about 700 of 1,000 links are under its minimum age");
+    assertThat(client.cuts()).as("cuts that would make room for a flood").isEmpty();
+
+    client.send(Request.put("/v1/cuts/flood", Map.of("drop", "dst.matches('^new:(...|[5-9].)$')")));
+    awaitGone(client, "old:0");
+    assertThat(client.group("old:299").size()).isPositive();
+    assertThat(client.connected("new:0", "new:49")).isTrue();
 
     client.send(Request.delete("/v1/policies/aging"));
     Await.until(

@@ -33,6 +33,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
@@ -202,7 +203,7 @@ final class ActiveController implements CommitBatcher.Listener {
         state ->
             new HeartbeatResponse(
                 isNewer.test(state)
-                    ? MetadataUpdate.page(state.metadata(), beat.settledJobs())
+                    ? MetadataUpdate.page(state.metadata(), beat.endedJobs())
                     : null,
                 ready));
   }
@@ -300,6 +301,10 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<Jobs> find(GetJobs request) {
     return rounds.read(state -> find(state, request.kind(), request.id(), request.earlier()));
+  }
+
+  CompletableFuture<Usage> usage() {
+    return rounds.read(jobs::usage);
   }
 
   CompletableFuture<Policies> policies(Author author, Consumer<NextControllerState> change) {
@@ -479,15 +484,17 @@ final class ActiveController implements CommitBatcher.Listener {
             : List.of(
                 JobScheduler.find(metadata, kind, id, earlier)
                     .orElseThrow(() -> JobScheduler.unknown(kind, id)));
+    int retired =
+        found.size() < JobScheduler.list(metadata, kind).size() ? 0 : metadata.retiredJobs();
     ForestGeneration building = metadata.building();
     if (building == null || metadata.isReplacingForest()) {
-      return new Jobs(found, metadata.retiredJobs(), 0, null);
+      return new Jobs(found, retired, 0, null);
     }
     long saved = state.ledger().saved();
     long fed = ringProgress.progress(building).orElse(state.checkpoint(building)).fed();
     return new Jobs(
         found,
-        metadata.retiredJobs(),
+        retired,
         Math.min(1, fed / (double) Math.max(1, saved)),
         ringProgress.secondsLeft(building, saved));
   }

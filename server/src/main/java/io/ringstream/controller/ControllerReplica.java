@@ -4,7 +4,7 @@ import io.ringstream.controller.FailureDetector.AskIncarnation;
 import io.ringstream.controller.FailureDetector.Incarnation;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.job.HoldUpdater;
-import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.job.PolicyUpdater;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
@@ -26,6 +26,7 @@ import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
+import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
@@ -139,21 +140,21 @@ public final class ControllerReplica {
     endpoint.answer(IssueFence.class, ask -> activeController().fence().issue(ask.subject()));
     endpoint.serve(SubmitJob.class, request -> activeController().place(request));
     endpoint.serve(CancelJob.class, request -> activeController().withdraw(request));
+    endpoint.serve(ReadUsage.class, _ -> activeController().usage());
     endpoint.serve(GetJobs.class, request -> activeController().find(request));
     endpoint.serve(
         SetPolicy.class,
         request ->
             activeController()
                 .policies(
-                    request.author(),
-                    pendingState -> JobScheduler.setPolicy(pendingState, request)));
+                    request.author(), pendingState -> PolicyUpdater.set(pendingState, request)));
     endpoint.serve(
         RemovePolicy.class,
         request ->
             activeController()
                 .policies(
                     request.author(),
-                    pendingState -> JobScheduler.removePolicy(pendingState, request.id())));
+                    pendingState -> PolicyUpdater.remove(pendingState, request.id())));
     endpoint.serve(
         SetHold.class,
         set ->
@@ -280,7 +281,7 @@ public final class ControllerReplica {
     ClusterMetadata metadata = metadataCache.latest();
     return new MetadataResponse(
         metadata != null && metadata.version() > ask.knownVersion()
-            ? MetadataUpdate.page(metadata, ask.settledJobs())
+            ? MetadataUpdate.page(metadata, ask.endedJobs())
             : null,
         configured());
   }
@@ -318,7 +319,7 @@ public final class ControllerReplica {
             .map(
                 member ->
                     endpoint.call(
-                        member.id(), new GetMetadata(0, metadataCache.settledJobs()), 2_000))
+                        member.id(), new GetMetadata(0, metadataCache.endedJobs()), 2_000))
             .toList();
     replies.forEach(
         reply ->

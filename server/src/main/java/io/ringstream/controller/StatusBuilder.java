@@ -226,7 +226,7 @@ record StatusBuilder(
             policy ->
                 "The policy "
                     + policy.getKey()
-                    + " has given up, since its last cuts all failed: have it spare less, or add nodes and set it anew.")
+                    + " has given up, since its last cuts all failed: order a cut by hand, and then remove it and set it again.")
         .toList();
   }
 

@@ -18,6 +18,7 @@ import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
 import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
 import io.ringstream.controller.protocol.ControllerMessages.ListPolicies;
 import io.ringstream.controller.protocol.ControllerMessages.Policies;
+import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
@@ -31,6 +32,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -46,6 +48,7 @@ import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,7 +102,10 @@ public final class JobService implements ClusterApi.Jobs {
     return compile(predicate, now)
         .thenCompose(
             formula ->
-                submit(new JobSpec(kind, id, predicate, formula, tag, author.name(), now), author));
+                submit(
+                    new JobSpec(kind, id, predicate, formula, tag, author.name(), now),
+                    author,
+                    null));
   }
 
   @Override
@@ -120,17 +126,31 @@ public final class JobService implements ClusterApi.Jobs {
                         now,
                         null,
                         maxDropped),
-                    author));
+                    author,
+                    null));
   }
 
-  private CompletableFuture<Job> submit(JobSpec spec, Author author) {
+  /** Submits a policy's cut. The controller refuses it if the grounds for it have gone. */
+  CompletableFuture<Job> placeFor(
+      PolicyDecision decision, String id, String drop, @Nullable Long maxDropped, long now) {
+    Author author = Author.cluster(StoredPolicy.author(decision.name()));
+    return compile(drop, now)
+        .thenApply(
+            formula ->
+                new JobSpec(
+                    Job.Kind.CUT, id, drop, formula, null, author.name(), now, null, maxDropped))
+        .thenCompose(spec -> submit(spec, author, decision));
+  }
+
+  private CompletableFuture<Job> submit(
+      JobSpec spec, Author author, @Nullable PolicyDecision decision) {
     return onceMoreIfBehind(
         () -> {
           Map<String, String> holds =
               spec.kind() == Job.Kind.CUT
                   ? StoredHold.predicates(metadataCache.metadata().holds())
                   : Map.of();
-          return compileHolds(holds, spec.atMillis())
+          return compileHolds(holds.values(), spec.atMillis())
               .thenCompose(
                   held ->
                       one(
@@ -138,7 +158,11 @@ public final class JobService implements ClusterApi.Jobs {
                           spec.id(),
                           earlier ->
                               new SubmitJob(
-                                  spec.sparing(held.orElse(null)), holds, earlier, author)));
+                                  spec.sparing(held.orElse(null)),
+                                  holds,
+                                  earlier,
+                                  author,
+                                  decision)));
         });
   }
 
@@ -159,9 +183,9 @@ public final class JobService implements ClusterApi.Jobs {
 
   /** What the holds spare from a cut that is submitted at that time, if there are any. */
   private CompletableFuture<Optional<Formula>> compileHolds(
-      Map<String, String> holds, long nowMillis) {
+      Collection<String> holds, long nowMillis) {
     CompletableFuture<List<Formula>> all = completedFuture(List.of());
-    for (String keep : holds.values()) {
+    for (String keep : holds) {
       all =
           all.thenCompose(
               earlier ->
@@ -244,7 +268,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<DryRun> dryRun(String predicate) {
-    return countMatches(predicate)
+    return countMatches(predicate, null)
         .thenApply(
             countMatches ->
                 new DryRun(
@@ -275,7 +299,8 @@ public final class JobService implements ClusterApi.Jobs {
   /** Each shard's count of a predicate's matches, at one watermark. */
   record Findings(long watermark, List<CountedMatches> shards) {}
 
-  CompletableFuture<Findings> countMatches(String predicate) {
+  /** The links that {@code spared} is true of count as held. */
+  CompletableFuture<Findings> countMatches(String predicate, @Nullable String spared) {
     long now = calendar.millis();
     return compile(predicate, now)
         .thenCompose(
@@ -285,6 +310,11 @@ public final class JobService implements ClusterApi.Jobs {
                     .thenCompose(
                         present ->
                             holdsAt(present)
+                                .thenApply(
+                                    holds ->
+                                        Stream.concat(
+                                                holds.values().stream(), Stream.ofNullable(spared))
+                                            .toList())
                                 .thenCompose(holds -> compileHolds(holds, now))
                                 .thenCompose(
                                     held -> countMatchesAll(formula, held.orElse(null), present))));

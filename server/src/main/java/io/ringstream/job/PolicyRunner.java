@@ -3,35 +3,25 @@ package io.ringstream.job;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Code;
-import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
-import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
+import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.service.Author;
-import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,30 +35,24 @@ public final class PolicyRunner {
   private static final long CHECK_EVERY_MILLIS = 1_000;
   private static final long REST_MILLIS = 60_000;
 
-  /**
-   * Aging waits for this share of new links, or a fill that links did not cause would make it
-   * delete them all.
-   */
-  private static final double MIN_GROWTH = 0.1;
-
-  /**
-   * Aging submits no cut that drops less than this share of what it should. Such a cut would delete
-   * evidence and rebuild the forest, and free next to nothing.
-   */
-  private static final double MIN_YIELD = 0.1;
-
-  /** A cut that dropped less than this share of what it should is continued as links grow older. */
-  private static final double FULL_YIELD = 0.8;
+  /** A time this far in the future was taken from a clock that has since been put back. */
+  private static final long MAX_FUTURE_MILLIS = 60_000;
 
   private final EventLoop loop;
   private final MetadataCache metadataCache;
   private final JobService service;
-  private final Supplier<CompletableFuture<Status>> status;
+  private final Supplier<CompletableFuture<Usage>> usage;
   private final InstantSource calendar;
   private final BooleanSupplier leads;
 
   /** Policies that were refused for a reason that lasts. Futures end on several threads. */
   private final Set<StoredPolicy> resting = ConcurrentHashMap.newKeySet();
+
+  /** Since when, by the loop's clock, a policy has waited for a purge or for its clock's jump. */
+  private final Map<StoredPolicy, Long> waitingSince = new ConcurrentHashMap<>();
+
+  /** The numbers of the failed cuts after which aging has had its rest. */
+  private final Set<Integer> restedAfter = ConcurrentHashMap.newKeySet();
 
   /** Why each policy was last refused, until it has run without a refusal. */
   private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
@@ -77,13 +61,13 @@ public final class PolicyRunner {
       EventLoop loop,
       MetadataCache metadataCache,
       JobService service,
-      Supplier<CompletableFuture<Status>> status,
+      Supplier<CompletableFuture<Usage>> usage,
       InstantSource calendar,
       BooleanSupplier leads) {
     this.loop = loop;
     this.metadataCache = metadataCache;
     this.service = service;
-    this.status = status;
+    this.usage = usage;
     this.calendar = calendar;
     this.leads = leads;
     loop.execute(this::check);
@@ -107,7 +91,7 @@ public final class PolicyRunner {
           schedule.drop();
       case Policy.Aging aging
           when isShare(aging.threshold()) && isShare(aging.keep()) && aging.keep() < 1 ->
-          unspared(aging);
+          AgingPlanner.unspared(aging);
       case Policy.Schedule _ ->
           throw new Refusal(
               Code.INVALID_REQUEST, "every_seconds must be at least 1, and less than a lifetime.");
@@ -117,41 +101,18 @@ public final class PolicyRunner {
     };
   }
 
-  /**
-   * The time up to which {@code share} of all links are unspared, going by each shard's sample.
-   * Links of one time go together, so it stops short of a time that would cost over half of what is
-   * to stay.
-   */
-  static OptionalLong threshold(List<CountedMatches> shards, double share) {
-    var weightByTime = new TreeMap<Long, Double>();
-    long links = shards.stream().mapToLong(shard -> shard.matching() + shard.others()).sum();
-    for (CountedMatches shard : shards) {
-      for (long time : shard.matchingTimes()) {
-        weightByTime.merge(
-            time, (double) shard.matching() / shard.matchingTimes().length, Double::sum);
-      }
-    }
-    OptionalLong last = OptionalLong.empty();
-    double dropped = 0;
-    for (Map.Entry<Long, Double> entry : weightByTime.entrySet()) {
-      if (dropped >= share * links
-          || links - dropped - entry.getValue() < (1 - share) * links / 2) {
-        break;
-      }
-      dropped += entry.getValue();
-      last = OptionalLong.of(entry.getKey());
-    }
-    return last;
-  }
-
   private void check() {
     ClusterMetadata metadata = metadataCache.latest();
     refusals
         .keySet()
         .retainAll(
             metadata != null && leads.getAsBoolean() ? metadata.policies().keySet() : Set.of());
+    waitingSince
+        .keySet()
+        .retainAll(metadata == null ? Set.of() : Set.copyOf(metadata.policies().values()));
+    restedAfter.removeIf(number -> metadata == null || metadata.jobs(number - 1, number).isEmpty());
     CompletableFuture<?> work = completedFuture(true);
-    if (metadata != null && leads.getAsBoolean() && metadata.currentJob().isEmpty()) {
+    if (metadata != null && leads.getAsBoolean()) {
       for (var policy : metadata.policies().entrySet()) {
         if (resting.contains(policy.getValue())) {
           continue;
@@ -187,120 +148,112 @@ public final class PolicyRunner {
         : REST_MILLIS;
   }
 
+  /** A policy waits for its own last cut, and for no other job. */
   private CompletableFuture<?> run(ClusterMetadata metadata, String name, StoredPolicy standing) {
-    Author by = Author.cluster(StoredPolicy.author(name));
     List<JobRecord> earlier = metadata.cutsOfPolicy(name);
-    String id = standing.nextCutId(name, earlier);
+    if (!earlier.stream().allMatch(JobRecord::hasEnded) || standing.hasGivenUp(earlier)) {
+      return completedFuture(false);
+    }
     return switch (standing.policy()) {
       case Policy.Schedule schedule -> {
-        long periodMillis = schedule.everySeconds() * 1_000;
-        long lastMillis = earlier.isEmpty() ? 0 : earlier.getLast().spec().atMillis();
-        long lastPeriod = Math.max(0, lastMillis - standing.sinceMillis()) / periodMillis;
-        boolean due = (calendar.millis() - standing.sinceMillis()) / periodMillis > lastPeriod;
-        yield due
-            ? service.place(Job.Kind.CUT, id, schedule.drop(), null, by)
+        long now = calendar.millis();
+        yield isDue(standing, schedule, earlier, now)
+            ? service.placeFor(
+                new PolicyDecision(name, standing, 0),
+                standing.nextCutId(name, earlier),
+                schedule.drop(),
+                null,
+                now)
             : completedFuture(false);
       }
-      case Policy.Aging _ when standing.hasGivenUp(earlier) -> completedFuture(false);
       case Policy.Aging aging ->
-          status
+          usage
               .get()
               .thenCompose(
                   now ->
-                      isDue(aging, earlier, now)
-                          ? age(aging, standing.failuresInARow(earlier), id, by)
-                          : completedFuture(false));
+                      age(
+                          new PolicyDecision(name, standing, now.watermark()),
+                          aging,
+                          earlier,
+                          now));
     };
   }
 
-  private static boolean isDue(Policy.Aging aging, List<JobRecord> earlier, Status status) {
-    boolean diskFills =
-        status.nodes().stream().anyMatch(node -> node.diskFill() >= aging.threshold());
-    if (earlier.isEmpty() || earlier.getLast().state() instanceof JobRecord.Failed) {
-      return diskFills;
+  private boolean isDue(
+      StoredPolicy standing, Policy.Schedule schedule, List<JobRecord> earlier, long nowMillis) {
+    long periodMillis = schedule.everySeconds() * 1_000;
+    long sinceMillis = standing.sinceMillis();
+    long lastMillis =
+        earlier.isEmpty() || earlier.getLast().number() <= standing.jobsBefore()
+            ? sinceMillis
+            : earlier.getLast().spec().atMillis();
+    if (lastMillis - nowMillis > Math.min(periodMillis, MAX_FUTURE_MILLIS)) {
+      // How long ago that was is unknown, so a whole period must pass from now.
+      return waitedMillis(standing) >= periodMillis;
     }
-    JobRecord last = earlier.getLast();
-    long kept = last.state() instanceof JobRecord.Done done ? done.kept() : 0;
-    boolean hasGrown =
-        status.linksSaved() - LongStream.of(last.positions()).sum() > MIN_GROWTH * kept;
-    return (hasGrown || fellShort(aging, last)) && diskFills && last.isSettled();
+    waitingSince.remove(standing);
+    return Math.floorDiv(nowMillis - sinceMillis, periodMillis)
+        > Math.floorDiv(lastMillis - sinceMillis, periodMillis);
   }
 
-  /** Such a cut may free too little for the growth that would otherwise have to come first. */
-  private static boolean fellShort(Policy.Aging aging, JobRecord cut) {
-    return aging.minAgeSeconds() > 0
-        && cut.state() instanceof JobRecord.Done done
-        && done.dropped() > 0
-        && done.dropped() < FULL_YIELD * (1 - aging.keep()) * (done.dropped() + done.kept());
+  private long waitedMillis(StoredPolicy standing) {
+    return loop.nowMillis() - waitingSince.computeIfAbsent(standing, _ -> loop.nowMillis());
   }
 
-  /** If what was left did not fit, the next try keeps that share of it again. */
-  private CompletableFuture<Boolean> age(Policy.Aging aging, int failures, String id, Author by) {
-    double keep = Math.pow(aging.keep(), 1 + failures);
-    String droppable = oldEnough(aging, calendar.instant()) + unspared(aging);
+  private CompletableFuture<?> age(
+      PolicyDecision decision, Policy.Aging aging, List<JobRecord> earlier, Usage now) {
+    StoredPolicy standing = decision.policy();
+    var planner = new AgingPlanner(aging, calendar.instant());
+    boolean isOver = now.diskFill() >= aging.threshold();
+    if (isOver && now.freeing()) {
+      if (waitedMillis(standing) >= REST_MILLIS) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "It waits until the nodes that are up have purged the last cut, which may make enough room.");
+      }
+      return completedFuture(false);
+    }
+    waitingSince.remove(standing);
+    if (!isOver) {
+      return completedFuture(false);
+    }
+    if (!planner.mayFollow(earlier, now)) {
+      if (now.diskFull()) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "A disk is still full after its last cut, and too few links have come since to explain that: free some space, or order a cut by hand.");
+      }
+      return completedFuture(false);
+    }
+    restAfterLackOfTags(earlier);
     return service
-        .countMatches(droppable)
+        .countMatches(planner.oldEnough(), "!(" + AgingPlanner.unspared(aging) + ")")
+        .thenApply(
+            found ->
+                planner.plan(found.shards(), now.linksStored(), standing.failuresInARow(earlier)))
         .thenCompose(
-            findings -> {
-              requireEnoughToDrop(aging, findings.shards(), 1 - keep);
-              OptionalLong last = threshold(findings.shards(), 1 - keep);
-              if (last.isEmpty()
-                  && findings.shards().stream().anyMatch(shard -> shard.matching() > 0)) {
-                throw new Refusal(
-                    Code.CONFLICT,
-                    "Too many of the oldest links have the same time: order a cut by hand.");
-              }
-              return last.isEmpty()
-                  ? completedFuture(false)
-                  : service
-                      .place(
-                          Job.Kind.CUT,
-                          id,
-                          "time <= timestamp(\""
-                              + Instant.ofEpochMilli(last.getAsLong())
-                              + "\") && "
-                              + droppable,
-                          null,
-                          by)
-                      .thenApply(_ -> true);
-            });
+            plan ->
+                plan.map(
+                        cut ->
+                            service
+                                .placeFor(
+                                    decision,
+                                    standing.nextCutId(decision.name(), earlier),
+                                    cut.drop(),
+                                    cut.maxDropped(),
+                                    planner.now().toEpochMilli())
+                                .thenApply(_ -> true))
+                    .orElseGet(() -> completedFuture(false)));
   }
 
-  /**
-   * The beginning of a conjunction. It is part of the cut, so no sample or trigger can evade it.
-   */
-  private static String oldEnough(Policy.Aging aging, Instant now) {
-    if (aging.minAgeSeconds() == 0) {
-      return "";
+  /** Whoever has cancelled a tagging may be about to order a better one. */
+  private void restAfterLackOfTags(List<JobRecord> earlier) {
+    if (!earlier.isEmpty()
+        && earlier.getLast().state() instanceof JobRecord.Failed failed
+        && failed.isForLackOfTags()
+        && restedAfter.add(earlier.getLast().number())) {
+      throw new Refusal(Code.CONFLICT, "Its last cut failed. " + failed.reason());
     }
-    // A link's arrival is rounded down to the second, so the limit is too.
-    Instant limit = now.minusSeconds(aging.minAgeSeconds()).truncatedTo(ChronoUnit.SECONDS);
-    return "time < timestamp(\"" + limit + "\") && received < timestamp(\"" + limit + "\") && ";
-  }
-
-  private static void requireEnoughToDrop(
-      Policy.Aging aging, List<CountedMatches> shards, double share) {
-    long droppable = shards.stream().mapToLong(CountedMatches::matching).sum();
-    long links = droppable + shards.stream().mapToLong(CountedMatches::others).sum();
-    if (aging.minAgeSeconds() > 0 && droppable < MIN_YIELD * share * links) {
-      throw new Refusal(
-          Code.CONFLICT,
-          String.format(
-              Locale.ROOT,
-              "The cluster is fuller than its threshold, but only about %,d of %,d links are past its minimum age (min_age_seconds is %d) and not spared: look for a flood from one sender and cut that, add space, or lower the minimum age.",
-              droppable,
-              links,
-              aging.minAgeSeconds()));
-    }
-  }
-
-  private static String unspared(Policy.Aging aging) {
-    List<String> tags = Objects.requireNonNullElse(aging.exceptTags(), List.of());
-    return tags.isEmpty()
-        ? "true"
-        : tags.stream()
-            .map(tag -> "!(\"" + tag.replace("\\", "\\\\").replace("\"", "\\\"") + "\" in tags)")
-            .collect(Collectors.joining(" && "));
   }
 
   private static boolean isShare(double value) {

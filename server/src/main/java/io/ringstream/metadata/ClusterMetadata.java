@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param slow members that lag behind their peers, from which work is kept away
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
  *     as received then; 0 until the controller has set it, in its first round
+ * @param failedTaggings the numbers of those that nobody has ordered again or dismissed yet
  */
 @StoredFormat
 public record ClusterMetadata(
@@ -57,7 +58,8 @@ public record ClusterMetadata(
     Map<String, StoredPolicy> policies,
     @JsonProperty("keyring") AccessTokens accessTokens,
     List<SlowNode> slow,
-    long upgradedMillis) {
+    long upgradedMillis,
+    List<Integer> failedTaggings) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
   public static final int CONTROLLER_GROUP = -1;
@@ -100,7 +102,8 @@ public record ClusterMetadata(
         Map.of(),
         AccessTokens.EMPTY,
         List.of(),
-        0);
+        0,
+        List.of());
   }
 
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
@@ -294,11 +297,12 @@ public record ClusterMetadata(
 
   /**
    * Returns this metadata without the first {@code through} jobs, except those that are still
-   * needed: the mutes in force, the last job that took effect, the last purged cut, and each
-   * policy's latest cuts.
+   * needed: the mutes in force, the failed taggings, the last job that took effect, the last purged
+   * cut, and each policy's latest cuts.
    */
   public ClusterMetadata retiring(int through) {
     var needed = new HashSet<Integer>(Set.of(lastPurgedCut()));
+    needed.addAll(failedTaggings);
     mutes(through).forEach(mute -> needed.add(mute.number()));
     lastDone(through).ifPresent(job -> needed.add(job.number()));
     for (String name : policies.keySet()) {
@@ -398,6 +402,10 @@ public record ClusterMetadata(
 
   public ClusterMetadata withPolicies(Map<String, StoredPolicy> all) {
     return edit(copy -> copy.policies = all);
+  }
+
+  public ClusterMetadata withFailedTaggings(List<Integer> numbers) {
+    return edit(copy -> copy.failedTaggings = List.copyOf(numbers));
   }
 
   public ClusterMetadata withUpgradedMillis(long millis) {

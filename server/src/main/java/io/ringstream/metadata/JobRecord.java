@@ -37,7 +37,22 @@ public record JobRecord(
 
   public record Cancelled() implements State {}
 
-  public record Failed(String reason) implements State {}
+  public record Failed(String reason) implements State {
+    private static final String LACKS_TAGS = "It would have run without the tags of the tagging ";
+
+    /** For a job that ends because that tagging before it has. */
+    public static Failed lackingTagsOf(JobRecord tagging, State outcome) {
+      return new Failed(
+          LACKS_TAGS
+              + tagging.spec().id()
+              + (outcome instanceof Cancelled ? ", which was cancelled" : ", which failed")
+              + ". Nothing was changed.");
+    }
+
+    public boolean isForLackOfTags() {
+      return reason.startsWith(LACKS_TAGS);
+    }
+  }
 
   /** The first of those jobs, and as many more as a message of about that size holds. */
   public static List<JobRecord> asManyAsFit(
@@ -73,6 +88,11 @@ public record JobRecord(
 
   public boolean awaitsPurge() {
     return kind() == Job.Kind.CUT && state instanceof Done done && !done.purged();
+  }
+
+  /** The same job, once no disk holds what it dropped. */
+  public JobRecord purged() {
+    return awaitsPurge() && state instanceof Done done ? in(done.asPurged()) : this;
   }
 
   public boolean isSettled() {

@@ -25,6 +25,7 @@ final class MetadataBuilder {
   AccessTokens accessTokens;
   List<SlowNode> slow;
   long upgradedMillis;
+  List<Integer> failedTaggings;
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
@@ -44,6 +45,7 @@ final class MetadataBuilder {
     accessTokens = from.accessTokens();
     slow = from.slow();
     upgradedMillis = from.upgradedMillis();
+    failedTaggings = from.failedTaggings();
   }
 
   ClusterMetadata build() {
@@ -64,6 +66,7 @@ final class MetadataBuilder {
         policies,
         accessTokens,
         slow,
-        upgradedMillis);
+        upgradedMillis,
+        failedTaggings);
   }
 }

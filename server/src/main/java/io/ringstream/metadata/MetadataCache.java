@@ -32,8 +32,8 @@ public final class MetadataCache {
   private volatile @Nullable ClusterMetadata metadata;
   private volatile Set<Integer> ready = Set.of();
 
-  /** The jobs that will never change. Partial updates bring them ahead of the metadata. */
-  private volatile List<JobRecord> settled = List.of();
+  /** The jobs that have ended. Partial updates bring them ahead of the metadata. */
+  private volatile List<JobRecord> ended = List.of();
 
   public MetadataCache(Path file) {
     this.file = file;
@@ -46,7 +46,7 @@ public final class MetadataCache {
         if (!clusterId.bindTo(saved)) {
           throw new CorruptFileException(file, "it is another cluster's");
         }
-        settled = settledIn(saved);
+        ended = endedIn(saved);
         metadata = saved;
       } catch (CorruptFileException damage) {
         LOG.warn("{}; the controller will send the metadata again", damage.getMessage());
@@ -92,8 +92,8 @@ public final class MetadataCache {
   }
 
   /** How many jobs an update for this node may leave out. */
-  public int settledJobs() {
-    List<JobRecord> known = settled;
+  public int endedJobs() {
+    List<JobRecord> known = ended;
     return known.isEmpty() ? 0 : known.getLast().number();
   }
 
@@ -128,15 +128,15 @@ public final class MetadataCache {
         || !clusterId.bindTo(revision.metadata())) {
       return;
     }
-    ClusterMetadata next = revision.applyTo(settled).orElse(null);
+    ClusterMetadata next = revision.applyTo(ended).orElse(null);
     if (next == null) {
       // Partial updates for a newer metadata version have arrived in between. The next request
       // starts from this node's own version.
-      settled = known == null ? List.of() : settledIn(known);
+      ended = known == null ? List.of() : endedIn(known);
     } else if (revision.partial()) {
-      settled = next.jobs().getLast().number() > settledJobs() ? next.jobs() : settled;
+      ended = next.jobs().getLast().number() > endedJobs() ? next.jobs() : ended;
     } else {
-      settled = settledIn(next);
+      ended = endedIn(next);
       ChecksummedFile.write(file, MAGIC, CborCodec.encode(next));
       metadata = next;
       listeners.forEach(listener -> listener.accept(next));
@@ -162,7 +162,7 @@ public final class MetadataCache {
     ready = members;
   }
 
-  private static List<JobRecord> settledIn(ClusterMetadata metadata) {
-    return metadata.jobs(0, metadata.settledJobs());
+  private static List<JobRecord> endedIn(ClusterMetadata metadata) {
+    return metadata.jobs(0, metadata.endedJobs());
   }
 }

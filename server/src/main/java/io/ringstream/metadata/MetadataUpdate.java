@@ -7,22 +7,24 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * An incremental update for a node that has an earlier metadata version. It leaves out the settled
- * jobs that the node has.
+ * An incremental update for a node that has an earlier metadata version. It leaves out the ended
+ * jobs that the node has. Those can change in one way only: a cut is purged.
  *
  * @param jobsLeftOut the jobs up to this number are left out
  * @param stillNeeded the numbers of those of them that are retired, and are still in the metadata
- * @param partial it is only a page of settled jobs, and the node must not act on its metadata
+ * @param partial it is only a page of ended jobs, and the node must not act on its metadata
+ * @param purgedThrough the cuts up to this number are purged
  */
 public record MetadataUpdate(
     @JsonProperty("plan") ClusterMetadata metadata,
     @JsonProperty("ordersLeftOut") int jobsLeftOut,
     List<Integer> stillNeeded,
-    boolean partial) {
+    boolean partial,
+    int purgedThrough) {
   private static final long PAGE_BYTES = 1 << 20;
 
-  public static MetadataUpdate of(ClusterMetadata metadata, int settledJobsKnown) {
-    int leftOut = Math.min(settledJobsKnown, metadata.settledJobs());
+  public static MetadataUpdate of(ClusterMetadata metadata, int endedJobsKnown) {
+    int leftOut = Math.min(endedJobsKnown, metadata.endedJobs());
     return with(metadata, leftOut, metadata.jobs(leftOut, metadata.placedJobs()), false);
   }
 
@@ -30,12 +32,12 @@ public record MetadataUpdate(
    * Returns one page of an update, for a node that may lack more jobs than one message holds, as a
    * new one does.
    */
-  public static MetadataUpdate page(ClusterMetadata metadata, int settledJobsKnown) {
-    List<JobRecord> missed = metadata.jobs(settledJobsKnown, metadata.settledJobs());
+  public static MetadataUpdate page(ClusterMetadata metadata, int endedJobsKnown) {
+    List<JobRecord> missed = metadata.jobs(endedJobsKnown, metadata.endedJobs());
     List<JobRecord> next = JobRecord.asManyAsFit(missed, PAGE_BYTES, JobRecord::bytes);
     return next.size() == missed.size()
-        ? of(metadata, settledJobsKnown)
-        : with(metadata, settledJobsKnown, next, true);
+        ? of(metadata, endedJobsKnown)
+        : with(metadata, endedJobsKnown, next, true);
   }
 
   private static MetadataUpdate with(
@@ -44,21 +46,23 @@ public record MetadataUpdate(
         metadata.jobs(0, Math.min(leftOut, metadata.retiredJobs())).stream()
             .map(JobRecord::number)
             .toList();
-    return new MetadataUpdate(metadata.withJobs(jobs), leftOut, stillNeeded, partial);
+    return new MetadataUpdate(
+        metadata.withJobs(jobs), leftOut, stillNeeded, partial, metadata.lastPurgedCut());
   }
 
   /** The whole metadata, unless {@code earlier} lacks a job that is left out. */
   public Optional<ClusterMetadata> applyTo(List<JobRecord> earlier) {
     int retired = metadata.retiredJobs();
     Set<Integer> needed = Set.copyOf(stillNeeded);
-    List<JobRecord> settled =
+    List<JobRecord> ended =
         earlier.stream()
             .filter(job -> job.number() <= jobsLeftOut)
             .filter(job -> job.number() > retired || needed.contains(job.number()))
+            .map(job -> job.number() <= purgedThrough ? job.purged() : job)
             .toList();
-    return settled.size() == needed.size() + Math.max(0, jobsLeftOut - retired)
+    return ended.size() == needed.size() + Math.max(0, jobsLeftOut - retired)
         ? Optional.of(
-            metadata.withJobs(Stream.concat(settled.stream(), metadata.jobs().stream()).toList()))
+            metadata.withJobs(Stream.concat(ended.stream(), metadata.jobs().stream()).toList()))
         : Optional.empty();
   }
 }

@@ -11,9 +11,7 @@ import java.util.List;
  */
 public record StoredPolicy(
     Policy policy, String by, long sinceMillis, @JsonProperty("ordersBefore") int jobsBefore) {
-  /**
-   * Each try of aging keeps less than the last, so it gives up before it has deleted everything.
-   */
+  /** Each try of aging reads all links, so it gives up if its estimates keep being wrong. */
   private static final int MAX_FAILURES = 4;
 
   /** The metadata keeps this many of a policy's latest cuts. */
@@ -40,6 +38,7 @@ public record StoredPolicy(
         itsCuts.reversed().stream()
             .takeWhile(cut -> cut.state() instanceof JobRecord.Failed)
             .filter(cut -> cut.number() > jobsBefore)
+            .filter(cut -> !(cut.state() instanceof JobRecord.Failed end && end.isForLackOfTags()))
             .count();
   }
 

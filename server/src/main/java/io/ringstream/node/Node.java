@@ -14,6 +14,7 @@ import io.ringstream.controller.client.WatchService;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
 import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
+import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.directory.DirectoryServer;
@@ -139,7 +140,7 @@ public final class Node implements ClusterApi {
             loops.main(),
             metadataCache,
             service,
-            this::status,
+            () -> controller.call(new ReadUsage(), STATUS_TIMEOUT_MILLIS),
             world.calendar(),
             replicaHandle::isActive);
     replicaHandle.reportPolicyWarnings(policies::warnings);

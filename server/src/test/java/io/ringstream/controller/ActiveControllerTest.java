@@ -2,9 +2,11 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
+import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
@@ -13,6 +15,10 @@ import io.ringstream.controller.protocol.ControllerMessages.ShardProgressRespons
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeAddress;
@@ -157,6 +163,35 @@ class ActiveControllerTest {
         log.confirm();
       }
     }
+  }
+
+  @Test
+  void aListOfJobsThatIsCutShortIsNotJoinedToTheRetiredOnes() {
+    controller.holds(
+        Author.cluster("test"),
+        state -> {
+          ClusterMetadata metadata = state.metadata();
+          for (int number = 1; number <= 50; number++) {
+            JobSpec spec = TestMetadata.largeCut(number);
+            metadata =
+                metadata.with(
+                    new JobRecord(
+                        number, spec, number, new long[SHARDS], new JobRecord.Cancelled()));
+          }
+          state.revise(metadata.retiring(1));
+        });
+    runRound();
+    commit();
+
+    var list = controller.find(new GetJobs(Job.Kind.CUT, null, JobAndAuditArchive.Lookup.NOTHING));
+    runRound();
+    while (log.waitingConfirmations() > 0) {
+      log.confirm();
+      runRound();
+    }
+
+    assertThat(list.resultNow().jobs().getFirst().number()).isGreaterThan(2);
+    assertThat(list.resultNow().retired()).isZero();
   }
 
   private static Token admin(String name) {

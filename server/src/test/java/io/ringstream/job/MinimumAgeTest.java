@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
-import io.ringstream.api.Status;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
@@ -32,8 +32,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A disk that is too full, under an aging policy that keeps half and has the default minimum age.
@@ -48,9 +51,10 @@ class MinimumAgeTest {
 
   @Test
   void aCutSparesLinksThatAreRecentByEitherTime() {
-    store(100, "history", 20, 20);
+    // The history came at so high a rate that the young links are no flood.
+    store(100, "history", 8, 8);
     store(10, "this week", 6, 6);
-    store(400, "backdated flood", 30, 0);
+    store(400, "backdated", 30, 0);
     store(10, "postdated", 1, 9);
 
     run();
@@ -68,6 +72,27 @@ class MinimumAgeTest {
 
     assertThat(peers.waiting(SubmitJob.class)).isEmpty();
     assertThat(runner.warnings()).singleElement().asString().contains("100 of 3,100 links");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400, 1_200})
+  void aFloodCostsNoneOfTheHistory(int flood) {
+    IntStream.range(0, 25).forEach(day -> store(5, "history", day, day));
+    store(flood, "flood", 0, 0);
+
+    PolicyRunner runner = run();
+
+    assertThat(peers.waiting(SubmitJob.class)).isEmpty();
+    assertThat(runner.warnings()).singleElement().asString().contains("look for a flood");
+  }
+
+  @Test
+  void aSteadyStreamIsNoFlood() {
+    IntStream.range(0, 30).forEach(day -> store(5, "history", day, day));
+
+    run();
+
+    assertThat(matching(peers.waiting(SubmitJob.class).getFirst().spec().formula())).hasSize(75);
   }
 
   @Test
@@ -128,9 +153,7 @@ class MinimumAgeTest {
     return runner;
   }
 
-  private Status fullDisk() {
-    var node = new Status.Node(0, "url", true, true, true, 0.95, false, null, Status.Delays.NONE);
-    return new Status(
-        true, 0, 0, 9, stored.size(), 0, false, List.of(), List.of(node), List.of(), List.of());
+  private Usage fullDisk() {
+    return new Usage(9, stored.size(), stored.size(), 0.95, false, false);
   }
 }

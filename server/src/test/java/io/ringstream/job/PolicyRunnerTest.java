@@ -3,13 +3,16 @@ package io.ringstream.job;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
-import io.ringstream.api.Status;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
@@ -18,6 +21,7 @@ import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.predicate.Formula;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.nio.file.Path;
@@ -39,15 +43,80 @@ class PolicyRunnerTest {
   /** The node that took the policy has a clock that is behind. */
   private static final long SET_AT_MILLIS = 1_000;
 
+  private static final Policy SCHEDULE = new Policy.Schedule("false", 2);
+
+  private Usage usage = new Usage(9, 100, 100, 0.95, false, false);
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
   @TempDir private Path data;
 
   @Test
-  void afterACutThatLeftTooMuchTheNextKeepsHalfOfThat() {
+  void afterACutThatWouldHaveDroppedTooMuchTheNextAimsAtHalfAsMuch() {
     run(1, 0);
 
-    assertThat(nextCut()).contains(Instant.ofEpochMilli(75).toString());
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(25).toString());
+  }
+
+  @Test
+  void theCutsLimitComesFromTheStoredLinksAndNotFromTheSample() {
+    usage = new Usage(9, 100, 50, 0.95, false, false);
+    run(0, 0);
+    nextCut();
+
+    assertThat(peers.waiting(SubmitJob.class).getFirst().spec().maxDropped()).isEqualTo(30);
+  }
+
+  @Test
+  void agingWaitsWhileAnotherCutIsMakingRoom() {
+    usage = new Usage(9, 100, 100, 0.95, false, true);
+    PolicyRunner runner = run(withPolicy(0));
+    loop.runFor(62_000);
+
+    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    assertThat(runner.warnings()).singleElement().asString().contains("purged the last cut");
+  }
+
+  @Test
+  void agingGoesOnAfterASmallCutThatAnAbsentMemberHasYetToPurge() {
+    usage = new Usage(9, 104, 99, 0.95, false, false);
+    run(withPolicy(new Policy.Aging(0.8, 0.95, List.of(), 0L), 0).with(doneCut(5, 0)));
+
+    assertThat(peers.waiting(ReadWatermark.class)).hasSize(1);
+  }
+
+  @Test
+  void aFullDiskThatNoNewLinksExplainIsWarnedOf() {
+    usage = new Usage(9, 100, 50, 0.95, true, false);
+    PolicyRunner runner = run(withPolicy(0).with(doneCut(50, 0)));
+
+    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    assertThat(runner.warnings()).singleElement().asString().contains("still full");
+  }
+
+  @Test
+  void aScheduleDoesNotWaitForOtherJobs() {
+    var mute = new JobSpec(Job.Kind.MUTE, "m", "true", new Formula.Constant(true), null, "ann", 0);
+    run(
+        withPolicy(SCHEDULE, 0)
+            .with(new JobRecord(1, mute, 1, new long[1], new JobRecord.Running())));
+
+    assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
+  }
+
+  @Test
+  void aScheduleGoesOnOnePeriodAfterTheClockWasPutBack() {
+    run(withPolicy(SCHEDULE, 0).with(doneCut(0, Duration.ofDays(2).toMillis())));
+    loop.runFor(1_000);
+    assertThat(peers.waiting(SubmitJob.class)).isEmpty();
+
+    loop.runFor(1_000);
+    assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
+  }
+
+  /** It was ordered when there were 100 links, and is not purged. */
+  private static JobRecord doneCut(long dropped, long atMillis) {
+    return TestMetadata.failedAging(1, atMillis)
+        .in(new JobRecord.Done(2, dropped, 100 - dropped, false));
   }
 
   @Test
@@ -70,10 +139,10 @@ class PolicyRunnerTest {
     long[] mostlyOneTime = LongStream.rangeClosed(1, 100).map(time -> Math.min(time, 6)).toArray();
 
     assertThat(
-            PolicyRunner.threshold(List.of(new CountedMatches(100, 0, true, mostlyOneTime)), 0.1))
+            AgingPlanner.threshold(List.of(new CountedMatches(100, 0, true, mostlyOneTime)), 0.1))
         .hasValue(5);
     assertThat(
-            PolicyRunner.threshold(List.of(new CountedMatches(100, 0, true, new long[100])), 0.5))
+            AgingPlanner.threshold(List.of(new CountedMatches(100, 0, true, new long[100])), 0.5))
         .isEmpty();
   }
 
@@ -97,12 +166,15 @@ class PolicyRunnerTest {
   }
 
   private static ClusterMetadata withPolicy(int jobsBefore) {
-    var aging = new Policy.Aging(0.8, 0.5, List.of(), 0L);
-    var policy = new StoredPolicy(aging, "desk", SET_AT_MILLIS, jobsBefore);
+    return withPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), jobsBefore);
+  }
+
+  private static ClusterMetadata withPolicy(Policy rule, int jobsBefore) {
+    var policy = new StoredPolicy(rule, "desk", SET_AT_MILLIS, jobsBefore);
     return TestMetadata.founding(1).withPolicies(Map.of("aging", policy));
   }
 
-  private void run(ClusterMetadata metadata) {
+  private PolicyRunner run(ClusterMetadata metadata) {
     MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
     NodeConfig config =
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
@@ -110,9 +182,11 @@ class PolicyRunnerTest {
     var control = new ControllerClient(config, endpoint, metadataCache);
     InstantSource calendar = InstantSource.fixed(Instant.ofEpochMilli(2 * FAILED_AT_MILLIS));
     var service = new JobService(endpoint, loop, metadataCache, control, calendar);
-    new PolicyRunner(
-        loop, metadataCache, service, () -> completedFuture(full()), calendar, () -> true);
+    var runner =
+        new PolicyRunner(
+            loop, metadataCache, service, () -> completedFuture(usage), calendar, () -> true);
     loop.runFor(0);
+    return runner;
   }
 
   private String nextCut() {
@@ -125,10 +199,5 @@ class PolicyRunnerTest {
     loop.runFor(0);
     peers.reply(CountMatches.class, _ -> true, new CountedMatches(100, 0, true, times));
     loop.runFor(0);
-  }
-
-  private static Status full() {
-    var node = new Status.Node(0, "url", true, true, true, 0.95, false, null, Status.Delays.NONE);
-    return new Status(true, 0, 0, 9, 100, 0, false, List.of(), List.of(node), List.of(), List.of());
   }
 }

@@ -46,7 +46,7 @@ class MetadataCacheTest {
 
     int instalments = 0;
     for (; metadataCache.latest() == null && instalments < 50; instalments++) {
-      byte[] message = CborCodec.encode(MetadataUpdate.page(metadata, metadataCache.settledJobs()));
+      byte[] message = CborCodec.encode(MetadataUpdate.page(metadata, metadataCache.endedJobs()));
       assertThat(message.length).isLessThan(2 << 20);
       // One may come from the controller, and the same again from a neighbour.
       metadataCache.adopt(CborCodec.decode(message, MetadataUpdate.class));
@@ -55,6 +55,6 @@ class MetadataCacheTest {
 
     assertThat(instalments).isGreaterThan(1);
     assertThat(CborCodec.encode(metadataCache.metadata())).isEqualTo(CborCodec.encode(metadata));
-    assertThat(new MetadataCache(folder.resolve("plan")).settledJobs()).isEqualTo(49);
+    assertThat(new MetadataCache(folder.resolve("plan")).endedJobs()).isEqualTo(49);
   }
 }

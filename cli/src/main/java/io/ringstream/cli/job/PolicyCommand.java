@@ -104,7 +104,7 @@ public final class PolicyCommand implements Callable<Integer> {
     run(cluster -> cluster.setPolicy(id, policy));
   }
 
-  @Command(description = "Remove a policy. The cuts that it has ordered stand.")
+  @Command(description = "Remove a policy. Its cut is cancelled, unless that has taken effect.")
   void remove(@Parameters(paramLabel = "ID") String id) throws IOException {
     run(cluster -> cluster.removePolicy(id));
   }

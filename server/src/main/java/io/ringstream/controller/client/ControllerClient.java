@@ -118,7 +118,7 @@ public final class ControllerClient {
   }
 
   private void beat(Supplier<NodeReport> nodeReport) {
-    var beat = new Heartbeat(config.self(), metadataCache.settledJobs(), nodeReport.get());
+    var beat = new Heartbeat(config.self(), metadataCache.endedJobs(), nodeReport.get());
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint
@@ -172,7 +172,7 @@ public final class ControllerClient {
     if (!known.isEmpty()) {
       int member = known.get(Math.floorMod(nextMetadataSource++, known.size())).id();
       var ask =
-          new GetMetadata(metadata == null ? 0 : metadata.version(), metadataCache.settledJobs());
+          new GetMetadata(metadata == null ? 0 : metadata.version(), metadataCache.endedJobs());
       endpoint
           .loop()
           .when(

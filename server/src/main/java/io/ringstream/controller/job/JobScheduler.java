@@ -7,6 +7,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -23,15 +24,11 @@ import io.ringstream.metadata.JobRecord.Running;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StoredHold;
-import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.codec.CborCodec;
-import io.ringstream.predicate.eval.LinkPredicate;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -45,18 +42,6 @@ public final class JobScheduler {
   /** Analysts leave the rest of the queue to admins and policies. */
   private static final int MAX_WAITING_FOR_ANALYSTS = 48;
 
-  private static final int MAX_POLICIES = 16;
-
-  // Taggings are applied at every read until all replicas have written them into their links.
-  // Together they have the cost budget of one cut.
-  private static final int MAX_TAGGINGS = 500;
-  private static final long MAX_TAGGING_STEPS = 10_000;
-
-  // No job is retired while a member is down. Once the jobs exceed this size, only small ones are
-  // accepted.
-  private static final long AMPLE_JOB_LIST_BYTES = 4 << 20;
-  private static final int SHORT_SPEC_BYTES = 4 << 10;
-
   private static final long MAX_LIST_BYTES = 4 << 20;
 
   private static final String NO_CAPACITY =
@@ -65,11 +50,13 @@ public final class JobScheduler {
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
   private final JobSubmissionLimiter quotas;
+  private final FreedSpace freedSpace;
   private final JobSizeCache weights = new JobSizeCache();
   private int purgedEverywhere;
 
   public JobScheduler(
       NodeLiveness liveness, HeadReportTracker ringProgress, LongSupplier nowMillis) {
+    this.freedSpace = new FreedSpace(liveness, nowMillis);
     this.quotas = new JobSubmissionLimiter(nowMillis);
     this.liveness = liveness;
     this.ringProgress = ringProgress;
@@ -97,13 +84,17 @@ public final class JobScheduler {
         .reversed();
   }
 
+  public ControllerMessages.Usage usage(ControllerState state) {
+    return freedSpace.usage(state);
+  }
+
   /** How many of the first jobs every member has purged, as far as this leader has seen. */
   public int purgedEverywhere() {
     return purgedEverywhere;
   }
 
   /** The jobs of that kind that are not retired. */
-  private static List<JobRecord> list(ClusterMetadata metadata, Job.Kind kind) {
+  public static List<JobRecord> list(ClusterMetadata metadata, Job.Kind kind) {
     return metadata.jobs(metadata.retiredJobs(), metadata.placedJobs()).stream()
         .filter(
             job -> job.kind() == kind || (kind == Job.Kind.MUTE && job.kind() == Job.Kind.UNMUTE))
@@ -121,7 +112,16 @@ public final class JobScheduler {
         find(pendingState.metadata(), spec.kind(), spec.id(), request.earlier()).orElse(null);
     if (known == null || (known.kind() == Job.Kind.UNMUTE && known.state() instanceof Done)) {
       requireCurrentHolds(pendingState.metadata(), request);
+      PolicyUpdater.requireCurrent(pendingState.metadata(), request.decision());
+      TaggingFailures.admit(pendingState.metadata(), spec);
       enqueueWithinQuota(pendingState, spec);
+      TaggingFailures.dismissIfOrderedAgain(pendingState, spec);
+    } else if (known.kind() == Job.Kind.UNMUTE && !known.hasEnded()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The mute "
+              + spec.id()
+              + " is being lifted. Order it again once that is done, or now under another id.");
     } else if (!known.spec().predicate().equals(spec.predicate())
         || !Objects.equals(known.spec().tag(), spec.tag())
         || !Objects.equals(known.spec().maxDropped(), spec.maxDropped())) {
@@ -138,7 +138,7 @@ public final class JobScheduler {
     boolean inForce =
         job.kind() == Job.Kind.UNMUTE ? job.state() instanceof Failed : job.state() instanceof Done;
     if (inForce && request.kind() == Job.Kind.MUTE) {
-      enqueue(
+      enqueueWithinQuota(
           pendingState,
           new JobSpec(
               Job.Kind.UNMUTE,
@@ -152,34 +152,8 @@ public final class JobScheduler {
       throw new Refusal(Code.CONFLICT, "It has taken effect, and is final.");
     } else if (!job.hasEnded() && job.kind() != Job.Kind.UNMUTE) {
       end(pendingState, job, new Cancelled());
-    }
-  }
-
-  /** A policy that is set again as it stands keeps its time and its count of failures. */
-  public static void setPolicy(
-      NextControllerState pendingState, ControllerMessages.SetPolicy request) {
-    var policies = new TreeMap<>(pendingState.metadata().policies());
-    StoredPolicy known =
-        policies.put(
-            request.id(),
-            new StoredPolicy(
-                request.policy(),
-                request.by(),
-                request.atMillis(),
-                pendingState.metadata().placedJobs()));
-    if (policies.size() > MAX_POLICIES) {
-      throw new Refusal(
-          Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
-    }
-    if (known == null || !known.policy().equals(request.policy())) {
-      pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
-    }
-  }
-
-  public static void removePolicy(NextControllerState pendingState, String id) {
-    var policies = new TreeMap<>(pendingState.metadata().policies());
-    if (policies.remove(id) != null) {
-      pendingState.revise(pendingState.metadata().withPolicies(policies));
+    } else {
+      TaggingFailures.dismiss(pendingState, failed -> failed.number() == job.number());
     }
   }
 
@@ -190,6 +164,7 @@ public final class JobScheduler {
   public void reconcile(NextControllerState pendingState, Predicate<JobRecord> prepareSwitch) {
     markPurged(pendingState);
     ClusterMetadata metadata = pendingState.metadata();
+    freedSpace.observe(metadata);
     JobRecord next = metadata.currentJob().orElse(null);
     if (next != null) {
       ForestGeneration building = metadata.building();
@@ -258,9 +233,9 @@ public final class JobScheduler {
   private void enqueue(NextControllerState pendingState, JobSpec spec) {
     ClusterMetadata metadata = pendingState.metadata();
     requireFewerWaiting(metadata, MAX_WAITING);
-    requireCapacityInJobList(metadata, spec);
+    JobListLimits.requireMemory(metadata, spec, weights);
     if (spec.kind() == Job.Kind.TAGGING) {
-      requireCapacityForTagging(metadata, spec);
+      JobListLimits.requireCapacityForTagging(metadata, spec, weights, purgedEverywhere);
     } else if (spec.kind() == Job.Kind.MUTE) {
       MuteCostLimit.requireCapacity(metadata, spec, weights);
     }
@@ -274,33 +249,6 @@ public final class JobScheduler {
                 pendingState.positions(),
                 new Queued())));
     pendingState.nextWatermark();
-  }
-
-  /** A tagging may use half of the remaining budget, so that one mistake cannot exhaust it. */
-  private void requireCapacityForTagging(ClusterMetadata metadata, JobSpec spec) {
-    LongSummaryStatistics steps =
-        list(metadata, Job.Kind.TAGGING).stream()
-            .filter(job -> job.number() > purgedEverywhere)
-            .filter(job -> job.counts() || !job.hasEnded())
-            .mapToLong(weights::stepsPerLink)
-            .summaryStatistics();
-    if (steps.getCount() >= MAX_TAGGINGS
-        || 2 * LinkPredicate.stepsPerLink(spec.formula()) > MAX_TAGGING_STEPS - steps.getSum()) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "With this one, the taggings that some node has yet to write into its links would be too many, or cost too much for each link. Wait for them, or use a simpler predicate.");
-    }
-  }
-
-  private void requireCapacityInJobList(ClusterMetadata metadata, JobSpec spec) {
-    if (spec.kind() != Job.Kind.UNMUTE
-        && CborCodec.encode(spec).length > SHORT_SPEC_BYTES
-        && JobRecord.asManyAsFit(metadata.jobs(), AMPLE_JOB_LIST_BYTES, weights::bytes).size()
-            < metadata.jobs().size()) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "The mutes in force, and the jobs that some node has yet to purge, take so much memory that only short predicates are accepted.");
-    }
   }
 
   /** Even a tagging that changes no group gets a generation, which only counts what it matches. */
@@ -324,6 +272,10 @@ public final class JobScheduler {
             .with(job.in(new Done(watermark, dropped, kept, false, counts)))
             .withGenerations(
                 Objects.requireNonNull(metadata.building()).withFloor(watermark), null));
+    if (FreedSpace.makesRoom(
+        pendingState.metadata().jobs(job.number() - 1, job.number()).getFirst())) {
+      PolicyUpdater.cancelAging(pendingState);
+    }
   }
 
   /**
@@ -378,6 +330,9 @@ public final class JobScheduler {
         job.state() instanceof Running
             ? metadata.withGenerations(metadata.serving(), null)
             : metadata);
+    if (job.kind() == Job.Kind.TAGGING && !(outcome instanceof Done)) {
+      TaggingFailures.endedWithoutTags(pendingState, job, outcome);
+    }
   }
 
   private void markPurged(NextControllerState pendingState) {
@@ -398,8 +353,8 @@ public final class JobScheduler {
     purgedEverywhere = Math.max(purgedEverywhere, purgedThrough);
     weights.forget(metadata.retiredJobs());
     for (JobRecord job : metadata.jobs(metadata.settledJobs(), purgedThrough)) {
-      if (job.awaitsPurge() && job.state() instanceof Done done) {
-        pendingState.revise(pendingState.metadata().with(job.in(done.asPurged())));
+      if (job.awaitsPurge()) {
+        pendingState.revise(pendingState.metadata().with(job.purged()));
       }
     }
   }

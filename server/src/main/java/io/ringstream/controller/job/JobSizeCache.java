@@ -10,13 +10,13 @@ import java.util.Map;
  * all past jobs. The cache lasts one leadership term, within which a job number is never reused.
  */
 public final class JobSizeCache {
-  private final Map<Integer, Integer> settledBytes = new HashMap<>();
+  private final Map<Integer, Integer> endedBytes = new HashMap<>();
   private final Map<Integer, Long> stepsPerLink = new HashMap<>();
   private int forgotten;
 
   public int bytes(JobRecord job) {
-    return job.isSettled()
-        ? settledBytes.computeIfAbsent(job.number(), _ -> job.bytes())
+    return job.hasEnded()
+        ? endedBytes.computeIfAbsent(job.number(), _ -> job.bytes())
         : job.bytes();
   }
 
@@ -24,7 +24,7 @@ public final class JobSizeCache {
   public void forget(int retired) {
     if (retired > forgotten) {
       forgotten = retired;
-      settledBytes.keySet().removeIf(number -> number <= retired);
+      endedBytes.keySet().removeIf(number -> number <= retired);
       stepsPerLink.keySet().removeIf(number -> number <= retired);
     }
   }

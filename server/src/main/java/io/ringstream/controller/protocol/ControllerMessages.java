@@ -55,7 +55,7 @@ public final class ControllerMessages {
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
    * the node.
    */
-  public record Heartbeat(NodeAddress node, int settledJobs, NodeReport nodeReport)
+  public record Heartbeat(NodeAddress node, int endedJobs, NodeReport nodeReport)
       implements RpcRequest<HeartbeatResponse> {}
 
   public record HeartbeatResponse(@Nullable MetadataUpdate revision, Set<Integer> ready) {}
@@ -64,7 +64,7 @@ public final class ControllerMessages {
    * Sent to any node by one that cannot find the controller. It asks for metadata newer than {@code
    * knownVersion}.
    */
-  public record GetMetadata(long knownVersion, int settledJobs)
+  public record GetMetadata(long knownVersion, int endedJobs)
       implements RpcRequest<MetadataResponse> {}
 
   /** {@code configured} are the members in the settings of the node that was asked. */
@@ -166,8 +166,43 @@ public final class ControllerMessages {
    * id.
    */
   public record SubmitJob(
-      JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier, Author author)
-      implements Change<Jobs> {}
+      JobSpec spec,
+      Map<String, String> holds,
+      JobAndAuditArchive.Lookup earlier,
+      Author author,
+      @Nullable PolicyDecision decision)
+      implements Change<Jobs> {
+    /** For a job that no policy has ordered. */
+    public SubmitJob(
+        JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier, Author author) {
+      this(spec, holds, earlier, author, null);
+    }
+  }
+
+  /**
+   * What a policy's cut was decided on.
+   *
+   * @param watermark for aging, at which it saw how full the disks were
+   */
+  public record PolicyDecision(String name, StoredPolicy policy, long watermark) {}
+
+  public record ReadUsage() implements RpcRequest<Usage> {}
+
+  /**
+   * What aging decides on.
+   *
+   * @param linksSaved all that were ever saved
+   * @param linksStored those that no cut has dropped
+   * @param diskFill that of the fullest disk among the nodes that are up
+   * @param freeing a cut has taken effect, and {@code diskFill} may not show that yet
+   */
+  public record Usage(
+      long watermark,
+      long linksSaved,
+      long linksStored,
+      double diskFill,
+      boolean diskFull,
+      boolean freeing) {}
 
   public record CancelJob(
       Job.Kind kind, String id, Author author, long atMillis, JobAndAuditArchive.Lookup earlier)
@@ -177,7 +212,11 @@ public final class ControllerMessages {
   public record GetJobs(Job.Kind kind, @Nullable String id, JobAndAuditArchive.Lookup earlier)
       implements RpcRequest<Jobs> {}
 
-  /** Jobs, with how many are retired and how far the running one has got. */
+  /**
+   * Jobs, with how far the running one has got.
+   *
+   * @param retired how many retired jobs come directly before a list; 0 if the list leaves some out
+   */
   public record Jobs(
       List<JobRecord> jobs, int retired, double progress, @Nullable Long secondsLeft) {}
 

@@ -100,6 +100,7 @@ public final class AuditEntryBuilder {
   void note(ClusterMetadata before, ClusterMetadata after) {
     noteHolds(before.holds(), after.holds());
     noteJobs(before, after);
+    noteDismissals(before, after);
     notePolicies(before.policies(), after.policies());
     noteTokens(before.accessTokens(), after.accessTokens());
     noteMembers(before, after);
@@ -148,6 +149,13 @@ public final class AuditEntryBuilder {
         }
       }
     }
+  }
+
+  private void noteDismissals(ClusterMetadata before, ClusterMetadata after) {
+    before.failedTaggings().stream()
+        .filter(number -> !after.failedTaggings().contains(number))
+        .flatMap(number -> before.jobs(number - 1, number).stream())
+        .forEach(tagging -> add("tagging.dismissed", tagging.spec().id(), ""));
   }
 
   private void notePolicies(Map<String, StoredPolicy> before, Map<String, StoredPolicy> after) {

@@ -200,6 +200,6 @@ public final class NextControllerState {
   }
 
   private MetadataUpdate revision(ClusterMetadata next) {
-    return MetadataUpdate.of(next.withVersion(next.version() + 1), before.metadata().settledJobs());
+    return MetadataUpdate.of(next.withVersion(next.version() + 1), before.metadata().endedJobs());
   }
 }

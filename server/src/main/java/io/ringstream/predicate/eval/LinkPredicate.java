@@ -3,6 +3,10 @@ package io.ringstream.predicate.eval;
 import com.google.common.base.Suppliers;
 import io.ringstream.model.Chunk;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.FormulaNode;
+import io.ringstream.predicate.FormulaTree;
+import io.ringstream.predicate.IntExpr;
+import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.compile.CompileBudget;
 import java.util.BitSet;
 import java.util.function.Supplier;
@@ -51,6 +55,28 @@ public final class LinkPredicate {
   /** Returns whether the predicate reads tags. If not, no tagging can change which links match. */
   public boolean readsTags() {
     return readsTags;
+  }
+
+  /** False only if adding that tag to a link surely does not change whether the link matches. */
+  public static boolean mayDependOnTag(FormulaNode term, String tag) {
+    return switch (term) {
+      case IntExpr.TagCount count -> !isFalseOf(count.where(), count.variable(), tag);
+      case StringExpr.TagAt _ -> true;
+      default -> FormulaTree.of(term).stream().anyMatch(part -> mayDependOnTag(part, tag));
+    };
+  }
+
+  private static boolean isFalseOf(Formula where, int variable, String tag) {
+    var each = new StringExpr.Tag(variable);
+    return switch (where) {
+      case Formula.Related(
+              StringExpr left,
+              Formula.Relation relation,
+              StringExpr.Literal(String word)) ->
+          left.equals(each) && relation == Formula.Relation.EQUALS && !word.equals(tag);
+      case Formula.OneOf oneOf -> oneOf.text().equals(each) && !oneOf.words().contains(tag);
+      default -> false;
+    };
   }
 
   private record TimeRange(long earliestMillis, long latestMillis) {

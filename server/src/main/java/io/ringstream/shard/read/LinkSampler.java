@@ -14,15 +14,13 @@ import java.util.function.Consumer;
 final class LinkSampler {
   private static final long SLICE_POSITIONS = 16_384;
 
-  /** A prime larger than any number of slices, so that its multiples visit each slice once. */
-  private static final long STRIDE = 2_654_435_761L;
-
   private final CompletableFuture<Share> result = new CompletableFuture<>();
   private final EventLoop loop;
   private final LinkStore store;
   private final ReadFilter rules;
   private final long end;
   private final long slices;
+  private final ScatteredOrder order;
   private final long deadlineMillis;
   private long slicesDone;
   private long positionsDone;
@@ -45,6 +43,7 @@ final class LinkSampler {
     this.rules = rules;
     this.end = end;
     this.slices = Math.ceilDiv(end, SLICE_POSITIONS);
+    this.order = new ScatteredOrder(slices);
     this.deadlineMillis = loop.nowMillis() + budgetMillis;
   }
 
@@ -58,7 +57,8 @@ final class LinkSampler {
       result.complete(new Share(positionsDone, end));
       return;
     }
-    long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
+    slicesDone++;
+    long from = order.next() * SLICE_POSITIONS;
     long to = Math.min(end, from + SLICE_POSITIONS);
     try {
       for (long at = from; at < to && !hasSeenEnough(); ) {

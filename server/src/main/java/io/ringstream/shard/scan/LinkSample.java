@@ -1,5 +1,6 @@
 package io.ringstream.shard.scan;
 
+import io.ringstream.shard.read.ScatteredOrder;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,12 +12,10 @@ import java.util.function.Consumer;
 final class LinkSample {
   private static final long SLICE_POSITIONS = 8192;
 
-  /** A prime larger than any number of slices, so that its multiples visit each slice once. */
-  private static final long STRIDE = 2_654_435_761L;
-
   private final ScopedLinkSource source;
   private final long end;
   private final long slices;
+  private final ScatteredOrder order;
   private long slicesDone;
   private long positionsDone;
 
@@ -24,6 +23,7 @@ final class LinkSample {
     this.source = source;
     end = source.scope().end();
     slices = Math.ceilDiv(end, SLICE_POSITIONS);
+    order = new ScatteredOrder(slices);
   }
 
   boolean isDone() {
@@ -31,7 +31,8 @@ final class LinkSample {
   }
 
   void step(Consumer<Rows> visitor) {
-    long from = slicesDone++ * STRIDE % slices * SLICE_POSITIONS;
+    slicesDone++;
+    long from = order.next() * SLICE_POSITIONS;
     long to = Math.min(end, from + SLICE_POSITIONS);
     for (var scan = new LinkScan(source, from, to, List.of()); !scan.isDone(); ) {
       scan.step(

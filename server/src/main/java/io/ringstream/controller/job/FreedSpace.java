@@ -1,0 +1,69 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.controller.protocol.ControllerMessages.Usage;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.RingCheckpoint;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Tells whether the nodes that are up report their disks as they are after all done cuts. */
+final class FreedSpace {
+  /** A node measures its disk twice a second, on a loop that has other work too. */
+  static final long MEASURED_WITHIN_MILLIS = 3_000;
+
+  /**
+   * A cut that drops under one link in this many is ignored, so that such cuts cannot stop aging.
+   */
+  private static final long NEGLIGIBLE = 1_000;
+
+  private final NodeLiveness liveness;
+  private final LongSupplier nowMillis;
+  private long lastUnpurgedMillis;
+
+  FreedSpace(NodeLiveness liveness, LongSupplier nowMillis) {
+    this.liveness = liveness;
+    this.nowMillis = nowMillis;
+    this.lastUnpurgedMillis = nowMillis.getAsLong();
+  }
+
+  static boolean makesRoom(JobRecord job) {
+    return job.state() instanceof JobRecord.Done done && done.dropped() > done.kept() / NEGLIGIBLE;
+  }
+
+  /** It must be called regularly. */
+  void observe(ClusterMetadata metadata) {
+    // A member that returns with an old disk has yet to purge even the cuts that count as purged.
+    int last =
+        metadata.jobs().stream()
+            .filter(FreedSpace::makesRoom)
+            .mapToInt(JobRecord::number)
+            .reduce(metadata.lastPurgedCut(), Math::max);
+    if (metadata.memberIds().stream()
+        .anyMatch(node -> !liveness.isDown(node) && !liveness.hasPurged(node, last))) {
+      lastUnpurgedMillis = nowMillis.getAsLong();
+    }
+  }
+
+  Usage usage(ControllerState state) {
+    ClusterMetadata metadata = state.metadata();
+    observe(metadata);
+    List<NodeReport.Disk> disks =
+        metadata.memberIds().stream()
+            .flatMap(node -> liveness.nodeReport(node).stream())
+            .map(NodeReport::disk)
+            .toList();
+    RingCheckpoint counted = state.checkpoint(metadata.serving());
+    long saved = state.ledger().saved();
+    return new Usage(
+        state.ledger().watermark(),
+        saved,
+        counted.links() + saved - counted.fed(),
+        disks.stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0),
+        disks.stream().anyMatch(NodeReport.Disk::full),
+        nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
+  }
+}

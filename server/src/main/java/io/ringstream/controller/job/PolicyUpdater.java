@@ -1,0 +1,87 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.StoredPolicy;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sets and removes policies, and ends the cuts whose grounds have gone. */
+public final class PolicyUpdater {
+  private static final int MAX_POLICIES = 16;
+
+  private PolicyUpdater() {}
+
+  /** A policy that is set again as it stands keeps its time, its cut and its count of failures. */
+  public static void set(NextControllerState pendingState, SetPolicy request) {
+    var policies = new TreeMap<>(pendingState.metadata().policies());
+    StoredPolicy known =
+        policies.put(
+            request.id(),
+            new StoredPolicy(
+                request.policy(),
+                request.by(),
+                request.atMillis(),
+                pendingState.metadata().placedJobs()));
+    if (policies.size() > MAX_POLICIES) {
+      throw new Refusal(
+          Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
+    }
+    if (known == null || !known.policy().equals(request.policy())) {
+      pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
+      cancelCuts(pendingState, request.id());
+    }
+  }
+
+  public static void remove(NextControllerState pendingState, String id) {
+    var policies = new TreeMap<>(pendingState.metadata().policies());
+    if (policies.remove(id) != null) {
+      pendingState.revise(pendingState.metadata().withPolicies(policies));
+      cancelCuts(pendingState, id);
+    }
+  }
+
+  /** The node that decided on a policy's cut may have counted for seconds, or been paused. */
+  static void requireCurrent(ClusterMetadata metadata, @Nullable PolicyDecision decision) {
+    if (decision == null) {
+      return;
+    }
+    if (!decision.policy().equals(metadata.policies().get(decision.name()))) {
+      throw Refusal.unavailable("The policy has been changed or removed.");
+    }
+    if (decision.policy().policy() instanceof Policy.Aging
+        && metadata.jobs().stream()
+            .filter(FreedSpace::makesRoom)
+            .anyMatch(
+                cut ->
+                    cut.state() instanceof JobRecord.Done done
+                        && done.watermark() > decision.watermark())) {
+      throw Refusal.unavailable("Another cut has made room meanwhile.");
+    }
+  }
+
+  /** Another cut has made room. Aging decides anew once the disks show how much. */
+  static void cancelAging(NextControllerState pendingState) {
+    pendingState
+        .metadata()
+        .policies()
+        .forEach(
+            (name, stored) -> {
+              if (stored.policy() instanceof Policy.Aging) {
+                cancelCuts(pendingState, name);
+              }
+            });
+  }
+
+  private static void cancelCuts(NextControllerState pendingState, String name) {
+    pendingState.metadata().cutsOfPolicy(name).stream()
+        .filter(cut -> !cut.hasEnded())
+        .forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled()));
+  }
+}

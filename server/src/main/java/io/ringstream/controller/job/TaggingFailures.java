@@ -1,0 +1,92 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a job from running without the tags that a tagging before it was to add. The jobs that wait
+ * behind the tagging end with it. If it failed, nobody may have noticed, so later cuts are refused
+ * too, until someone orders it again or dismisses it.
+ */
+final class TaggingFailures {
+  private static final int MAX_UNDISMISSED = 64;
+
+  private TaggingFailures() {}
+
+  static void endedWithoutTags(
+      NextControllerState pendingState, JobRecord tagging, JobRecord.State outcome) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (outcome instanceof JobRecord.Failed) {
+      pendingState.revise(
+          metadata.withFailedTaggings(
+              Stream.concat(metadata.failedTaggings().stream(), Stream.of(tagging.number()))
+                  .toList()));
+    }
+    // The last comes first, because ending a tagging can end further jobs behind it.
+    for (JobRecord job : metadata.jobs(tagging.number(), metadata.placedJobs()).reversed()) {
+      if (!job.hasEnded() && needs(job.spec(), tagging)) {
+        JobScheduler.end(pendingState, job, JobRecord.Failed.lackingTagsOf(tagging, outcome));
+      }
+    }
+  }
+
+  /** Throws the refusal, if that job may not be ordered while the failures stand. */
+  static void admit(ClusterMetadata metadata, JobSpec spec) {
+    List<JobRecord> failed = failed(metadata);
+    if (failed.stream().anyMatch(tagging -> repeats(spec, tagging))) {
+      return;
+    }
+    for (JobRecord tagging : failed) {
+      if (needs(spec, tagging)
+          || (spec.kind() == Job.Kind.TAGGING && failed.size() >= MAX_UNDISMISSED)) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "The tagging %s has failed, so its links lack the tag %s. Order it again under a new id, or dismiss it with \"ringstream tag cancel %1$s\"."
+                .formatted(tagging.spec().id(), tagging.spec().tag()));
+      }
+    }
+  }
+
+  /** From here on, later jobs wait behind the new tagging. */
+  static void dismissIfOrderedAgain(NextControllerState pendingState, JobSpec spec) {
+    dismiss(pendingState, tagging -> repeats(spec, tagging));
+  }
+
+  static void dismiss(NextControllerState pendingState, Predicate<JobRecord> which) {
+    ClusterMetadata metadata = pendingState.metadata();
+    List<Integer> left =
+        failed(metadata).stream().filter(which.negate()).map(JobRecord::number).toList();
+    if (left.size() < metadata.failedTaggings().size()) {
+      pendingState.revise(metadata.withFailedTaggings(left));
+    }
+  }
+
+  private static List<JobRecord> failed(ClusterMetadata metadata) {
+    return metadata.jobs().stream()
+        .filter(job -> metadata.failedTaggings().contains(job.number()))
+        .toList();
+  }
+
+  private static boolean repeats(JobSpec spec, JobRecord tagging) {
+    return Objects.equals(spec.tag(), tagging.spec().tag())
+        && spec.predicate().equals(tagging.spec().predicate());
+  }
+
+  /** A mute deletes nothing, and follows the tags as they change. */
+  private static boolean needs(JobSpec spec, JobRecord tagging) {
+    String tag = Objects.requireNonNull(tagging.spec().tag());
+    return (spec.kind() == Job.Kind.CUT || spec.kind() == Job.Kind.TAGGING)
+        && (LinkPredicate.mayDependOnTag(spec.formula(), tag)
+            || (spec.held() != null && LinkPredicate.mayDependOnTag(spec.held(), tag)));
+  }
+}

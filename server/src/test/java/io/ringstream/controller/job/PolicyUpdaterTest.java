@@ -1,0 +1,131 @@
+package io.ringstream.controller.job;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
+import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.RingCheckpoint;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A policy's cut takes effect only while the grounds on which it was decided stand. */
+class PolicyUpdaterTest extends JobQueueFixture {
+  private static final Policy FIRST = new Policy.Aging(0.8, 0.5, List.of());
+  private static final Policy CORRECTED = new Policy.Aging(0.8, 0.5, List.of("case"));
+
+  private PolicyDecision decision;
+
+  @BeforeEach
+  void decideOnACut() {
+    set(FIRST);
+    decision = new PolicyDecision("safety", state().metadata().policies().get("safety"), 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPolicyThatWasReplacedOrRemovedOrdersNothing(boolean isRemoved) {
+    change(isRemoved);
+
+    assertThatThrownBy(this::order).hasMessageContaining("changed or removed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacingOrRemovingAPolicyCancelsItsCut(boolean isRemoved) {
+    order();
+    reconcile();
+    set(FIRST);
+    assertThat(job("safety~1").hasEnded()).isFalse();
+
+    change(isRemoved);
+
+    assertThat(job("safety~1").state()).isInstanceOf(JobRecord.Cancelled.class);
+    assertThat(state().metadata().building()).isNull();
+  }
+
+  @Test
+  void agingOrdersNothingIfAnotherCutHasMadeRoomSinceItLooked() {
+    place(cut("flood", "true"));
+    finishRunningCut(900);
+
+    assertThatThrownBy(this::order).hasMessageContaining("made room");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 900})
+  void aCutThatMakesRoomCancelsTheAgingBehindIt(long dropped) {
+    place(cut("flood", "true"));
+    order();
+
+    finishRunningCut(dropped);
+
+    assertThat(job("safety~1").hasEnded()).isEqualTo(dropped > 0);
+  }
+
+  @Test
+  void theDisksCountOnceTheNodesThatAreUpHavePurgedAndMeasuredAgain() {
+    place(cut("flood", "true"));
+    finishRunningCut(900);
+    passTime(0);
+    assertThat(scheduler.usage(state()).freeing()).isTrue();
+
+    report(0, 1);
+    assertThat(scheduler.usage(state()).freeing()).isTrue();
+    passTime(1);
+
+    assertThat(scheduler.usage(state()).freeing()).isFalse();
+    assertThat(job("flood").awaitsPurge()).isTrue();
+  }
+
+  /** Node 1 stays away. */
+  private void passTime(int purgedThrough) {
+    nowMillis += FreedSpace.MEASURED_WITHIN_MILLIS;
+    report(0, purgedThrough);
+  }
+
+  private void finishRunningCut(long dropped) {
+    reconcile();
+    ForestGeneration building = requireNonNull(state().metadata().building());
+    long watermark = state().ledger().watermark();
+    var end =
+        new RingCheckpoint(
+            watermark,
+            new long[2],
+            100,
+            new JobMatchCounts(dropped, 0, 0),
+            ForestTotals.EMPTY,
+            List.of());
+    commit(next -> next.save(building, end));
+    ring.committed(state());
+    ring.heard(building.ringEpochId(), end, watermark);
+    reconcile();
+    assertThat(job("flood").state()).isInstanceOf(JobRecord.Done.class);
+  }
+
+  private void order() {
+    place(spec(Job.Kind.CUT, "safety~1", "true", null, "policy safety"), decision);
+  }
+
+  private void change(boolean isRemoved) {
+    if (isRemoved) {
+      commit(next -> PolicyUpdater.remove(next, "safety"));
+    } else {
+      set(CORRECTED);
+    }
+  }
+
+  private void set(Policy policy) {
+    commit(next -> PolicyUpdater.set(next, new SetPolicy("safety", policy, ADMIN, 0)));
+  }
+}

@@ -1,0 +1,75 @@
+package io.ringstream.controller.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Job;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No cut runs without the tags of a tagging that was ordered before it. */
+class TaggingFailuresTest extends JobQueueFixture {
+  private static final String SPARING = "!('case' in tags)";
+  private static final JobRecord.Failed NO_ROOM = new JobRecord.Failed("no room");
+
+  @BeforeEach
+  void orderTheTagging() {
+    place(tagging("evidence", "case", "src == 'a'"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theJobsThatMayReadItsTagEndWithIt(boolean isCancelled) {
+    place(cut("spares", SPARING));
+    place(cut("held", "true").sparing(formula("tags.exists(t, t.startsWith('c'))")));
+    place(cut("counts", "size(tags) == 0"));
+    place(tagging("derived", "legal", "'case' in tags"));
+    place(cut("indirect", "!('legal' in tags)"));
+    place(cut("unrelated", "!('other' in tags)"));
+    reconcile();
+
+    if (isCancelled) {
+      withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
+    } else {
+      end("evidence", NO_ROOM);
+    }
+
+    assertThat(state().metadata().jobs())
+        .filteredOn(job -> !job.hasEnded())
+        .extracting(job -> job.spec().id())
+        .containsExactly("unrelated");
+    assertThat(job("held").state().toString()).contains("tagging evidence");
+  }
+
+  @Test
+  void aLaterCutIsRefusedUntilTheTaggingIsOrderedAgain() {
+    end("evidence", NO_ROOM);
+    commit(next -> next.revise(next.metadata().retiring(1)));
+    place(cut("makes-room", "sensor == 'lab'"));
+    place(tagging("another", "case", "src == 'b'"));
+    assertThatThrownBy(() -> place(cut("weekly", SPARING))).hasMessageContaining("evidence");
+
+    place(tagging("again", "case", "src == 'a'"));
+
+    place(cut("weekly", SPARING));
+  }
+
+  @Test
+  void aFailureCanBeDismissed() {
+    end("evidence", NO_ROOM);
+
+    withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
+
+    place(cut("weekly", SPARING));
+    assertThat(job("evidence").state()).isEqualTo(NO_ROOM);
+    assertThat(state().audit()).anyMatch(entry -> entry.action().equals("tagging.dismissed"));
+  }
+
+  private static JobSpec tagging(String id, String tag, String where) {
+    return spec(Job.Kind.TAGGING, id, where, tag, "root");
+  }
+}
