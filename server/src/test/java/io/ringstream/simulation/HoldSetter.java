@@ -4,7 +4,6 @@ import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.AuditEntry;
-import io.ringstream.service.Author;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +23,7 @@ final class HoldSetter {
 
   private final World world;
   private final Fleet fleet;
+  private final FencedChanges changes;
   private final Map<String, Criterion> criteria = new HashMap<>();
   private final Set<String> acknowledged = new HashSet<>();
   private final Set<String> reportedCancelled = new HashSet<>();
@@ -32,7 +32,8 @@ final class HoldSetter {
   /** What the audit log says of the cuts: the holds of each, and which a hold has cancelled. */
   record Findings(Map<String, List<Criterion>> holdsByCut, Set<String> cancelled) {}
 
-  HoldSetter(World world, Fleet fleet) {
+  HoldSetter(World world, Fleet fleet, FencedChanges changes) {
+    this.changes = changes;
     this.world = world;
     this.fleet = fleet;
   }
@@ -43,13 +44,15 @@ final class HoldSetter {
 
   /** Says whether no hold is left. */
   void liftAll(Consumer<Boolean> verdict) {
-    fleet.ask(
-        node ->
-            node.jobs()
-                .liftHold(IDS.getFirst(), Author.cluster("admin"))
-                .thenCompose(_ -> node.jobs().liftHold(IDS.getLast(), Author.cluster("admin"))),
-        left -> verdict.accept(left.holds().isEmpty()),
-        _ -> verdict.accept(false));
+    lift(IDS.getFirst(), first -> lift(IDS.getLast(), last -> verdict.accept(first && last)));
+  }
+
+  private void lift(String id, Consumer<Boolean> succeeded) {
+    changes.change(
+        id,
+        (node, author) -> node.jobs().liftHold(id, author),
+        _ -> succeeded.accept(true),
+        _ -> succeeded.accept(false));
   }
 
   /** Says whether it has come to the end of the audit log. */
@@ -106,13 +109,14 @@ final class HoldSetter {
   private void change() {
     String id = world.oneOf(IDS);
     if (world.chance(0.3)) {
-      fleet.ask(node -> node.jobs().liftHold(id, Author.cluster("admin")), _ -> {}, _ -> {});
+      lift(id, _ -> {});
       return;
     }
     Criterion keep = Criterion.draw(world);
     criteria.put(keep.cel(), keep);
-    fleet.ask(
-        node -> node.jobs().setHold(id, keep.cel(), Author.cluster("admin")),
+    changes.change(
+        id,
+        (node, author) -> node.jobs().setHold(id, keep.cel(), author),
         holds -> {
           acknowledged.add(id + " " + keep.cel());
           reportedCancelled.addAll(holds.cancelled());

@@ -94,7 +94,9 @@ final class Host implements ReplicatedLog.Factory {
     port = new Port(world, fleet.network(), id(), life);
     port.meet(config.members());
     fleet.network().plugIn(port);
-    Instant wrongStart = START.plusSeconds(world.between(-20_000, 20_000));
+    int wrongSeconds = world.between(-20_000, 20_000);
+    Instant wrongStart =
+        START.plusSeconds(fleet.shape().hasPolicy() && id() != 2 ? 0 : wrongSeconds);
     node =
         new Node(
             config,

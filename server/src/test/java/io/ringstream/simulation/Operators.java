@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.metadata.JobMatchCounts;
@@ -17,23 +18,30 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The clients that order cuts, mutes and taggings, watch them, and change their minds. */
 final class Operators {
   private static final List<Job.Kind> KINDS =
       List.of(Job.Kind.CUT, Job.Kind.TAGGING, Job.Kind.MUTE);
 
+  private static final Pattern FAILED_TAGGING = Pattern.compile("The tagging (\\S+) has failed");
+
   private final World world;
   private final Fleet fleet;
   private final Oracle oracle;
+  private final Function<Job, Criterion> ofPolicy;
   private final Map<String, Criterion> criteria = new HashMap<>();
   private final TreeMap<Long, Job> byScope = new TreeMap<>();
   private final Set<String> withdrawn = new HashSet<>();
   private final Map<String, Long> limits = new HashMap<>();
   private int unconfirmed;
 
-  Operators(World world, Fleet fleet, Oracle oracle) {
+  Operators(World world, Fleet fleet, Oracle oracle, Function<Job, Criterion> ofPolicy) {
+    this.ofPolicy = ofPolicy;
     this.world = world;
     this.fleet = fleet;
     this.oracle = oracle;
@@ -73,7 +81,7 @@ final class Operators {
   }
 
   /** Call it once all jobs have ended, and the fate of every batch is known. */
-  void judge(Set<String> cancelledByHolds) {
+  void judge(Set<String> overtaken) {
     long previous = 0;
     for (Job job : byScope.values()) {
       if (job.state() == Job.State.DONE) {
@@ -86,8 +94,10 @@ final class Operators {
       if (job.state() == Job.State.DONE && job.kind() != Job.Kind.UNMUTE) {
         judgeCounts(job);
       }
-      if (cancelledByHolds.contains(job.id())) {
-        assertThat(job.state()).as("%s, which a hold overtook", job).isEqualTo(Job.State.CANCELLED);
+      if (overtaken.contains(job.id())) {
+        assertThat(job.state())
+            .as("%s, which a hold or a change of policy overtook", job)
+            .isEqualTo(Job.State.CANCELLED);
       } else if (job.state() == Job.State.CANCELLED) {
         assertThat(withdrawn).contains(job.id());
       }
@@ -96,8 +106,42 @@ final class Operators {
         assertThat(oracle.countsOf(job, criteria.get(job.id())).dropped())
             .as("what %s would drop", job)
             .isGreaterThan(limits.get(job.id()));
-      } else {
+      } else if (job.state() != Job.State.FAILED || !job.reason().contains("without the tags")) {
         assertThat(job.state()).as("the state of %s", job).isNotEqualTo(Job.State.FAILED);
+      }
+    }
+  }
+
+  /**
+   * A job fails for lack of tags if, and only if, it reads the tag of a tagging that ended without
+   * effect while the job waited behind it.
+   */
+  void judgeTags(List<AuditEntry> log, Map<String, List<Criterion>> holdsByCut) {
+    var orderedAt = new HashMap<String, Long>();
+    var abortedAt = new HashMap<String, Long>();
+    for (AuditEntry entry : log) {
+      if (entry.action().endsWith(".ordered")) {
+        orderedAt.putIfAbsent(entry.subject(), entry.number());
+      } else if (entry.action().matches("tagging.(failed|cancelled)")) {
+        abortedAt.put(entry.subject(), entry.number());
+      }
+    }
+    for (Job job : byScope.values()) {
+      String reads =
+          job.predicate()
+              + holdsByCut.getOrDefault(job.id(), List.of()).stream().map(Criterion::cel).toList();
+      boolean lacksTags =
+          (job.kind() == Job.Kind.CUT || job.kind() == Job.Kind.TAGGING)
+              && byScope.headMap(job.scope()).values().stream()
+                  .anyMatch(
+                      earlier ->
+                          abortedAt.getOrDefault(earlier.id(), 0L) > orderedAt.get(job.id())
+                              && reads.contains("'" + earlier.tag() + "' in tags"));
+      if (job.state() == Job.State.DONE) {
+        assertThat(lacksTags).as("%s ran without a tagging's tags", job).isFalse();
+      } else if (job.state() == Job.State.FAILED && job.reason().contains("without the tags")) {
+        assertThat(lacksTags).as("%s had a reason to fail", job).isTrue();
+        world.happened(Event.JOB_ENDED_WITH_TAGGING, job);
       }
     }
   }
@@ -148,9 +192,20 @@ final class Operators {
           hear(job, null);
         },
         refusal -> {
-          assertThat(refusal.code().isTemporary())
-              .as("%s may be ordered: %s", id, refusal)
-              .isTrue();
+          Matcher failed = FAILED_TAGGING.matcher(refusal.detail());
+          if (failed.lookingAt()) {
+            fleet.ask(
+                node ->
+                    node.jobs()
+                        .withdraw(Job.Kind.TAGGING, failed.group(1), Author.cluster("operator")),
+                job ->
+                    assertThat(job.state()).as("the state of %s", job).isEqualTo(Job.State.FAILED),
+                _ -> {});
+          } else {
+            assertThat(refusal.code().isTemporary())
+                .as("%s may be ordered: %s", id, refusal)
+                .isTrue();
+          }
           world.after(world.around(300 * MILLI), () -> place(kind, id, tag, seenBefore));
         });
   }
@@ -187,6 +242,7 @@ final class Operators {
   /** {@code knownBefore} is what had been heard of the order before the request was sent. */
   private void hear(Job job, Job knownBefore) {
     oracle.saw(job.scope());
+    criteria.computeIfAbsent(job.id(), _ -> ofPolicy.apply(job));
     if (knownBefore != null && hasEnded(knownBefore)) {
       assertThat(hasEnded(job)).as("%s stays ended", knownBefore).isTrue();
     }

@@ -5,6 +5,7 @@ import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Freshness;
@@ -40,6 +41,8 @@ final class Simulation {
   private final Operators operators;
   private final Watchers watchers;
   private final HoldSetter holds;
+  private final FencedChanges changes;
+  private final PolicySetter policies;
   private Object lastWord;
 
   /** {@code trace} digests every message and reply, with its time. */
@@ -51,9 +54,11 @@ final class Simulation {
     this.sensors = new Sensors(world, fleet, oracle);
     this.analysts = new Analysts(world, fleet, oracle);
     this.investigators = new Investigators(world, fleet, oracle, analysts);
-    this.operators = new Operators(world, fleet, oracle);
+    this.changes = new FencedChanges(world, fleet);
+    this.policies = new PolicySetter(world, fleet, changes);
+    this.operators = new Operators(world, fleet, oracle, policies::criterionOf);
     this.watchers = new Watchers(world, fleet, oracle);
-    this.holds = new HoldSetter(world, fleet);
+    this.holds = new HoldSetter(world, fleet, changes);
   }
 
   /** {@code narrator} may be null. */
@@ -81,12 +86,14 @@ final class Simulation {
     operators.start();
     watchers.start();
     holds.start();
+    policies.start();
     world.runFor(world.between(10 * SECOND, 45 * SECOND));
 
     world.note(0, () -> "the storm is over");
     fleet.calm();
     // A request to drain a node or to lift a mute may still be on its way.
     world.runFor(10 * SECOND);
+    demand("the policy is removed", policies::remove);
     demand("every hold is lifted", holds::liftAll);
     demand(
         "every node is a working member",
@@ -106,7 +113,9 @@ final class Simulation {
     demand("an alert for every name that matches, posted to its webhook", watchers::review);
     oracle.judge();
     watchers.judge(holds.auditLog());
-    operators.judge(holds.findings().cancelled());
+    changes.judge(holds.auditLog());
+    operators.judge(Sets.union(holds.findings().cancelled(), policies.judge(holds.auditLog())));
+    operators.judgeTags(holds.auditLog(), holds.findings().holdsByCut());
     judgeDisks();
   }
 
