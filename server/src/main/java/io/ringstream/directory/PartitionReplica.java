@@ -61,6 +61,10 @@ final class PartitionReplica {
   private @Nullable Fetch fetch;
   private @Nullable DirectoryRunMerger merge;
   private int failedFetches;
+
+  /** Falls after a reply that came too late, and rises after quick ones, to suit a slow link. */
+  private int pagesInTime = MAX_FETCH_PAGES;
+
   private long scrubbedPages;
   private long nextScrubMillis;
   private boolean closed;
@@ -266,13 +270,20 @@ final class PartitionReplica {
           file.kind() == ForestFileId.Kind.RUN && source.export() != null
               ? Math.clamp(EXPORT_REPLY_PAGES / partitions, MIN_FETCH_PAGES, MAX_FETCH_PAGES)
               : MAX_FETCH_PAGES;
-      var request = new ReadPages(file, source.export(), pages, maxPages);
+      var request = new ReadPages(file, source.export(), pages, Math.min(maxPages, pagesInTime));
+      long askedMillis = endpoint.loop().nowMillis();
       endpoint
           .loop()
           .when(
               endpoint.peers().call(source.node(), request, FETCH_TIMEOUT_MILLIS),
-              this::received,
-              _ -> failed());
+              reply -> {
+                adaptTo(askedMillis, true);
+                received(reply);
+              },
+              _ -> {
+                adaptTo(askedMillis, false);
+                failed();
+              });
     }
 
     void close() {
@@ -309,6 +320,15 @@ final class PartitionReplica {
       failedFetches = file.from() >= generation.directory().retired() ? 0 : failedFetches;
       close();
       startFetch();
+    }
+
+    private void adaptTo(long askedMillis, boolean replied) {
+      long tookMillis = endpoint.loop().nowMillis() - askedMillis;
+      if (tookMillis > FETCH_TIMEOUT_MILLIS / 2) {
+        pagesInTime = Math.max(MIN_FETCH_PAGES, pagesInTime / (replied ? 2 : 4));
+      } else if (replied && tookMillis < FETCH_TIMEOUT_MILLIS / 5) {
+        pagesInTime = Math.min(MAX_FETCH_PAGES, 2 * pagesInTime);
+      }
     }
 
     private boolean followsOn(Pages reply) {

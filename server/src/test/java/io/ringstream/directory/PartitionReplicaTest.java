@@ -17,6 +17,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,24 @@ class PartitionReplicaTest {
     replica.update(quiet);
     loop.runFor(5_000);
     assertThat(store.get(0, PartitionStore::runCount)).isEqualTo(3);
+    replica.close();
+    store.close();
+  }
+
+  @Test
+  void aReplyThatComesTooLateIsAskedForInSmallerParts() {
+    ClusterMetadata metadata = TestMetadata.laidOut(2, 1);
+    ForestGeneration generation =
+        metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1)), 1, 1));
+    var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    PartitionReplica replica = open(metadata, generation, store);
+    loop.runFor(5_000);
+    int first = peers.waiting(ReadPages.class).getFirst().maxPages();
+
+    peers.fail(ReadPages.class, RpcException.unknown("no reply in time"));
+    loop.runFor(200);
+
+    assertThat(peers.waiting(ReadPages.class).getFirst().maxPages()).isEqualTo(first / 4);
     replica.close();
     store.close();
   }

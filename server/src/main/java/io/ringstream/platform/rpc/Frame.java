@@ -30,6 +30,8 @@ record Frame(Kind kind, long call, String name, EncodedMessage message) {
     REQUEST('Q'),
     REPLY('R'),
     FAILURE('F'),
+    /** The caller has given that call up, so its reply need not be sent. */
+    CANCEL('C'),
     PING('I'),
     PONG('O');
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,9 +29,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   private static final RateLimiter COMPLAINTS = RateLimiter.create(0.1);
 
   private final Frame.Reader reader = new Frame.Reader();
-  private final Deque<ByteBuf> unsent = new ArrayDeque<>();
+  private final Deque<Unsent> unsent = new ArrayDeque<>();
   private long unsentBytes;
   private @Nullable Channel channel;
+
+  private record Unsent(long call, ByteBuf bytes) {}
 
   abstract void received(Frame frame);
 
@@ -41,9 +44,22 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   final void send(Frame frame) {
     ByteBuf bytes = Unpooled.wrappedBuffer(Integer.MAX_VALUE, frame.encode());
-    unsent.add(bytes);
+    unsent.add(new Unsent(frame.call(), bytes));
     unsentBytes += bytes.readableBytes();
     drain();
+  }
+
+  /** Drops that call's frame, if no byte of it has left yet, and returns whether it did. */
+  final boolean withdraw(long call) {
+    for (Iterator<Unsent> all = unsent.iterator(); all.hasNext(); ) {
+      Unsent frame = all.next();
+      if (frame.call() == call && frame.bytes().readerIndex() == 0) {
+        all.remove();
+        unsentBytes -= frame.bytes().readableBytes();
+        return true;
+      }
+    }
+    return false;
   }
 
   final long unsentBytes() {
@@ -126,11 +142,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     while (!unsent.isEmpty() && channel.isWritable()) {
-      ByteBuf next = unsent.element();
+      ByteBuf next = unsent.element().bytes();
       ByteBuf slice =
           next.readableBytes() > SLICE_BYTES
               ? next.readRetainedSlice(SLICE_BYTES)
-              : unsent.remove();
+              : unsent.remove().bytes();
       unsentBytes -= slice.readableBytes();
       channel.write(slice);
     }

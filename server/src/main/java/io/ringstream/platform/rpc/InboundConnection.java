@@ -1,6 +1,8 @@
 package io.ringstream.platform.rpc;
 
 import io.ringstream.platform.codec.CborCodec;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,7 @@ final class InboundConnection extends FramedConnection {
   private final HandshakeState hello;
   private final Executor network;
   private final BiFunction<String, EncodedMessage, CompletableFuture<?>> handler;
+  private final Set<Long> serving = new HashSet<>();
   private long lastSentNanos = System.nanoTime();
   private int ticksUngreeted;
   private boolean greeted;
@@ -61,6 +64,7 @@ final class InboundConnection extends FramedConnection {
     } else if (frame.kind() == Frame.Kind.REQUEST) {
       hello.requireSameCluster();
       long call = frame.call();
+      serving.add(call);
       handler
           .apply(frame.name(), frame.message())
           .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", encodeIfItFits(reply)))
@@ -68,7 +72,9 @@ final class InboundConnection extends FramedConnection {
               failure ->
                   new Frame(
                       Frame.Kind.FAILURE, call, "", CborCodec.encode(ErrorResponse.of(failure))))
-          .thenAcceptAsync(this::reply, network);
+          .thenAcceptAsync(this::replyUnlessCancelled, network);
+    } else if (frame.kind() == Frame.Kind.CANCEL && !serving.remove(frame.call())) {
+      withdraw(frame.call());
     }
   }
 
@@ -86,6 +92,12 @@ final class InboundConnection extends FramedConnection {
       throw RpcException.unknown("the reply is too large for one message");
     }
     return message;
+  }
+
+  private void replyUnlessCancelled(Frame frame) {
+    if (serving.remove(frame.call())) {
+      reply(frame);
+    }
   }
 
   private void reply(Frame frame) {

@@ -79,6 +79,7 @@ final class OutboundConnection extends FramedConnection {
             .toList();
     silentTicks = calls.isEmpty() && silentTicks < PING_AFTER_TICKS ? 0 : silentTicks + 1;
     for (long call : late) {
+      cancel(call);
       requireNonNull(calls.remove(call))
           .reply()
           .completeExceptionally(RpcException.unknown("no reply in time"));
@@ -87,6 +88,15 @@ final class OutboundConnection extends FramedConnection {
       close();
     } else if (silentTicks >= PING_AFTER_TICKS && greeted) {
       send(Frame.PING);
+    }
+  }
+
+  /**
+   * On a slow line, frames that nobody waits for would fill both heaps and make all others late.
+   */
+  private void cancel(long call) {
+    if (!beforeHello.removeIf(frame -> frame.call() == call) && !withdraw(call)) {
+      send(new Frame(Frame.Kind.CANCEL, call, "", new byte[0]));
     }
   }
 

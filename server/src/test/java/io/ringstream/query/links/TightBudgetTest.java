@@ -166,8 +166,9 @@ class TightBudgetTest {
 
     List<List<Link>> pages =
         pages(
-            (context, at) ->
-                new LinkPageBuilder(context, List.of("busy"), List.of(), 10_000, at).fill());
+            (_, at) ->
+                new LinkPageBuilder(context(0, 8 << 20), List.of("busy"), List.of(), 10_000, at)
+                    .fill());
 
     assertThat(pages).allMatch(page -> page.size() < 1_000);
     assertThat(pages.stream().flatMap(List::stream).map(Link::dst).toList()).isEqualTo(names);
