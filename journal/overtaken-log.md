@@ -90,7 +90,7 @@ all that it knows to be committed, and the leader offers it again (`0e43fc3`).
 
 These were found by reading, and are neither reproduced nor mended.
 
-- Ratis puts a snapshot in place with two renames, and the folder is synced only a moment later. A crash between the two leaves no snapshot. So might a power loss,
+- Ratis puts a snapshot in place with two renames, and the folder is synced only a moment later. After a crash between the two, `LogRecovery` takes the older one back. A power loss might leave none,
   on a file system that saves the log's deletion before the renames. That copy is then fetched again, as after a wipe.
 - A leader that was deposed just now may hold the snapshot's entry without having written it yet. It takes the snapshot in, and if its log goes further, closes and reopens it.
 - A list of members that came with a snapshot counts as settled even if the leader had not committed it, and in probation it can lose to an older list with a later index. We found no way from either to a loss.

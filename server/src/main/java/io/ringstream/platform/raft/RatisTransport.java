@@ -1,5 +1,6 @@
 package io.ringstream.platform.raft;
 
+import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.raft.RaftMessages.Verb;
@@ -37,11 +38,17 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries one group's outgoing Ratis messages over {@link Rpc}. Ratis calls it and waits. */
 final class RatisTransport implements RaftServerRpc, ServerFactory {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisTransport.class);
   private static final String PARAMETER = "ringstream.transport";
   private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -52,6 +59,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final RejoinGuard rejoinGuard;
   private final MembershipElections elections;
   private final NextIndexSearch nextIndexSearch = new NextIndexSearch();
+  private final AppenderWatch appenders = new AppenderWatch();
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
 
@@ -222,6 +230,21 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     } catch (ExecutionException failure) {
       throw new IOException(failure.getCause());
     }
+  }
+
+  /** After an erasure, the follower gets a snapshot in place of the entries that cannot be read. */
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
+    int node = node(follower.getId());
+    if (appenders.isFailing(node, leader.getInfo().getCurrentTerm(), System.nanoTime())) {
+      LOG.warn(
+          "Group {} cannot read the entries that node {} needs, so it writes its log anew",
+          group,
+          node);
+      peers.call(peers.self(), new AppendErasure(group), TIMEOUT_MILLIS);
+    }
+    return ServerFactory.super.newLogAppender(leader, state, follower);
   }
 
   @Override
