@@ -17,7 +17,9 @@ public record ShardProgress(LogEntryId entry, long end, long stampedThrough, int
       new ShardProgress(LogEntryId.NONE, 0, 0, RpcException.NOBODY);
 
   public ShardProgress with(ControllerMessages.ReportShardProgress report) {
-    if (report.entry().epoch() < entry.epoch()) {
+    // A later leader has all that an earlier one committed, unless disks have gone back. A late
+    // report would then claim positions at which the shard has other links, or none.
+    if (report.entry().term() < entry.term()) {
       return this;
     }
     ShardProgress known = report.entry().epoch() > entry.epoch() ? NONE : this;

@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VoteCounterTest {
   @ParameterizedTest(name = "{1} of {0}")
@@ -72,6 +74,13 @@ class VoteCounterTest {
 
     votes.put(majority - 1, Memory.EMPTY);
     assertThat(VoteCounter.elects(first(size), votes)).isFalse();
+  }
+
+  /** Members 0, 1 and 2 committed an entry. The first two are back with older disks. */
+  @Test
+  @ExpectedToFail("two old disks and an absent member turn the controller back")
+  void twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth() {
+    assertThat(VoteCounter.elects(first(5), votes(Set.of(0, 1, 3, 4), Memory.UNPROVEN))).isFalse();
   }
 
   private static Set<Integer> first(int members) {
