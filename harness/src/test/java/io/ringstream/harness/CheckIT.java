@@ -124,6 +124,27 @@ class CheckIT {
   }
 
   @Test
+  void missesNothingThatTheMetadataSaysTheNodeHolds() throws IOException {
+    Path data = cluster.data(0);
+    Path away = cluster.dir().resolve("away");
+    for (Path lost :
+        List.of(
+            data.resolve("shard-0"),
+            data.resolve("shard-0/log"),
+            data.resolve("control"),
+            data.resolve("plan"),
+            largest(".*\\.journal"),
+            largest(RUN),
+            largest(RETIRED_STAGE))) {
+      Files.move(lost, away);
+      Command check = check();
+      Files.move(away, lost);
+      assertDamage(check, lost + " is missing");
+    }
+    assertDamage(checkWith(largest("terms"), CheckIT::flip), "terms is damaged");
+  }
+
+  @Test
   void fileOfALaterReleaseStopsTheCheckAndTheNodeInOneSentence() throws IOException {
     Path config = cluster.dir().resolve("node-0/node.conf");
     for (String kind : List.of("identity", "plan", "snapshot.*")) {

@@ -8,6 +8,7 @@ import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.ClusterId;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.node.DataFolderIdentity;
 import io.ringstream.platform.codec.CborCodec;
@@ -21,6 +22,7 @@ import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentFile;
+import io.ringstream.shard.store.TermHistory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -51,8 +53,12 @@ public final class DataFolderChecker {
   private static final String ONLY_REPLICA =
       "This was the only replica: keep the folder as it is, and restore a backup into a new cluster.";
 
+  private static final String PLAN_REMEDY =
+      "Start the node: the controller sends it the metadata again.";
+
   private final Path data;
   private final List<CheckReport.Damage> damage = new ArrayList<>();
+  private @Nullable DataFolderIdentity identity;
   private @Nullable ClusterMetadata metadata;
   private int files;
   private long bytes;
@@ -82,7 +88,7 @@ public final class DataFolderChecker {
   private CheckReport run() throws IOException {
     check(
         data.resolve("identity"),
-        DataFolderIdentity::read,
+        file -> identity = DataFolderIdentity.read(file),
         "If you are sure that the folder is this node's, delete that file and start the node.");
     check(data.resolve(ClusterId.FILE), ClusterId::read, "Start the node: it repairs that.");
     check(
@@ -91,7 +97,7 @@ public final class DataFolderChecker {
             metadata =
                 CborCodec.decodeStored(
                     ChecksummedFile.read(file, MetadataCache.MAGIC), ClusterMetadata.class),
-        "Start the node: the controller sends it the metadata again.");
+        PLAN_REMEDY);
     checkLog(data.resolve("control"), ClusterMetadata.CONTROLLER_GROUP, _ -> {});
     for (Path folder : list(data)) {
       String name = folder.getFileName().toString();
@@ -99,6 +105,7 @@ public final class DataFolderChecker {
         checkShard(folder, Integer.parseInt(name.substring(SHARD_PREFIX.length())));
       }
     }
+    int foundBefore = damage.size();
     for (Path log : list(data.resolve("history"))) {
       for (Path file : list(log)) {
         if (!file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
@@ -110,6 +117,9 @@ public final class DataFolderChecker {
                   "Start the node: it copies that file from another node."));
         }
       }
+    }
+    if (metadata != null && damage.size() == foundBefore) {
+      checkArchiveReaches(metadata.retiredJobs());
     }
     for (Path journal : list(data.resolve("stages"))) {
       // A node that starts deletes what it had exported.
@@ -125,7 +135,53 @@ public final class DataFolderChecker {
         checkPartition(partition, numberOf(generation), (int) numberOf(partition));
       }
     }
+    findMissing();
     return new CheckReport(files, bytes, List.copyOf(damage));
+  }
+
+  private void findMissing() throws IOException {
+    if (Files.notExists(data.resolve("identity"))) {
+      missing(
+          data.resolve("identity"),
+          "If you are sure that the folder is this node's, start the node.");
+    }
+    if (Files.notExists(data.resolve("plan")) && Files.exists(data.resolve(ClusterId.FILE))) {
+      missing(data.resolve("plan"), PLAN_REMEDY);
+    }
+    if (identity == null || metadata == null) {
+      return;
+    }
+    var expected = new MissingFiles(data, identity.node(), metadata);
+    for (int group : metadata.groups()) {
+      Path replica =
+          data.resolve(
+              group == ClusterMetadata.CONTROLLER_GROUP ? "control" : SHARD_PREFIX + group);
+      if (expected.lacksLogOf(group, replica)) {
+        missing(
+            Files.exists(replica) ? replica.resolve("log") : replica,
+            remedy(
+                group, "See that the other nodes are up, and start the node: it is copied again."));
+      }
+    }
+    damage.addAll(expected.ofTheForest());
+  }
+
+  /** Jobs leave the metadata only once every member has them in its archive. */
+  private void checkArchiveReaches(int retiredJobs) {
+    long archived = new JobAndAuditArchive(data.resolve("history")).jobs().last();
+    if (archived < retiredJobs) {
+      damage.add(
+          new CheckReport.Damage(
+              "%s lacks the jobs %d to %d."
+                  .formatted(data.resolve("history"), archived + 1, retiredJobs),
+              remedy(
+                  ClusterMetadata.CONTROLLER_GROUP,
+                  "Start the node: it copies them from another node.")));
+    }
+  }
+
+  private void missing(Path path, String remedy) {
+    damage.add(new CheckReport.Damage(path + " is missing.", remedy));
   }
 
   private void checkPartition(Path folder, long generation, int partition) throws IOException {
@@ -166,6 +222,10 @@ public final class DataFolderChecker {
         folder.resolve("purged"),
         file -> ChecksummedFile.read(file, ShardStateMachine.PURGED_MAGIC),
         "Start the node: it goes through its cuts again.");
+    check(
+        folder.resolve("links").resolve(TermHistory.FILE),
+        TermHistory::read,
+        "Start the node: it repairs that.");
     for (Path file : list(folder.resolve("index"))) {
       if (IndexRunFile.isRun(file)) {
         check(

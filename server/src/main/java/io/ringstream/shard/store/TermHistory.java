@@ -21,8 +21,9 @@ import java.util.zip.CRC32C;
 public record TermHistory(List<Term> terms) {
   public static final TermHistory EMPTY = new TermHistory(List.of());
 
+  public static final String FILE = "terms";
+
   private static final int MAGIC = 0x52535448; // RSTH
-  private static final String FILE = "terms";
   private static final int TERM_BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;
 
   /** Older terms are forgotten. One shared term is enough to vouch for all links before it. */
@@ -79,11 +80,15 @@ public record TermHistory(List<Term> terms) {
     ChecksummedFile.write(store.resolve(FILE), MAGIC, toBytes());
   }
 
+  public static TermHistory read(Path file) throws CorruptFileException {
+    return fromBytes(ChecksummedFile.read(file, MAGIC));
+  }
+
   /** Version 0.1 saved no history. One that is damaged agrees with no other. */
   static TermHistory savedIn(Path store) {
     Path file = store.resolve(FILE);
     try {
-      return Files.exists(file) ? fromBytes(ChecksummedFile.read(file, MAGIC)) : EMPTY;
+      return Files.exists(file) ? read(file) : EMPTY;
     } catch (CorruptFileException _) {
       return new TermHistory(List.of(new Term(-1, 0, 0)));
     }

@@ -1,0 +1,82 @@
+package io.ringstream.node.check;
+
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.raft.RaftLogVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Finds what a node's own metadata says that it holds, and its folder lacks. */
+record MissingFiles(Path data, int node, ClusterMetadata metadata) {
+  private static final String FOREST_REMEDY =
+      "Start the node: it is copied again, or rebuilt from the links.";
+
+  /** A replica that is still on its way to this node is not missed. */
+  boolean lacksLogOf(int group, Path replica) throws IOException {
+    return metadata.placement(group).members().contains(node)
+        && RaftLogVerifier.foldersIn(replica.resolve("log")).stream()
+            .noneMatch(
+                own ->
+                    Files.exists(own.resolve(RaftLogVerifier.ENTRIES))
+                        || Files.exists(own.resolve(RaftLogVerifier.SNAPSHOTS)));
+  }
+
+  /** A forest that is still being built is left out. */
+  List<CheckReport.Damage> ofTheForest() {
+    ForestGeneration serving = metadata.serving();
+    var folders = new ForestFolders(data);
+    var missing = new ArrayList<Path>();
+    serving
+        .ring()
+        .stageNumbers()
+        .filter(stage -> serving.ring().assignment(stage).holders().contains(node))
+        .mapToObj(stage -> folders.journal(serving.id(), stage))
+        .filter(Files::notExists)
+        .forEach(missing::add);
+    for (int partition = 0; partition < serving.directory().partitions().size(); partition++) {
+      if (serving.directory().replicas(partition).contains(node)) {
+        Path folder = folders.generation(serving.id()).resolve(Integer.toString(partition));
+        firstMissing(folder, partition).ifPresent(file -> missing.add(folder.resolve(file.name())));
+      }
+    }
+    return missing.stream()
+        .map(file -> new CheckReport.Damage(file + " is missing.", FOREST_REMEDY))
+        .toList();
+  }
+
+  /**
+   * Each retired stage has entries in a run of every partition, and its own file in one of them.
+   */
+  private Optional<ForestFileId> firstMissing(Path folder, int partition) {
+    ForestGeneration serving = metadata.serving();
+    List<ForestFileId> present =
+        (Files.exists(folder) ? ForestFolders.list(folder) : List.<Path>of())
+            .stream()
+                .flatMap(
+                    file ->
+                        ForestFileId.parse(serving.id(), partition, file.getFileName().toString())
+                            .stream())
+                .toList();
+    int partitions = serving.directory().partitions().size();
+    return IntStream.range(0, serving.directory().retired())
+        .boxed()
+        .<ForestFileId>mapMulti(
+            (stage, wanted) -> {
+              wanted.accept(
+                  ForestFileId.ofStage(serving.id(), partition, ForestFileId.Kind.RUN, stage));
+              if (stage % partitions == partition) {
+                wanted.accept(
+                    ForestFileId.ofStage(serving.id(), partition, ForestFileId.Kind.STAGE, stage));
+              }
+            })
+        .filter(wanted -> present.stream().noneMatch(file -> file.contains(wanted)))
+        .findFirst();
+  }
+}
