@@ -37,5 +37,4 @@ Each of the three cures has a test that fails without it, in `RatisLogTest`.
 
 ## Limits
 
-The scrub does not notice an open file that is cut short, until more is written to it. A restart does no harm then, since
-[no member trusts its own disk](old-disks.md). A follower that drops entries during a scrub may still write a sound log anew.
+The scrub of journals, the index and the metadata reads through the page cache, so it may miss damage to a file that is cached. A follower that drops entries during a scrub may still write a sound log anew.

@@ -11,6 +11,7 @@ import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.os.PageCache;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -229,6 +230,8 @@ final class PartitionReplica {
     for (int budget = SCRUB_PAGES; budget > 0 && !unscrubbed.isEmpty(); ) {
       ForestFileId id = unscrubbed.element();
       int pages = 0;
+      PageCache.evict(
+          path(id), scrubbedPages * PagedFile.PAGE_BYTES, (long) budget * PagedFile.PAGE_BYTES);
       try (var file = new PagedFile(path(id), id)) {
         pages = file.readPages(scrubbedPages, budget).length / PagedFile.PAGE_BYTES;
       } catch (CorruptPageException damage) {

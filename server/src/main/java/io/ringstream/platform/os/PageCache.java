@@ -27,6 +27,7 @@ public final class PageCache implements AutoCloseable {
   private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
   private static final int RANDOM_ACCESS = 1;
   private static final int WILL_NEED = 3;
+  private static final int DONT_NEED = 4;
   private static final int NO_WAIT = 0x8;
 
   /** An {@code iovec}, which is an address and a length, and then the buffer that it describes. */
@@ -64,6 +65,18 @@ public final class PageCache implements AutoCloseable {
             (int) requireNonNull(LinuxSyscalls.call(Libc.OPEN, name, READ_ONLY_CLOSE_ON_EXEC));
       }
       advise(0, 0, RANDOM_ACCESS);
+    }
+  }
+
+  /** Has the next read of a synced file come from the disk, as a scrub's must. */
+  public static void evict(Path file) {
+    evict(file, 0, 0);
+  }
+
+  /** The same for a range of the file. */
+  public static void evict(Path file, long offset, long bytes) {
+    try (var cache = new PageCache(file)) {
+      cache.advise(offset, bytes, DONT_NEED);
     }
   }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -200,6 +201,7 @@ public final class RaftLogVerifier {
     for (Path folder : foldersIn(log)) {
       for (Path file : list(folder.resolve(part)).stream().filter(wanted).toList()) {
         try {
+          PageCache.evict(file);
           check.on(file);
         } catch (IOException | UncheckedIOException failure) {
           // A missing file has been renamed or trimmed since it was listed.

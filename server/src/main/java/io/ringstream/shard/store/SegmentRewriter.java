@@ -1,6 +1,7 @@
 package io.ringstream.shard.store;
 
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.os.PageCache;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -74,6 +75,7 @@ final class SegmentRewriter {
 
   private boolean scrub(ClosedSegment segment) {
     try {
+      PageCache.evict(directory.fileOf(segment));
       SegmentFile.check(directory.fileOf(segment));
       return true;
     } catch (CorruptFileException damage) {

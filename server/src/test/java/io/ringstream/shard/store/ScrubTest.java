@@ -1,0 +1,46 @@
+package io.ringstream.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.os.PageCache;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScrubTest {
+  private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
+
+  @Test
+  void readsTheDiskAndNotThePageCache(@TempDir Path folder) throws IOException {
+    assumeTrue(Files.isReadable(THREAD_IO) && isOnADisk(folder));
+    try (LinkStore store = LinkStore.open(folder.resolve("links"), 0)) {
+      Stores.save(store, 3, 1);
+      store.closeSegment();
+      SegmentInfo segment = store.segments().getFirst();
+      // The first scrub also loads classes.
+      store.scrub(segment);
+      long before = bytesReadFromDisk();
+
+      store.scrub(segment);
+
+      assertThat(bytesReadFromDisk()).isGreaterThan(before);
+    }
+  }
+
+  private static boolean isOnADisk(Path folder) throws IOException {
+    Path probe = folder.resolve("probe");
+    DurableFiles.write(probe, new byte[1 << 16]);
+    PageCache.evict(probe);
+    long before = bytesReadFromDisk();
+    return Files.readAllBytes(probe).length <= bytesReadFromDisk() - before;
+  }
+
+  private static long bytesReadFromDisk() throws IOException {
+    return Long.parseLong(
+        Files.readString(THREAD_IO).replaceAll("(?s).*\nread_bytes: (\\d+).*", "$1"));
+  }
+}
