@@ -10,8 +10,8 @@ class ShardProgressTest {
   /** Both disks with the first leader's last links went back before anyone had heard of them. */
   @Test
   void aLateReportOfADeadLeaderClaimsNoPositionsThatItsSuccessorHasYetToFill() {
-    var late = new ReportShardProgress(0, 0, 500, 0, new LogEntryId(1, 9), 0);
-    var successor = new ReportShardProgress(1, 0, 100, 0, new LogEntryId(2, 6), 0);
+    var late = new ReportShardProgress(0, 0, 500, 0, new LogEntryId(1, 9), 0, 0);
+    var successor = new ReportShardProgress(1, 0, 100, 0, new LogEntryId(2, 6), 0, 0);
 
     assertThat(ShardProgress.NONE.with(successor).with(late).end()).isEqualTo(100);
   }
