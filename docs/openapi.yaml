@@ -980,6 +980,9 @@ paths:
         after it has stopped matching, through a cut, a mute or a change of `b`. So the same request
         again raises nothing anew, and a longer list alerts only about its new names.
 
+        A request that takes a name or a target away first has the old lists checked against every
+        acknowledged link, as the removal of a watch does. It gets 503 while that is not possible.
+
         There may be 1,000 watches, with 250,000 names and 16 MiB of names in all.
       parameters:
         - $ref: "#/components/parameters/Id"

@@ -68,8 +68,6 @@ import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
-import io.ringstream.watch.GenerationSwitchBarrier;
-import io.ringstream.watch.GenerationSwitchBarrier.Forest;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -82,6 +80,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -255,8 +254,9 @@ final class ActiveController implements CommitBatcher.Listener {
                   ? Role.SUPERSEDED
                   : generation == state.metadata().serving() ? Role.SERVING : Role.BUILDING;
           return new WatermarkResponse(
+              state.ledger().ringWatermark(),
               state.ledger().watermark(),
-              state.ledger().positions(),
+              state.ledger().ringPositions(),
               reported.stream().mapToInt(ShardProgress::leader).toArray(),
               state.metadata().shards().stream()
                   .mapToInt(shard -> shard.epoch().number())
@@ -267,7 +267,7 @@ final class ActiveController implements CommitBatcher.Listener {
         };
     return poll.fresh()
         ? rounds.read(answer)
-        : hold(state -> state.ledger().watermark() > poll.known(), answer);
+        : hold(state -> state.ledger().ringWatermark() > poll.known(), answer);
   }
 
   CompletableFuture<Done> extend(AddStage request) {
@@ -300,7 +300,10 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<Jobs> find(GetJobs request) {
-    return rounds.read(state -> find(state, request.kind(), request.id(), request.earlier()));
+    // A job must not be seen running above the watermark at which it then takes effect.
+    return watches
+        .switchGuard()
+        .readThawed(state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
   CompletableFuture<Usage> usage() {
@@ -373,12 +376,11 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<ReadResponse> read() {
-    return rounds.read(
-        state ->
-            new ReadResponse(
-                state.ledger().watermark(),
-                state.ledger().positions(),
-                state.metadata().version()));
+    return rounds.read(ActiveController::newest);
+  }
+
+  CompletableFuture<ReadResponse> readFinal() {
+    return watches.switchGuard().readThawed(ActiveController::newest);
   }
 
   CompletableFuture<LogEntryId> floor(ReadFloor request) {
@@ -399,24 +401,16 @@ final class ActiveController implements CommitBatcher.Listener {
       pendingState.revise(
           pendingState.metadata().withUpgradedMillis(Math.max(1, calendar.millis())));
     }
-    if (!watches.switchGuard().holdsWatermark()) {
-      pendingState.advance(reported);
-    }
+    pendingState.advance(reported);
   }
 
   @Override
   public void afterPendingRequests(NextControllerState pendingState) {
     if (loop.nowMillis() >= nextReconcileMillis) {
       nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
-      jobs.reconcile(
-          pendingState,
-          job ->
-              watches
-                  .switchGuard()
-                  .prepareSwitch(
-                      pendingState,
-                      job,
-                      generation -> stateOf(generation, pendingState.watermark())));
+      WatchSwitchGuard guard = watches.switchGuard();
+      guard.reconcile(pendingState, this::isRunning);
+      jobs.reconcile(pendingState, _ -> guard.prepareSwitch(pendingState, lagAtMost(pendingState)));
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
@@ -439,11 +433,11 @@ final class ActiveController implements CommitBatcher.Listener {
     jobLogger.committed(state.metadata());
     ringProgress.committed(state);
     watches.committed();
-    throttle.shortenLag(watches.switchGuard().awaitsCatchUp());
     ForestGeneration serving = state.metadata().serving();
     ringProgress
         .progress(serving)
         .filter(_ -> !rebuilder.isLost(serving))
+        .filter(_ -> state.ledger().freeze() == null || !hasReachedFreeze(serving, state))
         .ifPresentOrElse(
             progress ->
                 throttle.ringMoves(progress.fed(), state.ledger().saved(), loop.nowMillis()),
@@ -452,15 +446,27 @@ final class ActiveController implements CommitBatcher.Listener {
     due.forEach(this::release);
   }
 
-  private Forest stateOf(ForestGeneration generation, long watermark) {
-    if (rebuilder.isLost(generation)) {
-      return Forest.LOST;
-    } else if (ringProgress.progress(generation).isEmpty()) {
-      return Forest.RECOVERING;
-    }
-    return ringProgress.lagsAtMost(generation, watermark, GenerationSwitchBarrier.MAX_LAG_MILLIS)
-        ? Forest.CAUGHT_UP
-        : Forest.BEHIND;
+  private boolean isRunning(ForestGeneration generation) {
+    return !rebuilder.isLost(generation) && ringProgress.progress(generation).isPresent();
+  }
+
+  /** Whether all rings run, and lag by no more than some milliseconds. */
+  private LongPredicate lagAtMost(NextControllerState pendingState) {
+    return millis ->
+        pendingState.metadata().generations().stream()
+            .allMatch(
+                generation ->
+                    isRunning(generation)
+                        && ringProgress.lagsAtMost(generation, pendingState.watermark(), millis));
+  }
+
+  private boolean hasReachedFreeze(ForestGeneration generation, ControllerState state) {
+    return ringProgress.stoodAt(generation) >= state.ledger().ringWatermark();
+  }
+
+  private static ReadResponse newest(ControllerState state) {
+    return new ReadResponse(
+        state.ledger().watermark(), state.ledger().positions(), state.metadata().version());
   }
 
   private Consumer<NextControllerState> by(Author author, Consumer<NextControllerState> decision) {

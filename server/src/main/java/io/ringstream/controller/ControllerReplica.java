@@ -25,6 +25,7 @@ import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
@@ -214,6 +215,7 @@ public final class ControllerReplica {
     endpoint.answer(PullHistory.class, request -> activeController().archivePage(request));
     endpoint.serve(ReadAudit.class, request -> activeController().audit(request));
     endpoint.serve(ReadWatermark.class, _ -> activeController().read());
+    endpoint.serve(ReadFinalWatermark.class, _ -> activeController().readFinal());
     endpoint.serve(ReadFloor.class, request -> activeController().floor(request));
     endpoint.serve(
         GetStatus.class,

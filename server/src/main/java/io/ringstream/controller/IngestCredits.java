@@ -24,10 +24,6 @@ final class IngestCredits {
 
   private static final long LAG_MILLIS = 1_000;
 
-  // While a job waits for the rings to catch up, the ring may lag by half a second of its speed.
-  private static final double SHORT_LAG_SECONDS = 0.5;
-  private static final long MIN_SHORT_LAG_LINKS = 16_000;
-
   private static final double SHARE_WHILE_BEHIND = 0.25;
 
   /** The minimum claim, so that a shard with an empty queue has some credit for the next batch. */
@@ -41,7 +37,6 @@ final class IngestCredits {
   private double recentLinks;
   private double allowance;
   private long credit = UNLIMITED;
-  private boolean lagIsShortened;
 
   IngestCredits(int shards) {
     this.claims = new long[shards];
@@ -66,10 +61,6 @@ final class IngestCredits {
     claims[shard] = LEAST_CLAIM_LINKS + links;
   }
 
-  void shortenLag(boolean wanted) {
-    lagIsShortened = wanted;
-  }
-
   void ringStands() {
     lastFed = -1;
     burst.ringStands();
@@ -84,10 +75,7 @@ final class IngestCredits {
             + progress;
     burst.ringMoves(fed, saved, nowMillis);
     long runs = Math.min(RUN_LINKS * claims.length, (long) (MAX_RUN_SECONDS * recentLinks));
-    long limit =
-        lagIsShortened
-            ? Math.max(MIN_SHORT_LAG_LINKS, (long) (SHORT_LAG_SECONDS * recentLinks))
-            : Math.max(burst.links(), Math.max(runs, (long) recentLinks));
+    long limit = Math.max(burst.links(), Math.max(runs, (long) recentLinks));
     long headroom = limit - (saved - fed);
     allowance =
         headroom > 0

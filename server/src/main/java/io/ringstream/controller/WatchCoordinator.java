@@ -19,7 +19,6 @@ import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
-import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -39,16 +38,12 @@ import io.ringstream.watch.WebhookDispatcher;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,20 +52,18 @@ import org.jspecify.annotations.Nullable;
  * evaluator and the webhook dispatcher append to the controller's log.
  */
 final class WatchCoordinator implements WatchLog {
-  private static final int MAX_WATCHES = 1_000;
-  private static final long MAX_NAME_BYTES = 16 << 20;
-  private static final int UPLOAD_PART_BYTES = 384 << 10;
   private static final int MAX_QUEUED_WRITES = 64;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
-  private static final int SECRET_BYTES = 32;
   private static final long WARN_AFTER_MILLIS = 10_000;
+  private static final long HELD_UP_MILLIS = 120_000;
+  private static final String UNCHECKED =
+      "It was removed while the ring gave no answers, so its last matches may have raised no alert.";
   private static final int MAX_WEBHOOK_WARNINGS = 10;
 
   private final CommitBatcher rounds;
   private final LongReadPacer longReads;
   private final ChangeFence fence;
-  private final InstantSource calendar;
-  private final RandomGenerator random;
+  private final WatchUploadPlanner planner;
   private final EventLoop loop;
   private final GroupLookup lookup;
   private final WatchEvaluator evaluator;
@@ -90,13 +83,12 @@ final class WatchCoordinator implements WatchLog {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
     this.fence = fence;
-    this.calendar = calendar;
-    this.random = world.random();
+    this.planner = new WatchUploadPlanner(calendar, world.random());
     this.loop = loop;
     this.lookup = world.lookup();
     this.evaluator = new WatchEvaluator(this, world.lookup(), loop, calendar);
     this.dispatcher = new WebhookDispatcher(this, world.sender(), loop, calendar);
-    this.switchGuard = new WatchSwitchGuard(evaluator, world.lookup(), loop);
+    this.switchGuard = new WatchSwitchGuard(rounds, evaluator, world.lookup(), loop);
     loop.execute(this::committed);
   }
 
@@ -119,6 +111,7 @@ final class WatchCoordinator implements WatchLog {
         state.metadata().key(),
         state.metadata().serving().id(),
         state.metadata().serving().ringEpoch(),
+        state.ledger().ringWatermark(),
         state.ledger().watermark());
   }
 
@@ -140,7 +133,6 @@ final class WatchCoordinator implements WatchLog {
   }
 
   void committed() {
-    switchGuard.committed(rounds.state().metadata());
     evaluator.wake();
     if (dispatched != rounds.state().watches() && !hasEnded()) {
       dispatched = rounds.state().watches();
@@ -159,6 +151,10 @@ final class WatchCoordinator implements WatchLog {
       warnings.add(
           "Watches have not been checked for %d s, because the ring gives no fresh answers. Their alerts will come late."
               .formatted(evaluator.stalledMillis() / 1_000));
+    }
+    if (holdsUpAJob()) {
+      warnings.add(
+          "A job waits until the watches can be checked. If the ring cannot be repaired, remove all watches: the job then goes ahead, and their alerts that are due are lost.");
     }
     if (state.alerts().isShortened()) {
       warnings.add(
@@ -181,38 +177,9 @@ final class WatchCoordinator implements WatchLog {
     return inTurn(
         request.lists().bytes(),
         () ->
-            read(state -> changesFor(request, state))
+            read(state -> planner.changesFor(request, state))
                 .thenCompose(changes -> commitInOrder(request, changes, barrier))
                 .thenApply(_ -> saved(request)));
-  }
-
-  /**
-   * Returns no changes if the watch is already set like that, and otherwise an upload followed by
-   * the watch.
-   */
-  private List<WatchLogRecord> changesFor(PutWatch request, WatchState state) {
-    StoredWatch old = state.watches().get(request.id());
-    Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
-    if (old != null
-        && old.lists().equals(request.lists())
-        && Objects.equals(old.webhook(), webhook)) {
-      return List.of();
-    }
-    if (webhook != null && !webhook.isAllowedBy(state.prefixes())) {
-      throw new Refusal(
-          Code.INVALID_REQUEST,
-          "'webhook' does not begin with a prefix that an admin has allowed.",
-          Map.of("field", "webhook"));
-    }
-    requireCapacity(request, state);
-    var changes = new ArrayList<WatchLogRecord>();
-    byte[] lists = CborCodec.encode(request.lists());
-    for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {
-      int to = Math.min(lists.length, from + UPLOAD_PART_BYTES);
-      changes.add(new WatchLogRecord.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
-    }
-    changes.add(new WatchLogRecord.Put(request.id(), webhook, request.by(), calendar.millis()));
-    return changes;
   }
 
   private CompletableFuture<?> commitInOrder(
@@ -261,7 +228,7 @@ final class WatchCoordinator implements WatchLog {
                     });
     return barrier
         .check()
-        .thenCompose(_ -> switchGuard.afterHold())
+        .thenCompose(_ -> switchGuard.afterThaw())
         .thenCompose(_ -> decide(ifPermitted, _ -> decided.get()))
         .thenCompose(done -> done ? completedFuture(true) : decideWhenChecked(barrier, decision));
   }
@@ -288,40 +255,6 @@ final class WatchCoordinator implements WatchLog {
         + (url == null ? "" : ", posting to " + Webhook.originOf(url));
   }
 
-  private @Nullable Webhook webhookFor(PutWatch request, @Nullable Webhook old) {
-    String url = request.url();
-    String secret = request.secret();
-    if (url == null) {
-      return null;
-    } else if (old != null
-        && old.url().equals(url)
-        && (secret == null || secret.equals(old.secret()))) {
-      return new Webhook(url, request.authorization(), old.secret(), old.secretOwner());
-    }
-    return new Webhook(
-        url, request.authorization(), secret == null ? newSecret() : secret, request.by());
-  }
-
-  private String newSecret() {
-    byte[] key = new byte[SECRET_BYTES];
-    random.nextBytes(key);
-    return Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
-  }
-
-  private static void requireCapacity(PutWatch request, WatchState state) {
-    var all = new ArrayList<>(List.of(request.lists()));
-    state.watches().values().stream()
-        .filter(watch -> !watch.id().equals(request.id()))
-        .forEach(watch -> all.add(watch.lists()));
-    if (all.size() > MAX_WATCHES
-        || all.stream().mapToInt(WatchLists::names).sum() > Watch.MAX_NAMES
-        || all.stream().mapToLong(WatchLists::bytes).sum() > MAX_NAME_BYTES) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "There is room for 1,000 watches with 250,000 names and 16 MiB in all. Remove or shorten some.");
-    }
-  }
-
   /**
    * Any analyst may set any watch, so knowing the URL must not be enough to learn the secret. Its
    * owner gets it every time, because the first reply may have been lost.
@@ -334,14 +267,32 @@ final class WatchCoordinator implements WatchLog {
     return new Watch.Saved(watch.summary(dispatcher.error(request.id())), secret);
   }
 
+  /**
+   * A job may be the only remedy for a forest that gives no answers, as on full disks. Whether it
+   * is worth the alerts that are due is for a user to decide, by removing the watches.
+   */
+  private boolean holdsUpAJob() {
+    return evaluator.stalledMillis() >= HELD_UP_MILLIS
+        && rounds.state().metadata().currentJob().isPresent();
+  }
+
   private CompletableFuture<Watches> delete(DeleteWatch request) {
+    boolean isUnchecked = holdsUpAJob();
     Consumer<NextControllerState> deletion =
         pendingState -> {
           if (pendingState.watches().watches().containsKey(request.id())) {
             pendingState.change(new WatchLogRecord.Delete(request.id()));
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
+            if (isUnchecked) {
+              pendingState
+                  .audit()
+                  .record(request.by(), "watches.unchecked", request.id(), UNCHECKED);
+            }
           }
         };
+    if (isUnchecked) {
+      return inTurn(0, () -> decide(by(request.author(), deletion), this::summaries));
+    }
     WatchChangeBarrier barrier = barrierFor(request.id(), null);
     return inTurn(
         0,
@@ -360,8 +311,7 @@ final class WatchCoordinator implements WatchLog {
             pendingState.audit().record(request.by(), "webhook-prefixes.set", "", origins);
           }
         };
-    return inTurn(
-        0, () -> decide(by(request.author(), change), state -> new Prefixes(state.prefixes())));
+    return decide(by(request.author(), change), state -> new Prefixes(state.prefixes()));
   }
 
   /**
@@ -374,7 +324,7 @@ final class WatchCoordinator implements WatchLog {
     queuedWrites++;
     queuedBytes += bytes;
     CompletableFuture<R> written =
-        lastWrite.thenCompose(_ -> switchGuard.afterHold()).thenCompose(_ -> write.get());
+        lastWrite.thenCompose(_ -> switchGuard.afterThaw()).thenCompose(_ -> write.get());
     lastWrite =
         written.handle(
             (_, _) -> {

@@ -19,8 +19,8 @@ import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
 import io.ringstream.controller.protocol.ControllerMessages.ListPolicies;
 import io.ringstream.controller.protocol.ControllerMessages.Policies;
 import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
-import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
@@ -306,7 +306,7 @@ public final class JobService implements ClusterApi.Jobs {
         .thenCompose(
             formula ->
                 controller
-                    .call(new ReadWatermark(), TIMEOUT_MILLIS)
+                    .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
                     .thenCompose(
                         present ->
                             holdsAt(present)

@@ -22,9 +22,6 @@ final class NextGenerationCheck {
   /** The one watermark of all answers of the last pass, or -1 if there is no such watermark. */
   private long exactAt = -1;
 
-  /** The lowest watermark among the answers of the last pass that succeeded. */
-  private long passed = -1;
-
   private @Nullable WatchLookupPass running;
 
   NextGenerationCheck(long generation, Label key, GroupLookup lookup, EventLoop loop) {
@@ -57,13 +54,6 @@ final class NextGenerationCheck {
       }
     }
     return new WatchLogRecord.EndedByJob(ended);
-  }
-
-  /**
-   * Whether every name in {@link #ended} was found not to match at that watermark or a later one.
-   */
-  boolean hasPassed(long watermark) {
-    return passed >= watermark;
   }
 
   /** Gives up a running pass that cannot be exact at that watermark. */
@@ -105,8 +95,7 @@ final class NextGenerationCheck {
     running = null;
     if (succeeded) {
       matchers.values().forEach(matcher -> matcher.read(pass, new BitSet()));
-      passed = pass.lowestWatermark();
-      exactAt = pass.isAtOneWatermark() ? passed : -1;
+      exactAt = pass.isAtOneWatermark() ? pass.lowestWatermark() : -1;
     }
   }
 

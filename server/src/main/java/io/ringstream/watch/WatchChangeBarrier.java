@@ -60,7 +60,7 @@ public final class WatchChangeBarrier {
     this.evaluator = evaluator;
     this.lookup = lookup;
     this.loop = loop;
-    this.watermark = log.view().watermark();
+    this.watermark = log.view().newestWatermark();
     this.deadlineMillis = loop.nowMillis() + TIMEOUT_MILLIS;
   }
 

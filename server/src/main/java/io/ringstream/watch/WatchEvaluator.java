@@ -103,11 +103,6 @@ public final class WatchEvaluator {
     hurry(checked.watermark() >= hurryThrough ? watermark : hurryThrough);
   }
 
-  /** Whether every name that matched at that watermark has a committed alert. */
-  boolean hasPassed(long watermark) {
-    return checked.watermark() >= watermark;
-  }
-
   /** How long there has been something to check without any pass being completed. */
   public long stalledMillis() {
     return idle || isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
@@ -149,7 +144,7 @@ public final class WatchEvaluator {
     }
   }
 
-  /** Its ring's head may be a silent machine, or a hold needs a pass at a newer watermark. */
+  /** Its ring's head may be a silent machine, or a switch needs a pass at a newer watermark. */
   private boolean isOutdated(Started started, WatchLog.View now) {
     return started.view().generation() != now.generation()
         || started.view().ringEpoch() != now.ringEpoch()

@@ -13,8 +13,16 @@ public interface WatchLog {
    * @param key the secret under which names are fingerprinted
    * @param generation the one that serves
    * @param ringEpoch that generation's
+   * @param watermark the newest that a ring may reach
+   * @param newestWatermark higher than that only while the rings are frozen
    */
-  record View(WatchState state, Label key, long generation, long ringEpoch, long watermark) {}
+  record View(
+      WatchState state,
+      Label key,
+      long generation,
+      long ringEpoch,
+      long watermark,
+      long newestWatermark) {}
 
   View view();
 

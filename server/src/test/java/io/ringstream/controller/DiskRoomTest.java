@@ -154,7 +154,8 @@ class DiskRoomTest {
             new long[] {savedLinks, 0, 0, 0},
             Collections.nCopies(4, List.of()),
             Map.of(),
-            List.of());
+            List.of(),
+            null);
     return new ControllerState(1, metadata, ledger, List.of(), WatchState.EMPTY);
   }
 }

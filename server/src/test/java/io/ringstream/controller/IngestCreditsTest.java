@@ -63,19 +63,6 @@ class IngestCreditsTest {
   }
 
   @Test
-  void whileAJobWaitsForItASlowRingCatchesUpAndStaysBusy() {
-    run(60, 5_000_000, 40_000);
-    assertThat(saved - fed).isGreaterThan(70_000);
-    long fedBefore = fed;
-
-    throttle.shortenLag(true);
-    run(10, 5_000_000, 40_000);
-
-    assertThat(saved - fed).isLessThan(25_000);
-    assertThat(fed - fedBefore).isEqualTo(400_000);
-  }
-
-  @Test
   void manyShardsMayBeFurtherAheadButNotSoFarThatQuestionsGiveUp() {
     throttle = new IngestCredits(64);
     run(60, 5_000_000, 400_000);

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
-import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.metadata.ClusterMetadata;
@@ -139,7 +139,8 @@ class MinimumAgeTest {
         new PolicyRunner(
             loop, metadataCache, service, () -> completedFuture(fullDisk()), calendar, () -> true);
     loop.runFor(0);
-    peers.reply(ReadWatermark.class, _ -> true, new ReadResponse(9, new long[] {stored.size()}, 1));
+    peers.reply(
+        ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {stored.size()}, 1));
     loop.runFor(0);
     long[] times =
         matching(peers.waiting(CountMatches.class).getFirst().formula()).stream()

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
-import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.metadata.ClusterMetadata;
@@ -72,7 +72,7 @@ class PolicyRunnerTest {
     PolicyRunner runner = run(withPolicy(0));
     loop.runFor(62_000);
 
-    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    assertThat(peers.waiting(ReadFinalWatermark.class)).isEmpty();
     assertThat(runner.warnings()).singleElement().asString().contains("purged the last cut");
   }
 
@@ -81,7 +81,7 @@ class PolicyRunnerTest {
     usage = new Usage(9, 104, 99, 0.95, false, false);
     run(withPolicy(new Policy.Aging(0.8, 0.95, List.of(), 0L), 0).with(doneCut(5, 0)));
 
-    assertThat(peers.waiting(ReadWatermark.class)).hasSize(1);
+    assertThat(peers.waiting(ReadFinalWatermark.class)).hasSize(1);
   }
 
   @Test
@@ -89,7 +89,7 @@ class PolicyRunnerTest {
     usage = new Usage(9, 100, 50, 0.95, true, false);
     PolicyRunner runner = run(withPolicy(0).with(doneCut(50, 0)));
 
-    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    assertThat(peers.waiting(ReadFinalWatermark.class)).isEmpty();
     assertThat(runner.warnings()).singleElement().asString().contains("still full");
   }
 
@@ -123,7 +123,7 @@ class PolicyRunnerTest {
   void afterFourFailuresItGivesUp() {
     run(4, 0);
 
-    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    assertThat(peers.waiting(ReadFinalWatermark.class)).isEmpty();
   }
 
   @ParameterizedTest
@@ -152,9 +152,9 @@ class PolicyRunnerTest {
     countMatches(new long[100]);
 
     loop.runFor(59_000);
-    assertThat(peers.waiting(ReadWatermark.class)).isEmpty();
+    assertThat(peers.waiting(ReadFinalWatermark.class)).isEmpty();
     loop.runFor(2_000);
-    assertThat(peers.waiting(ReadWatermark.class)).hasSize(1);
+    assertThat(peers.waiting(ReadFinalWatermark.class)).hasSize(1);
   }
 
   private void run(int failures, int beforeThePolicy) {
@@ -195,7 +195,7 @@ class PolicyRunnerTest {
   }
 
   private void countMatches(long[] times) {
-    peers.reply(ReadWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
+    peers.reply(ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
     loop.runFor(0);
     peers.reply(CountMatches.class, _ -> true, new CountedMatches(100, 0, true, times));
     loop.runFor(0);

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Alert;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Freshness;
 import io.ringstream.api.Watch;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -25,15 +25,12 @@ import java.util.stream.Stream;
 
 /** The clients that set watches and read alerts. */
 final class Watchers {
-  /** Without one of these, a job has no reason to give up waiting for the watches. */
-  private static final List<Event> FOREST_LOSSES =
-      List.of(Event.STAGE_LOST, Event.RETIRED_FILE_LOST);
-
   private final World world;
   private final Fleet fleet;
   private final Oracle oracle;
   private final Map<String, Watch.Definition> watches = new TreeMap<>();
   private final TreeMap<Long, Alert> alerts = new TreeMap<>();
+  private final Map<String, Watch.Definition> shortLived = new TreeMap<>();
   private int unconfirmed;
 
   Watchers(World world, Fleet fleet, Oracle oracle) {
@@ -48,6 +45,7 @@ final class Watchers {
       persist(
           node -> node.watches().setPrefixes(List.of(WebhookReceiver.URL), Author.cluster("admin")),
           () -> world.repeat(3 * SECOND, fleet::isStormy, this::setOne));
+      world.repeat(4 * SECOND, fleet::isStormy, this::setAndTakeAway);
       world.repeat(SECOND, fleet::isStormy, () -> read(world.between(0, alerts.size()), _ -> {}));
     }
   }
@@ -72,7 +70,7 @@ final class Watchers {
     judgeSwitches(auditLog);
     var previous = new HashMap<List<String>, Alert>();
     for (Alert alert : alerts.values()) {
-      Watch.Definition watch = watches.get(alert.watch());
+      Watch.Definition watch = watches.getOrDefault(alert.watch(), shortLived.get(alert.watch()));
       Set<String> group = oracle.at(alert.watermark()).groupOf(alert.a());
       assertThat(watch.a()).contains(alert.a());
       if (watch.b() == null) {
@@ -83,7 +81,7 @@ final class Watchers {
         assertThat(group).as("the group of %s", alert).contains(alert.b());
       }
       Alert earlier = previous.put(List.of(alert.watch(), alert.a()), alert);
-      if (earlier != null) {
+      if (earlier != null && watches.containsKey(alert.watch())) {
         world.happened(Event.ALERT_RAISED_AGAIN, alert);
         assertThat(oracle.jobWatermarks())
             .as("an order that ended %s before %s", earlier, alert)
@@ -102,58 +100,27 @@ final class Watchers {
 
   /**
    * No job may end a match that has had no alert, however briefly it lasted. The audit log says
-   * which watches were set before each job took effect, and which jobs gave up waiting for them.
+   * which watches were set before each job took effect.
    */
   private void judgeSwitches(List<AuditEntry> auditLog) {
     var inForce = new TreeSet<String>();
     Iterator<Long> switches = oracle.jobWatermarks().iterator();
-    boolean oldWasChecked = true;
     for (AuditEntry entry : auditLog) {
-      if (entry.action().equals("watch.set")) {
+      assertThat(entry.action()).as("%s", entry).isNotEqualTo("watches.unchecked");
+      if (entry.action().equals("watch.set") && watches.containsKey(entry.subject())) {
         inForce.add(entry.subject());
-      } else if (entry.action().equals("watches.unchecked")) {
-        world.happened(Event.SWITCH_WITHOUT_WATCH_CHECK, entry);
-        assertThat(world.histogram().hasAnyOf(FOREST_LOSSES))
-            .as("no part of a forest was ever lost, and yet %s", entry)
-            .isTrue();
-        // Without the check after the job, an alert may be repeated, but none may be lost.
-        oldWasChecked &= !entry.detail().contains("could not be checked before it");
       } else if (entry.action().endsWith(".done")) {
         long watermark = switches.next();
         assertThat(entry.detail() + ",").startsWith("at watermark " + watermark + ",");
-        for (String id : inForce) {
-          long checked = oldWasChecked ? watermark - 1 : lastKnownCheck(id, watermark);
-          requireAlertsBefore(id, watermark, checked);
-        }
-        oldWasChecked = true;
+        inForce.forEach(id -> requireAlertsBefore(id, watermark));
       }
     }
   }
 
-  /**
-   * A watermark at which the alerts themselves prove that the watch was checked, or 0. An alert has
-   * the highest watermark of its pass, so only the next pass has all its answers there or later.
-   */
-  private long lastKnownCheck(String id, long switchWatermark) {
-    return alerts.values().stream()
-        .filter(alert -> alert.watch().equals(id) && alert.watermark() < switchWatermark)
-        .map(Alert::watermark)
-        .distinct()
-        .sorted(Comparator.reverseOrder())
-        .skip(1)
-        .findFirst()
-        .orElse(0L);
-  }
-
-  /** Only a match that began after {@code checkedWatermark} may end without an alert. */
-  private void requireAlertsBefore(String id, long switchWatermark, long checkedWatermark) {
+  private void requireAlertsBefore(String id, long switchWatermark) {
     Watch.Definition watch = watches.get(id);
     for (String name : watch.a()) {
-      if (matches(watch, name, checkedWatermark)
-          && oracle.jobWatermarks().stream()
-              .filter(at -> at > checkedWatermark && at < switchWatermark)
-              .allMatch(at -> matches(watch, name, at))
-          && !matches(watch, name, switchWatermark)) {
+      if (matches(watch, name, switchWatermark - 1) && !matches(watch, name, switchWatermark)) {
         world.happened(Event.MATCH_ENDED_BY_JOB, name);
         assertThat(hasAlertForItsMatch(id, name, switchWatermark - 1))
             .as("%s has alerted in %s before a job ends its match at %d", name, id, switchWatermark)
@@ -187,6 +154,49 @@ final class Watchers {
                     null,
                     null));
     persist(node -> node.watches().put(id, watch, Author.cluster("analyst")), () -> {});
+  }
+
+  /**
+   * Sets a watch, learns a watermark at which it is in force, and at once empties or removes it.
+   */
+  private void setAndTakeAway() {
+    String id = "short-lived-" + shortLived.size();
+    var watch = Watch.Definition.of(names(12), world.chance(0.5) ? names(3) : null);
+    var emptied = Watch.Definition.of(List.of("never-seen"), watch.b());
+    boolean removes = world.chance(0.5);
+    shortLived.put(id, watch);
+    Runnable takeAway =
+        () ->
+            persist(
+                node ->
+                    (removes
+                            ? node.watches().delete(id, Author.cluster("analyst"))
+                            : node.watches().put(id, emptied, Author.cluster("analyst")))
+                        .thenApply(_ -> true),
+                () -> {});
+    persist(
+        node -> node.watches().put(id, watch, Author.cluster("analyst")),
+        () ->
+            fleet.ask(
+                node -> node.questions().summary(Freshness.FRESH),
+                summary -> {
+                  oracle.answered(summary.watermark());
+                  oracle.judgeLater(() -> requireAlertsOfShortLived(id, summary.watermark()));
+                  takeAway.run();
+                },
+                _ -> takeAway.run()));
+  }
+
+  private void requireAlertsOfShortLived(String id, long watermark) {
+    Watch.Definition watch = shortLived.get(id);
+    for (String name : watch.a()) {
+      if (matches(watch, name, watermark)) {
+        world.happened(Event.MATCH_BEFORE_REMOVAL, name);
+        assertThat(alerts.values())
+            .as("an alert of %s, which matched in %s at %d", name, id, watermark)
+            .anyMatch(alert -> alert.watch().equals(id) && alert.a().equals(name));
+      }
+    }
   }
 
   private List<String> names(int most) {
@@ -248,7 +258,8 @@ final class Watchers {
   }
 
   private boolean wasPostedIfWanted(Alert alert) {
-    return watches.get(alert.watch()).webhook() == null
+    return shortLived.containsKey(alert.watch())
+        || watches.get(alert.watch()).webhook() == null
         || fleet.webhooks().accepted().contains(alert);
   }
 

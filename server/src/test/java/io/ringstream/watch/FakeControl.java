@@ -90,7 +90,7 @@ final class FakeControl implements WatchLog, GroupLookup {
 
   @Override
   public View view() {
-    return new View(state, KEY, generation, ringEpoch, watermark);
+    return new View(state, KEY, generation, ringEpoch, watermark, watermark);
   }
 
   @Override

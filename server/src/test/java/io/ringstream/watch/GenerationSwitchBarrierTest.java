@@ -1,18 +1,17 @@
 package io.ringstream.watch;
 
-import static io.ringstream.watch.GenerationSwitchBarrier.BACKLOG_WAIT_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.CATCH_UP_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.HOLD_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.LOST_FOREST_WAIT_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.NEW_GENERATION_WAIT_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.OLD_GENERATION_WAIT_MILLIS;
+import static io.ringstream.watch.GenerationSwitchBarrier.FIRST_ATTEMPT_MILLIS;
+import static io.ringstream.watch.GenerationSwitchBarrier.REST_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.watch.GenerationSwitchBarrier.Forest;
-import io.ringstream.watch.GenerationSwitchBarrier.Permit;
+import io.ringstream.watch.WatchLogRecord.EndedByJob;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GenerationSwitchBarrierTest {
   private static final long ROUND_MILLIS = 100;
@@ -21,15 +20,14 @@ class GenerationSwitchBarrierTest {
   private final GenerationSwitchBarrier barrier =
       new GenerationSwitchBarrier(
           control.generation + 1, FakeControl.KEY, control.evaluator, control, control.loop);
-  private Forest serving = Forest.CAUGHT_UP;
-  private Forest building = Forest.CAUGHT_UP;
-  private long heldMillis;
-  private long longestHoldMillis;
+  private long lagMillis;
+  private boolean frozen;
+  private long frozenMillis;
 
   @Test
   void withoutWatchesAJobSwitchesAtOnce() {
     assertThat(trySwitch()).isPresent();
-    assertThat(barrier.holdsWatermark()).isFalse();
+    assertThat(frozen).isFalse();
   }
 
   @Test
@@ -39,12 +37,11 @@ class GenerationSwitchBarrierTest {
     control.join("a", "b");
 
     assertThat(trySwitch()).isEmpty();
-    assertThat(barrier.holdsWatermark()).isTrue();
-    Permit permit = runRounds(HOLD_MILLIS).orElseThrow();
+    assertThat(frozen).isTrue();
+    EndedByJob ended = runRounds(FIRST_ATTEMPT_MILLIS).orElseThrow();
 
     assertThat(control.alertedNames()).containsExactly("a");
-    assertThat(permit.ended().names()).containsOnlyKeys("w");
-    assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
+    assertThat(ended.names()).containsOnlyKeys("w");
   }
 
   @Test
@@ -53,7 +50,7 @@ class GenerationSwitchBarrierTest {
     control.joinInBoth("b", "kept");
     control.join("b", "ended");
 
-    switchWith(runRounds(HOLD_MILLIS).orElseThrow());
+    switchWith(runRounds(FIRST_ATTEMPT_MILLIS).orElseThrow());
     control.join("b", "ended");
     control.loop.runFor(1_000);
 
@@ -64,202 +61,116 @@ class GenerationSwitchBarrierTest {
   void aCheckIsVoidOnceTheWatermarkHasMovedOrAWatchHasChanged() {
     control.put("w", List.of("a"), List.of("b"));
     control.join("a", "b");
-    assertThat(runRounds(HOLD_MILLIS).orElseThrow().ended().names()).isNotEmpty();
+    assertThat(runRounds(FIRST_ATTEMPT_MILLIS).orElseThrow().names()).isNotEmpty();
 
     control.joinInBoth("a", "b");
     control.loop.runFor(1_000);
     assertThat(trySwitch()).isEmpty();
-    assertThat(runRounds(HOLD_MILLIS).orElseThrow().ended().names()).isEmpty();
+    assertThat(runRounds(FIRST_ATTEMPT_MILLIS).orElseThrow().names()).isEmpty();
 
     control.put("w", List.of("0", "a"), List.of("b"));
-    control.loop.runFor(1_000);
+    control.loop.runFor(100);
     assertThat(trySwitch()).isEmpty();
-    assertThat(runRounds(HOLD_MILLIS).orElseThrow().ended().names()).isEmpty();
+    assertThat(runRounds(FIRST_ATTEMPT_MILLIS).orElseThrow().names()).isEmpty();
   }
 
   @Test
-  void aHoldThatRunsOutReleasesTheSendersAndDoesNotSwitch() {
+  void anAttemptThatRunsOutThawsTheRingsAndDoesNotSwitch() {
     control.put("w", List.of("a"), List.of("b"));
     control.loop.runFor(1_000);
-    control.lookupMillis = HOLD_MILLIS + 500;
+    control.lookupMillis = FIRST_ATTEMPT_MILLIS + 500;
     control.join("a", "b");
 
-    assertThat(runRoundsUnderLoad(HOLD_MILLIS + 1_000)).isEmpty();
-    assertThat(barrier.holdsWatermark()).isFalse();
-    control.lookupMillis = 10;
-    Permit permit = runRoundsUnderLoad(OLD_GENERATION_WAIT_MILLIS / 2).orElseThrow();
+    assertThat(runRoundsUnderLoad(FIRST_ATTEMPT_MILLIS + REST_MILLIS - 500)).isEmpty();
 
-    assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
-    assertThat(control.alertedNames()).containsExactly("a");
+    assertThat(frozenMillis).isEqualTo(FIRST_ATTEMPT_MILLIS);
   }
 
   @Test
-  void aPassThatIsRunningWhenAHoldBeginsDoesNotUseItUp() {
+  void aPassThatIsRunningWhenAnAttemptBeginsDoesNotUseItUp() {
     control.put("w", List.of("a"), List.of("b"));
     control.loop.runFor(1_000);
-    control.lookupMillis = HOLD_MILLIS * 3 / 4;
+    control.lookupMillis = FIRST_ATTEMPT_MILLIS * 3 / 4;
     control.join("elsewhere");
     control.loop.runFor(ROUND_MILLIS);
     control.joinInBoth("traffic");
 
-    assertThat(runRounds(HOLD_MILLIS).orElseThrow().oldChecked()).isTrue();
+    assertThat(runRounds(FIRST_ATTEMPT_MILLIS)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_500, 5_000, 14_000})
+  void onASlowNetworkAJobEndsAndEveryConnectionBeforeItAlerts(long millis) {
+    control.lookupMillis = millis;
+    lagMillis = millis;
+    List<String> names = IntStream.range(0, 2_000).mapToObj(i -> "name-" + i).toList();
+    control.put("w", names, List.of("b"));
+    var joined = new ArrayList<String>();
+
+    Optional<EndedByJob> ended =
+        runRounds(
+            180_000,
+            () -> {
+              joined.add(names.get(joined.size()));
+              control.join("b", joined.getLast());
+            });
+
+    assertThat(ended).isPresent();
+    assertThat(control.alertedNames()).containsExactlyInAnyOrderElementsOf(joined);
   }
 
   @Test
-  void aBacklogDelaysTheJobAndSlowsTheSendersButHoldsNoWatermark() {
-    control.put("w", List.of("a"), List.of("b"));
+  void aJobWaitsForAsLongAsAForestGivesNoAnswers() {
+    control.put("w", List.of("a"), null);
     control.loop.runFor(1_000);
     control.failing = true;
-    control.join("a", "b");
-    serving = Forest.BEHIND;
-    assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS / 2)).isEmpty();
-    assertThat(barrier.awaitsCatchUp()).isTrue();
-    assertThat(runRoundsUnderLoad(CATCH_UP_MILLIS * 3 / 4)).isEmpty();
-    assertThat(barrier.awaitsCatchUp()).as("senders get a rest").isFalse();
-    serving = Forest.CAUGHT_UP;
-    building = Forest.BEHIND;
-    assertThat(runRoundsUnderLoad(2 * NEW_GENERATION_WAIT_MILLIS)).isEmpty();
-    assertThat(heldMillis).isZero();
+    lagMillis = Long.MAX_VALUE;
+    control.join("a");
+    assertThat(runRoundsUnderLoad(1_200_000)).isEmpty();
+    assertThat(frozenMillis).isZero();
 
     control.failing = false;
-    building = Forest.CAUGHT_UP;
-    Permit permit = runRoundsUnderLoad(2 * CATCH_UP_MILLIS).orElseThrow();
+    lagMillis = 0;
 
-    assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
-    assertThat(barrier.awaitsCatchUp()).isFalse();
-  }
-
-  @Test
-  void ringsThatLagButAnswerGetAnExactCheckIfTheyCatchUpWithinThreeAttempts() {
-    control.put("w", List.of("a"), List.of("b"));
-    control.join("a", "b");
-    control.lookupMillis = 1_500;
-    serving = Forest.BEHIND;
-    assertThat(runRoundsUnderLoad(35_000)).isEmpty();
-    assertThat(heldMillis).isZero();
-
-    control.lookupMillis = 10;
-    serving = Forest.CAUGHT_UP;
-    Permit permit = runRoundsUnderLoad(HOLD_MILLIS).orElseThrow();
-
-    assertThat(permit.oldChecked() && permit.newChecked()).isTrue();
+    assertThat(runRoundsUnderLoad(REST_MILLIS)).isPresent();
     assertThat(control.alertedNames()).containsExactly("a");
   }
 
-  @Test
-  void aBacklogThatNeverEndsDoesNotStopAJob() {
-    control.failing = true;
-    control.put("w", List.of("a"), null);
-    serving = Forest.BEHIND;
-
-    assertThat(runRoundsUnderLoad(BACKLOG_WAIT_MILLIS + NEW_GENERATION_WAIT_MILLIS)).isPresent();
-    assertThat(heldMillis).isZero();
+  /** One round, as the controller runs it. */
+  private Optional<EndedByJob> trySwitch() {
+    frozen &= barrier.isAttempting();
+    Optional<EndedByJob> permit = barrier.permit(control.state, control.watermark);
+    if (permit.isEmpty() && frozen) {
+      barrier.check(control.state, control.watermark);
+    } else if (permit.isEmpty()) {
+      frozen = barrier.beginAttempt(millis -> lagMillis <= millis);
+    }
+    return permit;
   }
 
-  @Test
-  void onASlowNetworkAJobSettlesForRecentChecksWithinAMinute() {
-    control.lookupMillis = 1_500;
-    serving = Forest.BEHIND;
-    control.put("w", List.of("ended", "kept"), List.of("b"));
-    control.joinInBoth("b", "kept");
-    assertThat(runRoundsUnderLoad(30_000)).isEmpty();
-    control.join("b", "ended");
-
-    switchWith(runRoundsUnderLoad(30_000).orElseThrow());
-    control.join("b", "ended");
-    control.loop.runFor(20_000);
-
-    assertThat(heldMillis).isZero();
-    assertThat(control.alertedNames()).containsExactly("kept", "ended", "ended");
-  }
-
-  @Test
-  void forestsThatNeverAnswerDelayACutButStopNeitherItNorTheSenders() {
-    control.put("w", List.of("a"), null);
-    control.joinInBoth("a");
-    control.loop.runFor(1_000);
-    control.silent = true;
-    control.nextIsSilent = true;
-    control.join("elsewhere");
-
-    assertThat(runRoundsUnderLoad(NEW_GENERATION_WAIT_MILLIS - 2_000)).isEmpty();
-    Permit permit = runRoundsUnderLoad(3_000).orElseThrow();
-
-    assertThat(permit.oldChecked() || permit.newChecked()).isFalse();
-    assertThat(permit.ended().names()).as("a repeat is better than a loss").containsOnlyKeys("w");
-    assertThat(longestHoldMillis).isLessThanOrEqualTo(HOLD_MILLIS);
-    assertThat(heldMillis).isLessThan(NEW_GENERATION_WAIT_MILLIS / 4);
-  }
-
-  @Test
-  void aForestThatIsNotRunningHoldsUpNoSender() {
-    serving = Forest.RECOVERING;
-    control.silent = true;
-    control.put("w", List.of("a"), null);
-
-    assertThat(runRoundsUnderLoad(OLD_GENERATION_WAIT_MILLIS - 1_000)).isEmpty();
-    assertThat(runRoundsUnderLoad(2_000).orElseThrow().oldChecked()).isFalse();
-    assertThat(heldMillis).isZero();
-  }
-
-  @Test
-  void theTimeThatALostForestHasBeenSilentCountsTowardsTheWaitButAnIdleTimeDoesNot() {
-    control.put("w", List.of("a"), null);
-    control.loop.runFor(10 * NEW_GENERATION_WAIT_MILLIS);
-    serving = Forest.LOST;
-    control.silent = true;
-    control.join("a");
-    control.loop.runFor(LOST_FOREST_WAIT_MILLIS - 1);
-    assertThat(trySwitch()).isEmpty();
-    assertThat(barrier.holdsWatermark()).isFalse();
-
-    control.loop.runFor(1);
-
-    assertThat(trySwitch().orElseThrow().oldChecked()).isFalse();
-  }
-
-  @Test
-  void theTimeInWhichAJobWasNotReadyDoesNotCountTowardsTheWait() {
-    control.silent = true;
-    control.put("w", List.of("a"), null);
-    assertThat(trySwitch()).isEmpty();
-
-    control.loop.runFor(10 * NEW_GENERATION_WAIT_MILLIS);
-
-    assertThat(trySwitch()).isEmpty();
-  }
-
-  private Optional<Permit> trySwitch() {
-    return barrier.trySwitch(control.state, control.watermark, serving, building);
-  }
-
-  private void switchWith(Permit permit) {
-    control.state = control.state.apply(permit.ended());
+  private void switchWith(EndedByJob ended) {
+    control.state = control.state.apply(ended);
     control.cutAll();
   }
 
-  private Optional<Permit> runRounds(long millis) {
+  private Optional<EndedByJob> runRounds(long millis) {
     return runRounds(millis, () -> {});
   }
 
-  /** A link arrives in every round that the barrier does not hold. */
-  private Optional<Permit> runRoundsUnderLoad(long millis) {
+  private Optional<EndedByJob> runRoundsUnderLoad(long millis) {
     return runRounds(millis, () -> control.joinInBoth("traffic"));
   }
 
-  private Optional<Permit> runRounds(long millis, Runnable unlessHeld) {
-    long holdMillis = 0;
+  private Optional<EndedByJob> runRounds(long millis, Runnable unlessFrozen) {
     for (long left = millis; left > 0; left -= ROUND_MILLIS) {
-      if (!barrier.holdsWatermark()) {
-        unlessHeld.run();
+      if (!frozen) {
+        unlessFrozen.run();
       }
-      Optional<Permit> permit = trySwitch();
+      Optional<EndedByJob> permit = trySwitch();
       if (permit.isPresent()) {
         return permit;
       }
-      holdMillis = barrier.holdsWatermark() ? holdMillis + ROUND_MILLIS : 0;
-      heldMillis += barrier.holdsWatermark() ? ROUND_MILLIS : 0;
-      longestHoldMillis = Math.max(longestHoldMillis, holdMillis);
+      frozenMillis += frozen ? ROUND_MILLIS : 0;
       control.loop.runFor(ROUND_MILLIS);
     }
     return Optional.empty();

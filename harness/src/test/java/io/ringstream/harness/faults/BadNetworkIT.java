@@ -2,7 +2,6 @@ package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
@@ -10,11 +9,9 @@ import io.ringstream.harness.Ring;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.oracle.Oracle;
-import io.ringstream.harness.oracle.Promise;
 import io.ringstream.harness.oracle.Verdict;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
@@ -124,7 +121,7 @@ class BadNetworkIT {
   }
 
   @Test
-  void aCutFinishesOnANetworkThatIsTooSlowForAnExactCheckOfTheWatches() {
+  void aCutOnAVerySlowNetworkFinishesAndNeitherLosesNorRepeatsAnAlert() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
       drill.network.degrade(Duration.ofMillis(170), 0.01);
       drill.awaitProgress(List.of());
@@ -135,22 +132,7 @@ class BadNetworkIT {
       drill.recorder.audit(Freshness.FRESH);
       Verdict verdict = Oracle.judge(drill.recorder.workload(), drill.recorder.finish());
 
-      // Each check that the audit log reports as left out gives up one promise, and no other.
-      List<String> unchecked =
-          drill.auditLog().stream()
-              .filter(entry -> entry.action().equals("watches.unchecked"))
-              .map(AuditEntry::detail)
-              .toList();
-      var givenUp = EnumSet.noneOf(Promise.class);
-      if (unchecked.stream().anyMatch(detail -> detail.contains("checked before it"))) {
-        givenUp.add(Promise.ALERTS_ARE_NOT_LOST);
-      }
-      if (unchecked.stream().anyMatch(detail -> detail.contains("checked after it"))) {
-        givenUp.add(Promise.ALERTS_ARE_NOT_REPEATED);
-      }
-      drill.nodes.note(
-          "the audit log gives up " + givenUp + ", and broken are " + verdict.broken());
-      assertThat(verdict.broken()).as("%s", verdict.examples()).isSubsetOf(givenUp);
+      assertThat(verdict.broken()).as("%s", verdict.examples()).isEmpty();
       assertThat(verdict.answersChecked()).isPositive();
     }
   }

@@ -10,8 +10,8 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
-import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.job.JobService;
 import io.ringstream.metadata.ClusterMetadata;
@@ -50,7 +50,7 @@ public record BackupRestoreService(
   @Override
   public CompletableFuture<Backup> begin(String by) {
     return controller
-        .call(new ReadWatermark(), TIMEOUT_MILLIS)
+        .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
         .thenCompose(
             present ->
                 controller

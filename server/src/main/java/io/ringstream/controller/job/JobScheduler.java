@@ -172,7 +172,8 @@ public final class JobScheduler {
         start(pendingState, next);
       } else if (metadata.isReplacingForest()) {
         // A job's own forest is as good a replacement, but a generation that only counts is not.
-        if (!metadata.leavesGroupsAlone(next)) {
+        // Watches need the graph from before the job, for the matches that the job will end.
+        if (!metadata.leavesGroupsAlone(next) && pendingState.watches().watches().isEmpty()) {
           start(pendingState, next);
         }
       } else if (outgrowsTheDisks(pendingState, next, building)) {
@@ -182,7 +183,7 @@ public final class JobScheduler {
       } else if (metadata.leavesGroupsAlone(next)) {
         finishCounting(pendingState, next, pendingState.checkpoint(building));
       } else if (pendingState.checkpoint(building).hasReached(next.positions())
-          && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.watermark())
+          && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.ringWatermark())
           && prepareSwitch.test(next)) {
         RingCheckpoint reached =
             ringProgress.progress(building).orElse(pendingState.checkpoint(building));
@@ -264,14 +265,14 @@ public final class JobScheduler {
   private static void takeEffect(
       NextControllerState pendingState, JobMatchCounts counts, long kept) {
     JobRecord job = running(pendingState);
-    long watermark = pendingState.nextWatermark();
+    ForestGeneration building = Objects.requireNonNull(pendingState.metadata().building());
+    long watermark = pendingState.switchWatermark(building);
     long dropped = job.kind() == Job.Kind.CUT ? counts.dropped() : 0;
     ClusterMetadata metadata = pendingState.metadata();
     pendingState.revise(
         metadata
             .with(job.in(new Done(watermark, dropped, kept, false, counts)))
-            .withGenerations(
-                Objects.requireNonNull(metadata.building()).withFloor(watermark), null));
+            .withGenerations(building.withFloor(watermark), null));
     if (FreedSpace.makesRoom(
         pendingState.metadata().jobs(job.number() - 1, job.number()).getFirst())) {
       PolicyUpdater.cancelAging(pendingState);

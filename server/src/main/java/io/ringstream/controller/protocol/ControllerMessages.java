@@ -128,14 +128,16 @@ public final class ControllerMessages {
       implements RpcRequest<WatermarkResponse> {}
 
   /**
-   * The newest watermark, and the state of the asking generation at that watermark.
+   * The newest watermark that a ring may reach, and the state of the asking generation there.
    *
+   * @param freshAt the newest watermark of all, which is higher only while the rings are frozen
    * @param leaders for each shard, a node that surely has its links
    * @param epochs for each shard, the epoch that a replica must have reached to be read at these
    *     positions
    */
   public record WatermarkResponse(
       long watermark,
+      long freshAt,
       long[] positions,
       int[] leaders,
       int[] epochs,
@@ -279,6 +281,9 @@ public final class ControllerMessages {
 
   /** A linearizable read of the newest watermark. */
   public record ReadWatermark() implements RpcRequest<ReadResponse> {}
+
+  /** The same, for reading links at: it waits while a job may yet take effect below it. */
+  public record ReadFinalWatermark() implements RpcRequest<ReadResponse> {}
 
   public record ReadResponse(long watermark, long[] positions, long metadataVersion) {}
 

@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 public final class ForestRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(ForestRebuilder.class);
   private static final long UNAVAILABLE_MILLIS = 5_000;
+
+  /** How long a running job keeps its progress, in the hope that the serving forest comes back. */
+  private static final long JOB_WAIT_MILLIS = 30_000;
+
   private static final long MIN_WAIT_MILLIS = 40_000;
   private static final long REBUILT_LINKS_PER_MILLI = 1_000;
 
@@ -65,6 +69,13 @@ public final class ForestRebuilder {
       LOG.info("Generation {} replaces generation {}", building.id(), serving.id());
       pendingState.revise(
           metadata.withGenerations(building.withFloor(pendingState.watermark()), null));
+    } else if (!metadata.isReplacingForest()
+        && unavailableMillis(serving) >= JOB_WAIT_MILLIS
+        && !pendingState.watches().watches().isEmpty()) {
+      // The job cannot take effect until the watches have been checked in the graph before it.
+      LOG.warn(
+          "Part of generation {} is missing, so the job waits for a replacement", serving.id());
+      pendingState.revise(metadata.building(serving.jobsThrough()));
     } else if (isLost(building) && !mayComeBack(pendingState, building)) {
       LOG.warn("Part of generation {} is lost, so its build starts again", building.id());
       pendingState.revise(metadata.building(building.jobsThrough()));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the controller has committed.
@@ -52,13 +53,15 @@ public record ControllerState(
    * @param checkpoints for each generation, the newest point of which all journals are copied
    * @param acknowledged for each shard, an entry of its log that covers its position and every
    *     watermark range that the controller has discarded
+   * @param freeze where the rings stand while a job's switch is being decided
    */
   public record Ledger(
       long watermark,
       long[] positions,
       List<List<WatermarkRange>> stamps,
       Map<Long, RingCheckpoint> checkpoints,
-      List<LogEntryId> acknowledged) {
+      List<LogEntryId> acknowledged,
+      @Nullable RingFreeze freeze) {
     public Ledger {
       // A ledger that was stored before Raft epochs existed lacks this field.
       acknowledged = acknowledged.isEmpty() ? unknownEntries(positions.length) : acknowledged;
@@ -70,7 +73,8 @@ public record ControllerState(
           new long[shards],
           Collections.nCopies(shards, List.of()),
           Map.of(),
-          unknownEntries(shards));
+          unknownEntries(shards),
+          null);
     }
 
     /** Empty if links were acknowledged before an upgrade, and the shard has not reported since. */
@@ -81,6 +85,15 @@ public record ControllerState(
 
     private static List<LogEntryId> unknownEntries(int shards) {
       return Collections.nCopies(shards, LogEntryId.NONE);
+    }
+
+    /** The newest watermark that a ring may reach. */
+    public long ringWatermark() {
+      return freeze == null ? watermark : freeze.watermark();
+    }
+
+    public long[] ringPositions() {
+      return freeze == null ? positions : freeze.positions();
     }
 
     public long saved() {

@@ -31,6 +31,7 @@ public final class NextControllerState {
   private WatchState watches;
   private ClusterMetadata metadata;
   private long watermark;
+  private @Nullable RingFreeze freeze;
   private long auditArchived;
   private boolean changed;
   private @Nullable Refusal refusalOfChanges;
@@ -42,6 +43,7 @@ public final class NextControllerState {
     this.watches = before.watches();
     this.audit = new AuditEntryBuilder(before.audit());
     this.watermark = before.ledger().watermark();
+    this.freeze = before.ledger().freeze();
     this.positions = before.ledger().positions().clone();
     this.unloggedWatermarks = new ArrayList<>(before.ledger().stamps());
     this.acknowledged = new ArrayList<>(before.ledger().acknowledged());
@@ -136,6 +138,38 @@ public final class NextControllerState {
     return ++watermark;
   }
 
+  public @Nullable RingFreeze freeze() {
+    return freeze;
+  }
+
+  /** The newest watermark that a ring may reach. */
+  public long ringWatermark() {
+    return freeze == null ? watermark : freeze.watermark();
+  }
+
+  /** Stops the rings at the newest watermark, and reserves the next for that generation. */
+  public void freezeRings(ForestGeneration building) {
+    freeze = new RingFreeze(building.id(), watermark, positions());
+    nextWatermark();
+  }
+
+  /** Lets the rings go on. The reserved watermark stays empty. */
+  public void thawRings() {
+    freeze = null;
+    changed = true;
+  }
+
+  /**
+   * The watermark from which that generation serves: the one reserved for it, or else a new one.
+   */
+  public long switchWatermark(ForestGeneration building) {
+    RingFreeze reserved = freeze;
+    thawRings();
+    return reserved != null && reserved.generation() == building.id()
+        ? reserved.watermark() + 1
+        : nextWatermark();
+  }
+
   /** Gives one new watermark to all that the shards have saved since the last. */
   public void advance(List<ShardProgress> reported) {
     long next = watermark + 1;
@@ -196,7 +230,7 @@ public final class NextControllerState {
 
   private ControllerState.Ledger ledger() {
     return new ControllerState.Ledger(
-        watermark, positions, unloggedWatermarks, checkpoints, acknowledged);
+        watermark, positions, unloggedWatermarks, checkpoints, acknowledged, freeze);
   }
 
   private MetadataUpdate revision(ClusterMetadata next) {

@@ -140,14 +140,16 @@ public final class PendingQueries {
       if (watermarkResponse.role() == Role.SUPERSEDED
           || (watermarkResponse.role() == Role.BUILDING && question.mustServe)) {
         question.reply.completeExceptionally(notServing());
-      } else if (wanted > watermarkResponse.watermark()) {
+      } else if (wanted > watermarkResponse.freshAt()) {
         question.reply.completeExceptionally(
             new Refusal(
                 Code.RING_BEHIND,
                 "There is no watermark %d yet: the newest is %d."
-                    .formatted(wanted, watermarkResponse.watermark())));
+                    .formatted(wanted, watermarkResponse.freshAt())));
       } else {
-        question.freshAt = watermarkResponse.watermark();
+        // The rings are frozen for the watches' lookups, which must therefore not wait for a thaw.
+        question.freshAt =
+            question.mustServe ? watermarkResponse.freshAt() : watermarkResponse.watermark();
         question.metadataVersion = watermarkResponse.metadataVersion();
         question.lowest = Math.max(wanted, watermarkResponse.floor());
       }

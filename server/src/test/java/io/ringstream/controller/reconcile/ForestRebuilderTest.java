@@ -11,6 +11,10 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.watch.PackedNameList;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +62,30 @@ class ForestRebuilderTest {
     assertThat(reports.mayTakeOver(replacement, metadata.serving(), NEWEST)).isTrue();
   }
 
+  @Test
+  void aJobGivesWayToAReplacementOnlyIfWatchesNeedTheLostForest() {
+    var lists = new WatchLists(PackedNameList.of(List.of("a")), null);
+    WatchState watched =
+        WatchState.EMPTY
+            .apply(new WatchLogRecord.Upload(0, CborCodec.encode(lists)))
+            .apply(new WatchLogRecord.Put("w", null, "ann", 0));
+
+    assertThat(afterAMinuteWithoutTheServingForest(WatchState.EMPTY).isReplacingForest()).isFalse();
+    assertThat(afterAMinuteWithoutTheServingForest(watched).isReplacingForest()).isTrue();
+  }
+
+  private ClusterMetadata afterAMinuteWithoutTheServingForest(WatchState watches) {
+    var pendingState =
+        new NextControllerState(
+            new ControllerState(1, metadata.building(1), stateAt(1).ledger(), List.of(), watches));
+    for (int second = 0; second < 60; second++) {
+      nowMillis += 1_000;
+      reports.stuck(metadata.serving().ringEpochId());
+      rebuilder.reconcile(pendingState);
+    }
+    return pendingState.metadata();
+  }
+
   private ClusterMetadata reconcileWithReplacementAt(long watermark) {
     for (long round = 1; round <= NEWEST; round++) {
       nowMillis += 1_000;
@@ -73,7 +101,7 @@ class ForestRebuilderTest {
     var empty = ControllerState.Ledger.empty(metadata.shards().size());
     var ledger =
         new ControllerState.Ledger(
-            watermark, empty.positions(), empty.stamps(), Map.of(), empty.acknowledged());
+            watermark, empty.positions(), empty.stamps(), Map.of(), empty.acknowledged(), null);
     return new ControllerState(watermark, metadata, ledger, List.of(), WatchState.EMPTY);
   }
 }

@@ -61,7 +61,7 @@ class ShardQuorumRecoveryTest {
     pendingState =
         pendingState(
             new ControllerState.Ledger(
-                9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of()));
+                9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of(), null));
 
     report(new LogEntryId(2, 30), 80);
     assertThat(epochAfter(ACKNOWLEDGED, ACKNOWLEDGED)).isEqualTo(ShardEpoch.FIRST);

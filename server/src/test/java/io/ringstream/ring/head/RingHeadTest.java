@@ -131,7 +131,7 @@ class RingHeadTest {
     peers.reply(
         PollWatermark.class,
         PollWatermark::fresh,
-        new WatermarkResponse(9, new long[1], new int[1], new int[1], Role.SUPERSEDED, 0, 2));
+        new WatermarkResponse(9, 9, new long[1], new int[1], new int[1], Role.SUPERSEDED, 0, 2));
     for (int tick = 0; tick < 20; tick++) {
       loop.runFor(100);
       peers.waiting(RingMessage.class).forEach(this::comeBack);
@@ -175,6 +175,13 @@ class RingHeadTest {
 
   private static WatermarkResponse watermarkResponse(long watermark, long metadataVersion) {
     return new WatermarkResponse(
-        watermark, new long[1], new int[1], new int[1], Role.SERVING, 0, metadataVersion);
+        watermark,
+        watermark,
+        new long[1],
+        new int[1],
+        new int[1],
+        Role.SERVING,
+        0,
+        metadataVersion);
   }
 }

@@ -46,7 +46,7 @@ class ShardFetcherTest {
             endpoint, loop, metadataCache, control, new Counters(), new ForestFolders(data), 4);
     fetcher = new ShardFetcher(context, metadata.serving(), 1 << 20, () -> {});
     fetcher.aimAt(
-        new WatermarkResponse(1, new long[] {100}, new int[1], new int[1], Role.SERVING, 0, 1));
+        new WatermarkResponse(1, 1, new long[] {100}, new int[1], new int[1], Role.SERVING, 0, 1));
   }
 
   @Test

@@ -1,0 +1,92 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
+import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.watch.StoredWatch;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchLogRecord;
+import io.ringstream.watch.WatchState;
+import io.ringstream.watch.Webhook;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a request to set a watch, and turns it into records for the log. */
+record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
+  private static final int MAX_WATCHES = 1_000;
+  private static final long MAX_NAME_BYTES = 16 << 20;
+  private static final int UPLOAD_PART_BYTES = 384 << 10;
+  private static final int SECRET_BYTES = 32;
+
+  /**
+   * Returns no changes if the watch is already set like that, and otherwise an upload followed by
+   * the watch.
+   */
+  List<WatchLogRecord> changesFor(PutWatch request, WatchState state) {
+    StoredWatch old = state.watches().get(request.id());
+    Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
+    if (old != null
+        && old.lists().equals(request.lists())
+        && Objects.equals(old.webhook(), webhook)) {
+      return List.of();
+    }
+    if (webhook != null && !webhook.isAllowedBy(state.prefixes())) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "'webhook' does not begin with a prefix that an admin has allowed.",
+          Map.of("field", "webhook"));
+    }
+    requireCapacity(request, state);
+    var changes = new ArrayList<WatchLogRecord>();
+    byte[] lists = CborCodec.encode(request.lists());
+    for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {
+      int to = Math.min(lists.length, from + UPLOAD_PART_BYTES);
+      changes.add(new WatchLogRecord.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
+    }
+    changes.add(new WatchLogRecord.Put(request.id(), webhook, request.by(), calendar.millis()));
+    return changes;
+  }
+
+  private @Nullable Webhook webhookFor(PutWatch request, @Nullable Webhook old) {
+    String url = request.url();
+    String secret = request.secret();
+    if (url == null) {
+      return null;
+    } else if (old != null
+        && old.url().equals(url)
+        && (secret == null || secret.equals(old.secret()))) {
+      return new Webhook(url, request.authorization(), old.secret(), old.secretOwner());
+    }
+    return new Webhook(
+        url, request.authorization(), secret == null ? newSecret() : secret, request.by());
+  }
+
+  private String newSecret() {
+    byte[] key = new byte[SECRET_BYTES];
+    random.nextBytes(key);
+    return Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
+  }
+
+  private static void requireCapacity(PutWatch request, WatchState state) {
+    var all = new ArrayList<>(List.of(request.lists()));
+    state.watches().values().stream()
+        .filter(watch -> !watch.id().equals(request.id()))
+        .forEach(watch -> all.add(watch.lists()));
+    if (all.size() > MAX_WATCHES
+        || all.stream().mapToInt(WatchLists::names).sum() > Watch.MAX_NAMES
+        || all.stream().mapToLong(WatchLists::bytes).sum() > MAX_NAME_BYTES) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "There is room for 1,000 watches with 250,000 names and 16 MiB in all. Remove or shorten some.");
+    }
+  }
+}

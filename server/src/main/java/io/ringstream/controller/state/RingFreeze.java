@@ -1,0 +1,12 @@
+package io.ringstream.controller.state;
+
+/**
+ * Both rings stop at a watermark, and the next one is reserved for a job that is about to take
+ * effect. Batches go on getting later watermarks, but nothing is answered at those until the job
+ * has taken the reserved one or left it empty. The freeze is committed, so that no other leader can
+ * lead a ring past it unawares.
+ *
+ * @param generation the one that the job has built
+ * @param positions the shards' at that watermark
+ */
+public record RingFreeze(long generation, long watermark, long[] positions) {}
