@@ -8,11 +8,12 @@
 
 **Fix.** `controller.state.DiskRoom` keeps one account for each node: its free bytes, less what its replicas of shards and partitions still lack, less the forest
 of the links that are acknowledged and not yet in the directory. A replica is placed only where it fits with the disk's margin to spare. Otherwise it waits, and the status says so.
+A cut then lays its forest out as the serving one is, since each node has reserved room only for its own share.
 Shards' leaders get the rest as credit (`DiskCredit`), in bytes and in links.
 
 On each node, `shard.LocalDiskRoom` holds back the filling of gaps and the index when only half the margin is left. That covers a node that returns with a smaller disk, and
 makes the index respect `disk-limit`. A replica that waits for room still purges, so a cut ends the wait.
 
-**Test.** `DiskRoomTest`, `LocalDiskRoomTest`.
+**Test.** `DiskRoomTest`, `LocalDiskRoomTest`, and `DirectoryReconcilerTest.neitherARepairNorACutGivesALostNodesShareToADiskWithoutRoom`.
 
 **Cost.** A shard stays at two replicas while no disk has room for a third. Heartbeats and progress reports have new fields.

@@ -41,9 +41,22 @@ public final class DirectoryReconciler {
     this.replaceAfterMillis = replaceAfter.toMillis();
   }
 
-  /** The directory of a new generation. Some worker must be up. */
+  /**
+   * The directory of a new generation. Some worker must be up. If the running nodes have no room
+   * for the shares of those that are down, it lies as the serving one does, for which each has a
+   * reserve.
+   */
   DirectoryAssignment initial(ClusterMetadata metadata) {
     List<Integer> up = metadata.workers().stream().filter(liveness::isUp).toList();
+    var room = new DiskRoom(liveness, metadata);
+    double share = Math.min(1, ClusterMetadata.REPLICAS / (double) up.size());
+    DirectoryAssignment serving = metadata.serving().directory();
+    List<List<Integer>> served =
+        IntStream.range(0, serving.partitions().size()).mapToObj(serving::target).toList();
+    if (!up.stream().allMatch(node -> room.fitsForestShare(node, share))
+        && served.stream().allMatch(nodes -> nodes.stream().filter(up::contains).count() > 1)) {
+      return new DirectoryAssignment(served, 0, 0);
+    }
     List<List<Integer>> partitions =
         IntStream.range(
                 0, Math.max(MIN_PARTITIONS, PARTITIONS_PER_NODE * metadata.workers().size()))

@@ -71,6 +71,13 @@ public final class MembershipReconciler {
               Stream.concat(metadata.draining().stream(), Stream.of(id)).toList());
       requireCapacity(next, id);
       requireNoFullDisk(next, id);
+      if (!liveness.isDown(id)
+          && next.workers().stream().filter(node -> !liveness.isDown(node)).count()
+              < ClusterMetadata.REPLICAS) {
+        throw Refusal.unavailable(
+            "Too few of the other nodes are running to take node %d's replicas: start those that are down, or add one."
+                .formatted(id));
+      }
       LOG.info("Node {} is draining", id);
       pendingState.revise(next);
     }

@@ -27,6 +27,7 @@ public final class DiskRoom {
   /** Until the ring has seen a link, both of its entities may be new. */
   private static final long LINK_BYTES = 2 * ENTITY_BYTES;
 
+  private static final double SHARE_TOLERANCE = 1e-9;
   private static final long INDEX_BYTES_PER_LINK = 12;
 
   /** About the most that a shard's log holds besides its segments. */
@@ -101,11 +102,33 @@ public final class DiskRoom {
         || fits(node, bytesToCopy(shardSizes[shard], ShardSize.empty(shard)));
   }
 
-  /** A generation that is being built lives on the room that is reserved for it. */
+  /**
+   * A generation that is being built lives on the reserve, which grows only with the serving one.
+   */
   public boolean fitsPartition(int node, ForestGeneration generation, int partition) {
-    return generation.id() != metadata.serving().id()
-        || generation.directory().replicas(partition).contains(node)
+    DirectoryAssignment serving = metadata.serving().directory();
+    if (generation.id() != metadata.serving().id()) {
+      boolean sharesTheWait =
+          partition < serving.partitions().size()
+              && serving.target(partition).equals(generation.directory().target(partition));
+      return !sharesTheWait || fitsPartition(node, metadata.serving(), partition);
+    }
+    return serving.replicas(partition).contains(node)
         || fits(node, (long) (FOREST_WITH_RESERVE * partitionBytes(generation, partition)));
+  }
+
+  /**
+   * Whether the node has room for that share of a new forest that is as large as the serving one.
+   */
+  public boolean fitsForestShare(int node, double share) {
+    Account account = accounts.get(node);
+    ForestGeneration serving = metadata.serving();
+    long bytes =
+        IntStream.range(0, serving.directory().partitions().size())
+            .mapToLong(partition -> partitionBytes(serving, partition))
+            .sum();
+    double more = account == null ? 0 : Math.max(0, share - account.forestShare - SHARE_TOLERANCE);
+    return fits(node, (long) (FOREST_WITH_RESERVE * more * bytes));
   }
 
   /** Counts a replica of a partition that has been assigned since this object was made. */

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A directory of one partition, on nodes 0 to 2 of four, with five stages sealed and two retired.
@@ -25,6 +26,7 @@ class DirectoryReconcilerTest {
 
   private long nowMillis;
   private int nodeOutOfRoom = -1;
+  private long freeBytes = 1_000_000;
   private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
   private final DirectoryReconciler reconciler = new DirectoryReconciler(liveness, REPLACE_AFTER);
   private ClusterMetadata metadata = TestMetadata.laidOut(4, 0);
@@ -116,6 +118,31 @@ class DirectoryReconcilerTest {
     assertThat(reconcile()).isEqualTo(new DirectoryAssignment(List.of(List.of(0, 1, 2, 3)), 5, 5));
   }
 
+  @Test
+  void neitherARepairNorACutGivesALostNodesShareToADiskWithoutRoom() {
+    metadata = metadata.with(metadata.serving().with(directory));
+    nowMillis += REPLACE_AFTER.toMillis();
+    freeBytes = 2_000;
+    report(-1, 2, 2, 0);
+    assertThat(reconcile().replicas(0)).containsExactly(0, 1, 2);
+    assertThat(reconciler.initial(metadata).partitions()).containsExactly(List.of(0, 1, 2));
+
+    freeBytes = 3_000;
+    report(-1, 2, 2, 0);
+    assertThat(reconciler.initial(metadata).partitions()).allMatch(nodes -> nodes.contains(3));
+    assertThat(reconcile().replicas(0)).containsExactly(3, 1, 2, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a full ring retires a stage that has one copy, so one lost disk forces a rebuild")
+  void noStageRetiresWithOneCopy() {
+    growTheRingToItsLimit();
+    report(5, 0, 0);
+
+    assertThat(reconcile().retired()).isEqualTo(2);
+  }
+
   private DirectoryAssignment reconcile() {
     directory = reconciler.reconcile(metadata, metadata.serving().with(directory));
     return directory;
@@ -127,8 +154,8 @@ class DirectoryReconcilerTest {
       if (stages[node] >= 0) {
         var replica =
             new NodeReport.Partition(
-                metadata.serving().id(), 0, stages[node], 0, node == nodeOutOfRoom);
-        var disk = new NodeReport.Disk(0, false);
+                metadata.serving().id(), 0, stages[node], 1_000, node == nodeOutOfRoom);
+        var disk = new NodeReport.Disk(0, false, freeBytes, 0, List.of());
         liveness.heard(
             node,
             new NodeReport(

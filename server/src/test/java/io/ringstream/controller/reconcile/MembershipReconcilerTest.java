@@ -55,4 +55,13 @@ class MembershipReconcilerTest {
     reconciler.remove(pendingState, 4);
     assertThat(pendingState.metadata().removed()).containsExactly(4);
   }
+
+  @Test
+  void aRunningNodeIsNotDrainedOntoNodesThatAreDownButALostOneMayBe() {
+    liveness.refused(3);
+
+    assertThatThrownBy(() -> reconciler.drain(pendingState, 2)).hasMessageContaining("are running");
+    reconciler.drain(pendingState, 3);
+    assertThat(pendingState.metadata().draining()).containsExactly(3);
+  }
 }

@@ -1,0 +1,61 @@
+package io.ringstream.platform.raft;
+
+import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.platform.raft.RaftMessages.RaftCall;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.nio.file.Path;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues in which two faults at once stop a group of three. */
+@Timeout(120)
+class TwoFaultsTest {
+  private static final long SEVERAL_ELECTIONS_MILLIS = 4_000;
+
+  @Test
+  @ExpectedToFail("a controller of three waits for the operator after a loss and a restart")
+  void theControllerGoesOnAfterALossAndARestart(@TempDir Path folder) throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      group.network = (from, to, _) -> from != 0 && to != 0;
+      group.stop(1);
+      group.open(1, RecoveryEpoch.ONLY);
+      Thread.sleep(SEVERAL_ELECTIONS_MILLIS);
+
+      assertThat(group.log(1).isCaughtUp()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a shard's last replica does not serve links of whose commit it has not heard")
+  void theLastMemberAppliesWhatWasAcknowledged(@TempDir Path folder) throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      LogEntryId first = group.found();
+      int leader = group.leaderAmong(FOUNDERS);
+      int last = (leader + 1) % 3;
+      group.network = (_, to, request) -> to != last || commitIndexIn(request) <= first.index();
+      LogEntryId acknowledged = group.append(FOUNDERS, "second");
+      group.network = (_, _, _) -> false;
+      group.log(last).learnFloor(acknowledged);
+      Thread.sleep(SEVERAL_ELECTIONS_MILLIS);
+
+      assertThat(group.text(last)).isEqualTo("first second");
+    }
+  }
+
+  private static long commitIndexIn(RpcRequest<?> request) {
+    try {
+      return request instanceof RaftCall call && call.verb() == RaftMessages.Verb.APPEND
+          ? AppendEntriesRequestProto.parseFrom(call.proto()).getLeaderCommit()
+          : -1;
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new AssertionError(malformed);
+    }
+  }
+}
