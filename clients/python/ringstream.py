@@ -16,6 +16,7 @@ import threading
 import time
 import urllib.parse
 import warnings
+import weakref
 
 __all__ = ["Client", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
 
@@ -104,8 +105,8 @@ class Client:
         ca_file = ca_file or os.environ.get("RINGSTREAM_CA") or None
         self._nodes = _Nodes(urls, token, ca_file, timeout)
         self._become_producer()
-        self._sending = threading.Lock()
-        self._seeing = threading.Lock()
+        self._make_locks()
+        _CLIENTS.add(self)
         self.watermark = 0
 
     def send(self, links, *, sensor=None, tags=()):
@@ -380,6 +381,10 @@ class Client:
                 meant = []  # The answer stands without a suggestion.
             warnings.warn(UnknownEntity(name, meant), stacklevel=4)
 
+    def _make_locks(self):
+        self._sending = threading.Lock()
+        self._seeing = threading.Lock()
+
     def _become_producer(self):
         """Once in each process: a forked one's batches must not pass for its parent's retries."""
         self._process = os.getpid()
@@ -394,6 +399,17 @@ class Client:
     def _see(self, watermark):
         with self._seeing:
             self.watermark = max(self.watermark, watermark)
+
+
+def _after_fork():
+    """A child inherits the locks that its parent's other threads held, and not those threads."""
+    for client in _CLIENTS:
+        client._make_locks()
+
+
+_CLIENTS = weakref.WeakSet()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
 
 
 class _Nodes:

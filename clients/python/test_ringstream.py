@@ -224,6 +224,16 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(self.client.summary()["links"], before + 2)
 
+    def test_a_process_that_is_forked_amid_a_send_can_send(self):
+        child = multiprocessing.get_context("fork").Process(target=self.client.send, args=[[("a", "b")]])
+        with self.client._sending:
+            child.start()
+        self.addCleanup(child.kill)
+
+        child.join(60)
+
+        self.assertEqual(child.exitcode, 0)
+
     def test_a_token_may_come_with_the_line_break_of_its_file(self):
         self.assertIn("links", Client(token=os.environ["RINGSTREAM_TOKEN"] + "\n").summary())
 

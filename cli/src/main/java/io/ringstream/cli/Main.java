@@ -38,6 +38,7 @@ import io.ringstream.cli.send.SendCommand;
 import io.ringstream.cli.terminal.CompletionCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.StandardOutput;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.cli.watch.AlertsCommand;
 import io.ringstream.cli.watch.WatchCommand;
@@ -124,7 +125,11 @@ public final class Main {
 
   public static void main(String[] arguments) {
     // Unlike System.out, this stream tells when its reader has gone.
-    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    var out =
+        new PrintWriter(
+            new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
+            true,
+            UTF_8);
     System.exit(commands().setOut(out).execute(arguments));
   }
 

@@ -75,10 +75,11 @@ public final class Producer implements AutoCloseable {
   /**
    * Adds the link to a batch, which leaves when it is full or 20 ms old. Once such a batch has
    * failed, this and {@link #flush} throw its refusal, and {@link #unsaved} has its links. If this
-   * throws, the link was not accepted.
+   * throws, the link was not accepted. An invalid link is refused here, and costs no other.
    */
   public void send(Link link) {
     throwFirstFailure();
+    LinkLimits.require(link);
     gather(
         link,
         Request.encode(

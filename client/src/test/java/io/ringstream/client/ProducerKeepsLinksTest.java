@@ -114,6 +114,21 @@ class ProducerKeepsLinksTest {
   }
 
   @Test
+  void invalidLinkIsRefusedAloneAndTheProducerGoesOn() throws Exception {
+    try (var node = new FakeNode(_ -> SAVED);
+        var cluster = Ringstream.connect(List.of(node.url()));
+        var producer = cluster.producer()) {
+      for (String name : List.of("", "a\tb", "a\ud83d", "é".repeat(257))) {
+        var bad = new Link("a", name, Instant.EPOCH, "s", List.of());
+        assertThatThrownBy(() -> producer.send(bad)).isInstanceOf(Refusal.class);
+      }
+      producer.send(new Link("a", "é".repeat(256), Instant.EPOCH, "s", List.of()));
+      producer.flush();
+      assertThat(node.heard.getFirst().body()).hasLineCount(1);
+    }
+  }
+
+  @Test
   void refusalLeavesATryBlockAsItself() throws Exception {
     try (var node = new FakeNode(_ -> Reply.problem(403, "{}"));
         var cluster = Ringstream.connect(List.of(node.url()))) {

@@ -56,6 +56,7 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   private final Consumer<byte[], byte[]> consumer;
   private final Positions positions;
+  private final OffsetCommitter committer;
   private final BiFunction<TopicPartition, Checkpoint, PartitionWorker> newWorker;
   private final PartitionWorker.Delivery delivery;
   private final Set<TopicPartition> unopened = new HashSet<>();
@@ -74,6 +75,7 @@ final class GroupMember implements ConsumerRebalanceListener {
       PartitionWorker.Delivery delivery) {
     this.consumer = consumer;
     this.positions = positions;
+    this.committer = new OffsetCommitter(consumer);
     this.newWorker = newWorker;
     this.delivery = delivery;
   }
@@ -114,7 +116,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     var leaving = partitions.stream().map(workers::get).filter(Objects::nonNull).toList();
     long deadlineNanos = System.nanoTime() + HANDOVER_LIMIT.toNanos();
     try {
-      while (leaving.stream().anyMatch(PartitionWorker::isUnderWay)
+      while (leaving.stream().filter(workers::containsValue).anyMatch(PartitionWorker::isUnderWay)
           && System.nanoTime() - deadlineNanos < 0) {
         LockSupport.parkNanos(BUSY_POLL.toNanos());
         leaving.forEach(PartitionWorker::checkDelivery);
@@ -230,6 +232,7 @@ final class GroupMember implements ConsumerRebalanceListener {
       String topicId = topicIds.computeIfAbsent(partition.topic(), positions::topicId);
       Checkpoint start = positions.start(partition, topicId, offsets.get(partition));
       consumer.seek(partition, start.toCommit());
+      committer.adopt(partition, offsets.get(partition));
       workers.put(partition, newWorker.apply(partition, start));
       unopened.remove(partition);
       handedOver.remove(partition);
@@ -253,9 +256,17 @@ final class GroupMember implements ConsumerRebalanceListener {
     workers.forEach(
         (partition, worker) ->
             worker.toCommit().ifPresent(to -> offsets.put(partition, to.toCommit())));
-    if (!offsets.isEmpty()) {
-      consumer.commitSync(offsets, limit);
+    if (offsets.isEmpty()) {
+      return;
+    }
+    Set<TopicPartition> overtaken = committer.commit(offsets, limit);
+    if (overtaken.isEmpty()) {
       workers.values().forEach(worker -> worker.committed(delivery));
+    } else {
+      // They are opened again at the group's offsets, unless the next poll takes them away.
+      onPartitionsLost(overtaken);
+      handedOver.keySet().removeAll(overtaken);
+      unopened.addAll(overtaken);
     }
   }
 

@@ -5,7 +5,8 @@
  * cut the batch that was under way exactly as it was cut before. Each batch is therefore written
  * down in Kafka before it is sent, as an {@link io.ringstream.cli.kafka.BatchIntent} in the
  * metadata of the committed offset. Kafka refuses that commit to a member that has lost the
- * partition.
+ * partition, and {@link io.ringstream.cli.kafka.OffsetCommitter} covers the one case where it does
+ * not.
  *
  * <pre>
  * commit(offset 40, "sequence 7 is 40 to 95") → dead letters → send → acknowledged → commit(offset 95, …)

@@ -17,6 +17,6 @@ record Excerpt(byte[] body, String header, long firstLine, long lastLine, int re
 
   /** The input's own number for a line of the body. */
   long lineInInput(int lineInBody) {
-    return firstLine + Math.max(0, lineInBody - header.lines().count() - 1);
+    return Math.min(lastLine, firstLine + Math.max(0, lineInBody - header.lines().count() - 1));
   }
 }

@@ -5,31 +5,43 @@ final class JsonNesting {
   private int depth;
   private boolean inString;
   private boolean escaped;
-  private boolean isArrayOpen;
-  private boolean isArrayNew;
-  private boolean hasHadUnclosedArray;
+  private int openArrays;
+
+  /** Whether the open array has had no object. At the line's end it was a text such as "[warn". */
+  private boolean lacksObject;
+
+  /** Whether something that is no object has come since the last comma of an array, or line. */
+  private boolean hasStray;
+
+  private boolean hasHadStray;
   private byte previous;
   private byte lastMark;
 
-  /** Returns the byte to send. An array around the records becomes spaces, so it can be split. */
+  /**
+   * Returns the byte to send. An array around the records becomes spaces, so it can be split. A
+   * node skips the rest of the line after an item that is no object, so such an item gets a line's
+   * end.
+   */
   byte pass(byte next) {
     byte sent = next;
     if (next == '\n') {
       inString = false;
       escaped = false;
+      openArrays = lacksObject && hasHadStray ? 0 : openArrays;
+      hasStray = false;
+      hasHadStray = false;
     } else if (inString) {
       inString = escaped || next != '"';
       escaped = !escaped && next == '\\';
     } else if (depth == 0 && (next == '[' || next == ']' || next == ',')) {
-      sent = ' ';
-      followOuterArray(next);
+      sent = followOuterArray(next);
     } else if (next > ' ') {
-      // A message such as "[warn" is no array of records.
-      isArrayOpen &= !isArrayNew || next == '{';
-      isArrayNew = false;
+      hasStray |= depth == 0 && next != '{';
+      hasHadStray |= hasStray;
+      lacksObject &= next != '{';
       follow(next);
     }
-    previous = next;
+    previous = sent == '\n' ? sent : next;
     return sent;
   }
 
@@ -38,13 +50,18 @@ final class JsonNesting {
   }
 
   boolean hasUnclosedArray() {
-    return isArrayOpen || hasHadUnclosedArray;
+    return openArrays > 0;
   }
 
-  private void followOuterArray(byte mark) {
-    isArrayNew = mark == '[';
-    hasHadUnclosedArray |= isArrayOpen && isArrayNew;
-    isArrayOpen = isArrayNew || (isArrayOpen && mark == ',');
+  private byte followOuterArray(byte mark) {
+    boolean endsStrayItem = hasStray && openArrays > 0 && mark != '[';
+    if (mark == '[' && !hasStray) {
+      lacksObject |= openArrays++ == 0;
+    } else if (mark == ']') {
+      openArrays = Math.max(0, openArrays - 1);
+    }
+    hasStray &= !endsStrayItem;
+    return (byte) (endsStrayItem ? '\n' : ' ');
   }
 
   private void follow(byte mark) {

@@ -85,7 +85,7 @@ final class Splitter {
 
   synchronized void feed(byte[] bytes, int count) {
     for (int at = 0; at < count; at++) {
-      accept(json == null ? bytes[at] : json.pass(bytes[at]));
+      accept(json == null ? bytes[at] : json.pass(bytes[at]), bytes[at] == '\n');
     }
   }
 
@@ -116,7 +116,7 @@ final class Splitter {
     }
   }
 
-  private void accept(byte next) {
+  private void accept(byte next, boolean endsLine) {
     if (!inRecord && !isSpace(next)) {
       beginRecord();
     }
@@ -130,7 +130,7 @@ final class Splitter {
     } else if (!inRecord && next == '\n') {
       whole = length;
     }
-    line += next == '\n' ? 1 : 0;
+    line += endsLine ? 1 : 0;
     wholeLine = whole == length ? line : wholeLine;
     if (whole >= excerptBytes || records == MAX_RECORDS) {
       flush();

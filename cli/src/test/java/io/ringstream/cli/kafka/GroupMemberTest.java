@@ -174,6 +174,19 @@ class GroupMemberTest {
     assertThat(bodies).containsExactly("a b");
   }
 
+  @Test
+  void aMemberThatWakesDoesNotMoveTheGroupsOffsetBack() {
+    write(0, 0, "a b");
+    OffsetAndMetadata ofAnother = Checkpoint.at(50, topicId).toCommit();
+    commits.add(ofAnother);
+
+    write(1, 0, "c d");
+
+    assertThat(commits.getLast()).isEqualTo(ofAnother);
+    assertThat(bodies).containsExactly("a b");
+    assertThat(consumer.position(PARTITION)).isEqualTo(50);
+  }
+
   /** A new process takes the partition over, at the group's last commit. */
   private void join(String secret) {
     consumer =

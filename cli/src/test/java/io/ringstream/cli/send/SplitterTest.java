@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.ringstream.api.Json;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.ParseOptions;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -106,6 +110,19 @@ class SplitterTest {
   void noExcerptHasSoManyRecordsThatItsBadOnesCouldRefuseItsGoodOnes() {
     assertThat(split(BodyFormat.CSV, "a,b\n" + ",\n".repeat(80_000), 512 << 10))
         .allMatch(excerpt -> excerpt.records() <= 50_000);
+  }
+
+  @Example
+  void itemThatIsNoObjectCostsNoOtherOnItsLine() {
+    String link = "{\"src\":\"a\",\"dst\":\"b\"}";
+    String array = "[null,%s,\"x,{\",%<s,[7,8],%<s,1]".formatted(link);
+    var skipping = new ParseOptions(BodyFormat.LINKS, true, "", null, List.of(), Set.of(), 0);
+
+    byte[] body = split(BodyFormat.LINKS, array, 1000).getFirst().body();
+
+    assertThat(
+            new BodyParser().read(new ByteArrayInputStream(body), null, skipping, _ -> {}).links())
+        .isEqualTo(3);
   }
 
   @Example

@@ -12,7 +12,7 @@ final class CsvHeader {
   static final String PROTOCOL = "protocol";
   static final String SERVER_PORT = "server port";
 
-  private static final String OF_ADDRESS = "(ip|addr|address|ipaddr|ipaddress|host|hostname|name)?";
+  private static final String OF_ADDRESS = "(ip|addr|address|ipaddr|ipaddress|host|hostname|name)";
   private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(" ._@-");
   private static final Pattern SRC_ADDRESS =
       Pattern.compile("src|(src|source)(ip|addr|address|ipaddr|ipaddress)|idorigh");
@@ -20,14 +20,20 @@ final class CsvHeader {
       Pattern.compile(
           "dst|dest|(dst|dest|destination|target)(ip|addr|address|ipaddr|ipaddress)|idresph");
 
-  /** What other tools call each field, in lower case and without punctuation. */
+  /**
+   * What other tools call each field, in lower case and without punctuation. The surer titles come
+   * first: beside dest_ip, "server" is the device that logged the row.
+   */
   private static final List<Alias> ALIASES =
       List.of(
-          new Alias("src", "(src|source|orig|client|from)" + OF_ADDRESS + "|idorigh"),
-          new Alias(
-              "dst", "(dst|dest|destination|target|resp|server|to)" + OF_ADDRESS + "|idresph"),
+          new Alias("src", "(src|source)" + OF_ADDRESS + "?|idorigh"),
+          new Alias("src", "(orig|client|from)" + OF_ADDRESS),
+          new Alias("src", "orig|client|from"),
+          new Alias("dst", "(dst|dest|destination|target)" + OF_ADDRESS + "?|idresph"),
+          new Alias("dst", "(resp|server|to)" + OF_ADDRESS),
+          new Alias("dst", "resp|server|to"),
           new Alias("time", "starttime|flowstart|eventstart"),
-          new Alias("time", "ts|timestamp"),
+          new Alias("time", "ts|timestamp|_?time"),
           new Alias(PROTOCOL, "proto|transport|networktransport"),
           new Alias(SERVER_PORT, "(dst|dest|destination|resp|server)port|idrespp"));
 

@@ -46,6 +46,14 @@ class NoWrongLinksTest {
   }
 
   @Test
+  void csvColumnsWithVagueTitlesYieldToAddresses() {
+    assertThat(csv("server,from,to,src_ip,dest_ip\nfw,x,y,a,b\n")).containsExactly("a b");
+    assertThat(links(read(as(BodyFormat.CSV), "_time,src,dest\n7,a,b\n")))
+        .extracting(link -> link.time().getEpochSecond())
+        .containsExactly(7L);
+  }
+
+  @Test
   void byteOrderMarkOfAJoinedMessageIsNoPartOfAName() {
     assertThat(csv("\ufeffa,b\n\ufeffb,c\n")).containsExactly("a b", "b c");
   }

@@ -1,0 +1,65 @@
+package io.ringstream.cli.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits an offset only over this member's own. With {@code group.protocol=consumer}, a member
+ * that has been fenced commits with no epoch until its next poll, and an empty group accepts that
+ * as an operator's. So one that wakes from a pause could move the group's offsets back.
+ */
+final class OffsetCommitter {
+  /** Shorter than any session, so a member is not fenced between a check and its commit. */
+  private static final Duration CHECK_LIMIT = Duration.ofSeconds(5);
+
+  private final Consumer<?, ?> consumer;
+
+  /** The last commit, and any later ones that had no sure outcome. */
+  private final Map<TopicPartition, Set<String>> own = new HashMap<>();
+
+  OffsetCommitter(Consumer<?, ?> consumer) {
+    this.consumer = consumer;
+  }
+
+  /** Notes what Kafka holds for the partition, which this member has taken over. */
+  void adopt(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
+    own.put(partition, new HashSet<>(committed == null ? Set.of() : Set.of(spell(committed))));
+  }
+
+  /** Commits all, or else none and returns the partitions that another member has moved on. */
+  Set<TopicPartition> commit(Map<TopicPartition, OffsetAndMetadata> offsets, Duration limit) {
+    long startNanos = System.nanoTime();
+    Set<TopicPartition> overtaken =
+        consumer.committed(offsets.keySet(), CHECK_LIMIT).entrySet().stream()
+            .filter(held -> held.getValue() != null)
+            .filter(held -> !ownOf(held.getKey()).contains(spell(held.getValue())))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    if (overtaken.isEmpty()) {
+      offsets.forEach((partition, offset) -> ownOf(partition).add(spell(offset)));
+      if (System.nanoTime() - startNanos > CHECK_LIMIT.toNanos()) {
+        throw new TimeoutException("The check of the group's offsets is out of date.");
+      }
+      consumer.commitSync(offsets, limit);
+      offsets.forEach(this::adopt);
+    }
+    return overtaken;
+  }
+
+  private Set<String> ownOf(TopicPartition partition) {
+    return own.computeIfAbsent(partition, _ -> new HashSet<>());
+  }
+
+  private static String spell(OffsetAndMetadata offset) {
+    return offset.offset() + " " + offset.metadata();
+  }
+}

@@ -1,0 +1,11 @@
+# A command whose output went to a full disk exited with 130, and said nothing
+
+**Found by:** an independent test of the senders.
+
+**How it showed:** `token create > FILE` lost its secret without a message.
+
+**Cause:** Every failed write was taken for a reader that had gone, as after `| head`.
+
+**Fix:** Any other failure is reported on standard error.
+
+**Test:** `StandardOutputTest`.
