@@ -8,6 +8,7 @@ printed.
 **Cause:** The only thread that looked at the path was blocked by the producer.
 
 **Fix:** `FollowedLog` is polled while a batch waits, and holds every file open that has had the name. It finds
-those that it never saw in the folder.
+those that it never saw in the folder. A listing that overlaps a rotation is
+made again: a first version lacked that, and lost files under five rotations a second.
 
 **Test:** `LogReaderTest.filesThatAreRotatedAndDeletedDuringAnOutageAreStillRead`.

@@ -1,9 +1,8 @@
 package io.ringstream.cli.send;
 
+import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,8 @@ final class FollowedLog implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 256;
   private static final int REMEMBERED_FILES = 32;
   private static final int DISTINCTIVE_BYTES = 1024;
+  private static final int MAX_TRIES = 1000;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
   private final LogFolder folder;
   private final long quietNanos;
@@ -42,6 +44,10 @@ final class FollowedLog implements AutoCloseable {
    */
   record Place(Fingerprint fingerprint, String key, long bornMillis, List<String> finishedHeads) {}
 
+  private interface Search<T> {
+    T run() throws IOException;
+  }
+
   /**
    * @param quiet how long a rotated file must not grow before it is left: its writer learns late
    * @param onLoss is told of lines that another program has destroyed
@@ -54,7 +60,13 @@ final class FollowedLog implements AutoCloseable {
 
   /** Begins with the file that has the log's name now, and returns that place. */
   Place start() throws IOException {
-    add(folder.openNamed().orElseThrow(() -> new IOException("it is being rotated")));
+    // What was rotated before is not sent, even if it is compressed or touched later.
+    for (Sibling older : patiently(() -> folder.modifiedSince(0))) {
+      if (folder.isRotation(older.path())) {
+        remember(Fingerprint.hash(older.head()));
+      }
+    }
+    add(patiently(() -> folder.openNamed().orElseThrow(RotatingException::new)));
     return placeAt(files.getFirst().place());
   }
 
@@ -67,21 +79,9 @@ final class FollowedLog implements AutoCloseable {
       newestBornMillis--; // Nothing has been read, so that file itself is still to be found.
       return false;
     }
-    LogFile named = folder.openNamed().orElse(null);
-    LogFile found = named != null && named.has(fingerprint) ? named : null;
-    if (found == null || !found.key().equals(place.key())) {
-      LogFile copy = findCopy(fingerprint, place.key(), place.bornMillis()).orElse(null);
-      if (found == null || (copy != null && copy.key().equals(place.key()))) {
-        found = copy;
-      } else if (copy != null) {
-        copy.close();
-      }
-    }
-    if (named != null && !named.equals(found)) {
-      named.close();
-    }
+    LogFile found = patiently(() -> find(place)).orElse(null);
     if (found == null) {
-      finishedHeads.add(fingerprint.headHash());
+      remember(fingerprint.headHash());
       onLoss.accept(
           "the file that was being read has been deleted or overwritten since the last run, and no copy lies beside it. Any lines after the last that was sent are lost.");
       return false;
@@ -93,36 +93,55 @@ final class FollowedLog implements AutoCloseable {
 
   /** Notes growth, truncations and rotations. */
   void poll() throws IOException {
-    for (LogFile file : files) {
-      if (!file.look()) {
-        rescue(file);
+    try {
+      for (LogFile file : files) {
+        if (!file.look()) {
+          rescue(file);
+        }
       }
+      addLaterFiles();
+    } catch (RotatingException _) {
+      // The next poll looks again.
     }
+  }
+
+  private void addLaterFiles() throws IOException {
     LogFile newest = files.peekLast();
     if (files.size() >= MAX_OPEN_FILES || (newest != null && folder.isNamed(newest.key()))) {
       return;
     }
     LogFile named = folder.openNamed().orElse(null);
+    boolean isKept = false;
+    try {
+      isKept = addUpTo(named, newest);
+    } finally {
+      if (named != null && !isKept) {
+        named.close();
+      }
+    }
+  }
+
+  /** Returns whether {@code named} is read from now on. */
+  private boolean addUpTo(@Nullable LogFile named, @Nullable LogFile newest) throws IOException {
     if (named != null && files.stream().anyMatch(file -> file.key().equals(named.key()))) {
-      named.close();
-      return;
+      return false;
     }
     List<Sibling> siblings = folder.modifiedSince(newestBornMillis);
     if (newest != null
         && named != null
         && siblings.stream()
-            .noneMatch(it -> newest.isSameAs(it.key(), it.head()) && it.head().length > 0)
+            .noneMatch(it -> it.head().length > 0 && newest.isSameAs(it.key(), it.head()))
         && newest.isContinuedBy(named)) {
       newest.moveTo(named); // It was replaced by a longer copy of itself.
-      return;
+      return true;
     }
     addUnseen(siblings, named);
     // A rotation makes the new file first, and only then tells the writer to leave the old one.
-    if (named != null && named.hasUnreadBytes() && files.size() < MAX_OPEN_FILES) {
-      add(named);
-    } else if (named != null) {
-      named.close();
+    if (named == null || !named.hasUnreadBytes() || files.size() >= MAX_OPEN_FILES) {
+      return false;
     }
+    add(named);
+    return true;
   }
 
   /** The file to read now, if any. */
@@ -137,8 +156,7 @@ final class FollowedLog implements AutoCloseable {
 
   void advance() throws IOException {
     try (LogFile finished = files.removeFirst()) {
-      finishedHeads.add(finished.headHash());
-      finishedHeads.subList(0, Math.max(0, finishedHeads.size() - REMEMBERED_FILES)).clear();
+      remember(finished.headHash());
     }
   }
 
@@ -161,6 +179,48 @@ final class FollowedLog implements AutoCloseable {
     }
     files.add(file);
     newestBornMillis = Math.max(newestBornMillis, file.bornMillis());
+  }
+
+  private void remember(String headHash) {
+    finishedHeads.add(headHash);
+    finishedHeads.subList(0, Math.max(0, finishedHeads.size() - REMEMBERED_FILES)).clear();
+  }
+
+  /** Prefers the same inode, and then the log's name. */
+  private Optional<LogFile> find(Place place) throws IOException {
+    LogFile named = folder.openNamed().orElse(null);
+    LogFile found = null;
+    try {
+      boolean fits = named != null && named.has(place.fingerprint());
+      if (named != null && fits && named.key().equals(place.key())) {
+        found = named;
+        return Optional.of(named);
+      }
+      found = findCopy(place.fingerprint(), place.key(), place.bornMillis()).orElse(null);
+      if (found != null && fits && !found.key().equals(place.key())) {
+        found.close();
+        found = null;
+      }
+      found = found == null && fits ? named : found;
+      return Optional.ofNullable(found);
+    } finally {
+      if (named != null && !named.equals(found)) {
+        named.close();
+      }
+    }
+  }
+
+  private static <T> T patiently(Search<T> search) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return search.run();
+      } catch (RotatingException rotating) {
+        if (tries == MAX_TRIES) {
+          throw rotating;
+        }
+        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      }
+    }
   }
 
   private void rescue(LogFile emptied) throws IOException {
@@ -188,7 +248,7 @@ final class FollowedLog implements AutoCloseable {
       if (place.matchesHead(sibling.head())
           && (place.headBytes() >= DISTINCTIVE_BYTES
               || sibling.key().equals(key)
-              || folder.isRotation(sibling))) {
+              || folder.isRotation(sibling.path()))) {
         LogFile copy = openIfReadable(sibling).orElse(null);
         boolean isBetter =
             copy != null && copy.has(place) && (longest == null || longest.isContinuedBy(copy));
@@ -203,13 +263,15 @@ final class FollowedLog implements AutoCloseable {
   }
 
   /** Adds the files that had the log's name between the newest one here and {@code named}. */
-  private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) {
+  private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws RotatingException {
     long afterMillis = newestBornMillis;
     for (Sibling sibling : siblings) {
       if (sibling.modifiedMillis() > afterMillis
           && files.size() < MAX_OPEN_FILES
-          && folder.isRotation(sibling)
+          && folder.isRotation(sibling.path())
           && !isKnown(sibling, named)) {
+        // If this one must be looked for again, it may have the same time as the one before.
+        newestBornMillis = sibling.modifiedMillis() - 1;
         openIfReadable(sibling).ifPresent(this::add);
       }
     }
@@ -221,14 +283,14 @@ final class FollowedLog implements AutoCloseable {
         ? finishedHeads.contains(Fingerprint.hash(head))
             || files.stream().anyMatch(file -> file.isSameAs(sibling.key(), head))
             || (named != null && named.isSameAs(sibling.key(), head))
-        : Files.isReadable(sibling.path());
+        : sibling.path().toFile().length() == 0;
   }
 
-  private Optional<LogFile> openIfReadable(Sibling sibling) {
+  private Optional<LogFile> openIfReadable(Sibling sibling) throws RotatingException {
     try {
-      return folder.open(sibling);
-    } catch (NoSuchFileException amidRotation) {
-      return Optional.empty();
+      return Optional.of(folder.open(sibling));
+    } catch (RotatingException rotating) {
+      throw rotating;
     } catch (IOException failure) {
       if (unreadable.add(sibling.key())) {
         onLoss.accept(sibling.path() + " may have lines of it, and cannot be read: " + failure);

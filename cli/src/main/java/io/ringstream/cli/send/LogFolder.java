@@ -1,5 +1,7 @@
 package io.ringstream.cli.send;
 
+import com.google.common.collect.Maps;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -9,31 +11,47 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** A followed log's name, and the files beside it that its rotations may have left. */
-final class LogFolder {
+class LogFolder {
   /** What a rotation adds to a name: {@code .1}, or {@code -20260101.gz}. */
   private static final String ROTATED = "[._-]\\d[\\d._:T-]*(\\.gz|\\.zst)?";
 
   private final Path log;
   private final Path scratch;
+  private final Pattern rotatedName;
 
   /** {@code head} is how the file begins, once it is decompressed. */
   record Sibling(Path path, String key, long modifiedMillis, byte[] head) {}
+
+  /** Files were being renamed, so what was found may lack one. The caller must look again. */
+  static final class RotatingException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RotatingException() {
+      super("it is being rotated");
+    }
+  }
 
   /** {@code scratch} is a folder to decompress files in. */
   LogFolder(Path log, Path scratch) {
     this.log = log.toAbsolutePath();
     this.scratch = scratch;
+    this.rotatedName = rotationsOf(String.valueOf(log.getFileName()));
   }
 
   /** The file that has the log's name now, if any. */
   Optional<LogFile> openNamed() throws IOException {
     try {
-      return open(log, attributes(log));
+      BasicFileAttributes now = attributes(log);
+      return Optional.of(
+          open(log, keyOf(now), now.lastModifiedTime().toMillis())
+              .orElseThrow(RotatingException::new));
     } catch (NoSuchFileException amidRotation) {
       return Optional.empty();
     }
@@ -47,30 +65,40 @@ final class LogFolder {
     }
   }
 
-  /** Empty if the name has another file by now. */
-  Optional<LogFile> open(Sibling sibling) throws IOException {
-    try (InputStream raw = Files.newInputStream(sibling.path())) {
-      if (!Input.isCompressed(raw.readNBytes(Input.MAGIC_BYTES))) {
-        BasicFileAttributes now = attributes(sibling.path());
-        return keyOf(now).equals(sibling.key()) ? open(sibling.path(), now) : Optional.empty();
+  LogFile open(Sibling sibling) throws IOException {
+    try (InputStream raw = openAs(sibling.path(), sibling.key())) {
+      raw.mark(Input.MAGIC_BYTES);
+      boolean isCompressed = Input.isCompressed(raw.readNBytes(Input.MAGIC_BYTES));
+      raw.reset();
+      if (!isCompressed) {
+        return open(sibling.path(), sibling.key(), sibling.modifiedMillis())
+            .orElseThrow(RotatingException::new);
       }
-    } catch (NoSuchFileException amidRotation) {
-      return Optional.empty();
-    }
-    try (InputStream in = Input.decompressed(Files.newInputStream(sibling.path()))) {
-      var file = new LogFile(Input.spool(in, scratch), LogFile.NO_KEY, sibling.modifiedMillis());
-      file.look();
-      return Optional.of(file);
+      try (InputStream in = Input.decompressed(raw)) {
+        var file = new LogFile(Input.spool(in, scratch), LogFile.NO_KEY, sibling.modifiedMillis());
+        file.look();
+        return file;
+      }
+    } catch (NoSuchFileException _) {
+      throw new RotatingException();
     }
   }
 
   /** The other files in the folder that were modified at that time or later, oldest first. */
   List<Sibling> modifiedSince(long millis) throws IOException {
+    Map<Path, BasicFileAttributes> listing = list();
+    if (!rotationsIn(listing).equals(rotationsIn(list()))) {
+      throw new RotatingException();
+    }
     var siblings = new ArrayList<Sibling>();
-    Path real = realPath();
-    try (var entries = Files.list(real.resolveSibling("."))) {
-      for (Path entry : entries.map(Path::normalize).filter(it -> !it.equals(real)).toList()) {
-        describe(entry, millis).ifPresent(siblings::add);
+    for (var entry : listing.entrySet()) {
+      Path path = entry.getKey();
+      String key = keyOf(entry.getValue());
+      long modifiedMillis = entry.getValue().lastModifiedTime().toMillis();
+      // While its original is still there, a compressed file is being written.
+      Path original = Path.of(path.toString().replaceFirst("\\.(gz|zst)$", ""));
+      if (modifiedMillis >= millis && (original.equals(path) || !listing.containsKey(original))) {
+        siblings.add(new Sibling(path, key, modifiedMillis, headOf(path, key)));
       }
     }
     siblings.sort(Comparator.comparingLong(Sibling::modifiedMillis).thenComparing(Sibling::path));
@@ -81,16 +109,40 @@ final class LogFolder {
    * Whether the name is that of a rotation of this log. With the number before the extension, it
    * may as well be another log's, unless it is a date.
    */
-  boolean isRotation(Sibling sibling) {
-    String name = String.valueOf(log.getFileName());
+  boolean isRotation(Path path) {
+    return rotatedName.matcher(String.valueOf(path.getFileName())).matches();
+  }
+
+  private static Pattern rotationsOf(String name) {
     int dot = name.lastIndexOf('.') < 0 ? name.length() : name.lastIndexOf('.');
     String dated =
         Pattern.quote(name.substring(0, dot))
             + "[._-]20\\d\\d-?\\d\\d-?\\d\\d[\\d._:T-]*"
             + Pattern.quote(name.substring(dot))
             + "(\\.gz|\\.zst)?";
-    return String.valueOf(sibling.path().getFileName())
-        .matches(Pattern.quote(name) + ROTATED + "|" + dated);
+    return Pattern.compile(Pattern.quote(name) + ROTATED + "|" + dated);
+  }
+
+  private Map<Path, BasicFileAttributes> list() throws IOException {
+    var listing = new HashMap<Path, BasicFileAttributes>();
+    Path real = realPath();
+    try (var entries = Files.list(real.resolveSibling("."))) {
+      for (Path entry : entries.map(Path::normalize).filter(it -> !it.equals(real)).toList()) {
+        try {
+          listing.put(entry, attributes(entry));
+        } catch (IOException gone) {
+          if (isRotation(entry) && !Files.isSymbolicLink(entry)) {
+            throw new RotatingException();
+          }
+        }
+      }
+    }
+    listing.values().removeIf(attributes -> !attributes.isRegularFile());
+    return listing;
+  }
+
+  private Map<Path, String> rotationsIn(Map<Path, BasicFileAttributes> listing) {
+    return Maps.transformValues(Maps.filterKeys(listing, this::isRotation), LogFolder::keyOf);
   }
 
   private Path realPath() throws IOException {
@@ -102,9 +154,9 @@ final class LogFolder {
   }
 
   /** An open file does not say which it is, so its path must name the same one before and after. */
-  private static Optional<LogFile> open(Path path, BasicFileAttributes before) throws IOException {
-    var file =
-        new LogFile(FileChannel.open(path), keyOf(before), before.lastModifiedTime().toMillis());
+  private static Optional<LogFile> open(Path path, String key, long modifiedMillis)
+      throws IOException {
+    var file = new LogFile(FileChannel.open(path), key, modifiedMillis);
     boolean isSound = false;
     try {
       isSound = keyOf(attributes(path)).equals(file.key()) && file.look();
@@ -116,27 +168,31 @@ final class LogFolder {
     }
   }
 
-  private static Optional<Sibling> describe(Path path, long sinceMillis) {
-    try {
-      BasicFileAttributes attributes = attributes(path);
-      long modifiedMillis = attributes.lastModifiedTime().toMillis();
-      if (!attributes.isRegularFile() || modifiedMillis < sinceMillis) {
-        return Optional.empty();
+  /** An unreadable file is listed all the same, so that it is reported if it is a rotation. */
+  private byte[] headOf(Path path, String key) throws RotatingException {
+    try (InputStream raw = openAs(path, key);
+        InputStream in = Input.decompressed(raw)) {
+      return in.readNBytes(Fingerprint.HEAD_BYTES);
+    } catch (IOException failure) {
+      if (isRotation(path)
+          && (failure instanceof RotatingException || failure instanceof NoSuchFileException)) {
+        throw new RotatingException();
       }
-      return Optional.of(new Sibling(path, keyOf(attributes), modifiedMillis, headOf(path)));
-    } catch (IOException gone) {
-      return Optional.empty();
+      return new byte[0];
     }
   }
 
-  /** An unreadable file is listed all the same, so that it is reported if it is a rotation. */
-  private static byte[] headOf(Path path) {
-    try (InputStream raw = Files.newInputStream(path);
-        InputStream in = Input.decompressed(raw)) {
-      return in.readNBytes(Fingerprint.HEAD_BYTES);
-    } catch (IOException unreadable) {
-      return new byte[0];
+  private static InputStream openAs(Path path, String key) throws IOException {
+    var raw = new BufferedInputStream(Files.newInputStream(path));
+    try {
+      if (keyOf(attributes(path)).equals(key)) {
+        return raw;
+      }
+    } catch (NoSuchFileException _) {
+      // It has been renamed just now.
     }
+    raw.close();
+    throw new RotatingException();
   }
 
   private static BasicFileAttributes attributes(Path path) throws IOException {

@@ -149,7 +149,7 @@ final class LogReader {
       rest = splitter.unfinished();
     }
     reportCut("last line before a rotation has no end", rest);
-    mayBeginMidLine = file.endsMidLine();
+    mayBeginMidLine = file.endsMidLine() || (mayBeginMidLine && splitter == null);
     splitter = null;
     log.advance();
   }

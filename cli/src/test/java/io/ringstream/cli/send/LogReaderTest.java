@@ -164,6 +164,34 @@ class LogReaderTest {
     assertThat(read()).containsExactly("c d");
   }
 
+  @Test
+  void rotationThatRenamesFilesJustAsTheyAreListedHidesNone() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.2");
+    write("c d\n");
+    rename("log.1");
+    write("e f\n");
+    log.close();
+    var shifting =
+        new LogFolder(path, dir) {
+          @Override
+          LogFile open(Sibling sibling) throws IOException {
+            if (sibling.path().endsWith("log.1")) {
+              Files.move(dir.resolve("log.2"), dir.resolve("log.3"));
+              Files.move(dir.resolve("log.1"), dir.resolve("log.2"));
+            }
+            return super.open(sibling);
+          }
+        };
+    log = new FollowedLog(shifting, Duration.ZERO, losses::add);
+    reader = new LogReader(log, null, losses::add);
+    reader.resume(state);
+    log.poll();
+
+    assertThat(read()).containsExactly("c d", "e f");
+  }
+
   private void open() {
     log = new FollowedLog(new LogFolder(path, dir), Duration.ZERO, losses::add);
     reader = new LogReader(log, null, losses::add);
