@@ -2,6 +2,7 @@ package io.ringstream.platform.raft;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
@@ -78,6 +79,19 @@ final class LogDurability {
     }
     syncFolder();
     mark.raise(through, false);
+  }
+
+  /**
+   * Comes before a follower says that it has the leader's snapshot. Ratis puts that in place by
+   * renaming, and the entries that are acknowledged next are of no use without it.
+   */
+  synchronized void secureSnapshot() {
+    syncFolder();
+    try {
+      DurableFiles.syncDirectory(folder);
+    } catch (UncheckedIOException failure) {
+      throw FatalExit.because("the leader's snapshot could not be synced", failure);
+    }
   }
 
   /** Comes before Ratis removes the entries from that index on. */

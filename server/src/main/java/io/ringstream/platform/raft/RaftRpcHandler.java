@@ -200,6 +200,9 @@ final class RaftRpcHandler {
       installed =
           request.getSnapshotChunk().getDone()
               && reply.getResult() == InstallSnapshotResult.SUCCESS;
+      if (installed) {
+        machine.durability().secureSnapshot();
+      }
       return reply;
     }
   }

@@ -152,7 +152,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     }
   }
 
-  /** Ratis has put the leader's snapshot in place, without syncing the folder above it. */
+  /** Ratis has put the leader's snapshot in place. Its name must be durable before it is used. */
   @Override
   public void reinitialize() throws IOException {
     byte[] snapshot = requireNonNull(load());

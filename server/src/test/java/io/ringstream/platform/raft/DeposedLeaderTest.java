@@ -100,6 +100,14 @@ class DeposedLeaderTest {
             RaftLogVerifier.MEMBERS + ".incoming" + DurableFiles.TEMPORARY_SUFFIX, "received");
   }
 
+  /** The state machine's sync may come after the leader has sent further entries. */
+  @Test
+  void theSnapshotsNewNameIsSyncedForTheReplyAsWellAsForTheStateMachine() throws Exception {
+    Path own = RaftLogVerifier.foldersIn(logOf(deposed)).getFirst();
+
+    assertThat(Syncs.below(own, this::rejoin)).containsSubsequence("", "");
+  }
+
   @Test
   void aSnapshotFromAnEarlierTermDoesNotBringItsMembersBack() {
     var wires = new FaultyRpc(successor);

@@ -95,6 +95,8 @@ class RatisLogTest {
     Path open = RaftLogVerifier.foldersIn(folder).getFirst().resolve("current/log_inprogress_0");
     try (var file = FileChannel.open(open, StandardOpenOption.WRITE)) {
       file.truncate(1_500);
+      // Only the log itself can tell that a file which ends between two entries is too short.
+      file.truncate(LogFile.read(open).soundBytes());
     }
 
     log.scrub();
