@@ -88,6 +88,8 @@ public final class LogRecovery {
     if (!snapshots.endsWith(SNAPSHOTS)) {
       Files.move(snapshots, folder.resolve(SNAPSHOTS), ATOMIC_MOVE);
     }
+    // A copy of a disk may leave out folders that are empty.
+    DurableFiles.createDirectories(folder.resolve(SNAPSHOTS));
     // The snapshot's name must be durable before the entries that it replaces are deleted.
     DurableFiles.syncTree(folder);
     RaftLogVerifier.displacedSnapshots(folder).forEach(DurableFiles::deleteTree);

@@ -201,6 +201,13 @@ class LogRecoveryTest {
   }
 
   @Test
+  void aCopyWithoutItsEmptyFoldersOpens() throws Exception {
+    Files.delete(own.resolve(RaftLogVerifier.SNAPSHOTS));
+
+    assertThat(textAfterARestart()).isEqualTo(FIRST + LAST);
+  }
+
+  @Test
   void aSoleMemberThatLacksItsSnapshotChangesNothing() throws Exception {
     trimTheLog();
     DurableFiles.deleteTree(own.resolve(RaftLogVerifier.SNAPSHOTS));
