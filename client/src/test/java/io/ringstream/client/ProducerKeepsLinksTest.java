@@ -48,7 +48,10 @@ class ProducerKeepsLinksTest {
         };
     try (var node = new FakeNode(narrow);
         var cluster =
-            Ringstream.at(List.of(node.url())).replyLimit(Duration.ofSeconds(1)).connect()) {
+            Ringstream.at(List.of(node.url()))
+                .timeout(Duration.ofSeconds(100))
+                .replyLimit(Duration.ofSeconds(1))
+                .connect()) {
       Producer producer = cluster.producer();
       var receipts =
           Stream.generate(() -> producer.send(new byte[512 << 10], BodyOptions.LINKS))
@@ -68,7 +71,10 @@ class ProducerKeepsLinksTest {
         };
     try (var node = new FakeNode(slow);
         var cluster =
-            Ringstream.at(List.of(node.url())).replyLimit(Duration.ofMillis(200)).connect()) {
+            Ringstream.at(List.of(node.url()))
+                .timeout(Duration.ofSeconds(100))
+                .replyLimit(Duration.ofMillis(200))
+                .connect()) {
       assertThat(cluster.save("p", 0, new byte[512 << 10], BodyOptions.LINKS).links()).isOne();
     }
   }

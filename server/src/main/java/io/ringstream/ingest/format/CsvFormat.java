@@ -53,6 +53,9 @@ final class CsvFormat implements LineSplitter.Reader {
     }
     List<String> cells = cells(line);
     List<String> header = lines.header();
+    if (header != null && header.isEmpty()) {
+      throw new BadRecordException("the header does not say which columns are src and dst");
+    }
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
       throw new BadRecordException(
           "with no header, a row has at most the columns " + DEFAULT_COLUMNS);

@@ -19,6 +19,7 @@ public final class CsvLines {
   static final List<String> DEFAULT_COLUMNS = List.of("src", "dst", "time", "sensor", "tags");
 
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
+  private static final Pattern TITLE = Pattern.compile("[A-Za-z_ ][A-Za-z_ -]*");
   private static final List<String> SRC_WORDS = List.of("src", "source", "orig", "client", "from");
 
   private @Nullable List<String> header;
@@ -52,6 +53,12 @@ public final class CsvLines {
       hasBegun = line.equals(NO_HEADER);
       return Kind.COMMENT;
     }
+    if (!hasBegun && cells.size() > 2 && cells.stream().allMatch(TITLE.asMatchPredicate())) {
+      // Read by the default columns, its rows would have a port for a time, or a sensor for a name.
+      header = List.of();
+      hasBegun = true;
+      return Kind.HEADER;
+    }
     hasBegun |= fitsDefaultColumns(cells);
     return Kind.ROW;
   }
@@ -61,7 +68,7 @@ public final class CsvLines {
     return hasBegun;
   }
 
-  /** The field in each column, or null if no header has come. */
+  /** The field in each column, or null if no header has come. Empty if it names no link. */
   @Nullable List<String> header() {
     return header;
   }

@@ -54,6 +54,12 @@ class NoWrongLinksTest {
   }
 
   @Test
+  void csvWithUnknownTitlesIsNotReadByTheDefaultColumns() {
+    assertThat(refusal(as(BodyFormat.CSV), "user,machine,port\nann,pc,443\n"))
+        .hasMessageContaining("which columns are src and dst");
+  }
+
+  @Test
   void byteOrderMarkOfAJoinedMessageIsNoPartOfAName() {
     assertThat(csv("\ufeffa,b\n\ufeffb,c\n")).containsExactly("a b", "b c");
   }
