@@ -20,8 +20,11 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
   static final String NAME = "httpDecoder";
   static final int MAX_HEADERS = 100;
 
-  /** Two names of 512 bytes and a cursor of 4 KiB, with every byte escaped. */
-  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+  /** Of a method or a version, which no budget counts. */
+  private static final int MAX_WORD_CHARS = 32;
+
+  /** The longest predicate in ASCII, two names and a cursor of 4 KiB, with every byte escaped. */
+  static final int MAX_REQUEST_LINE_BYTES = 112 << 10;
 
   /** As much as one read brings, so that a body comes in few pieces. */
   private static final int MAX_BODY_BUFFER_BYTES = 64 << 10;
@@ -44,7 +47,7 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
   private BoundedRequestDecoder(ClientConnection connection) {
     super(LIMITS);
     this.connection = connection;
-    setCumulator(connection::gather);
+    setCumulator((_, earlier, read) -> connection.gather(earlier, read));
   }
 
   /** Replaces the pipeline's decoder with a new one, which gets what the old has left unread. */
@@ -77,6 +80,9 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
 
   @Override
   protected HttpMessage createMessage(String[] initialLine) {
+    if (initialLine[0].length() > MAX_WORD_CHARS || initialLine[2].length() > MAX_WORD_CHARS) {
+      throw new IllegalArgumentException("no such method or version");
+    }
     lines = 1;
     return super.createMessage(initialLine);
   }

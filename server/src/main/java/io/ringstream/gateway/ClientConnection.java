@@ -5,6 +5,7 @@ import static io.netty.handler.codec.ByteToMessageDecoder.MERGE_CUMULATOR;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +24,9 @@ final class ClientConnection extends ChannelDuplexHandler {
   private static final int HEAD_TICKS = 10;
   private static final int REPLY_TICKS = 30;
   private static final int LINGER_TICKS = 2;
+
+  /** Direct memory is too scarce for long lines that have not all arrived. */
+  private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
 
   private final ConnectionLimiter all;
   private final Channel channel;
@@ -73,8 +77,8 @@ final class ClientConnection extends ChannelDuplexHandler {
    * Gathers the HTTP decoder's input, so as to see what it leaves unread. A slice has positions of
    * its own, which can still be asked for once the buffer has gone back to its pool.
    */
-  ByteBuf gather(ByteBufAllocator allocator, ByteBuf earlier, ByteBuf read) {
-    undecoded = MERGE_CUMULATOR.cumulate(allocator, earlier, read).slice();
+  ByteBuf gather(ByteBuf earlier, ByteBuf read) {
+    undecoded = MERGE_CUMULATOR.cumulate(HEAP, earlier, read).slice();
     return undecoded;
   }
 

@@ -55,6 +55,7 @@ public final class ConnectionLimiter {
   private final EvictOldestSet stalled = new EvictOldestSet(MAX_STALLED);
   private final EvictOldestSet handshakes = new EvictOldestSet(MAX_HANDSHAKES);
   private final TlsHandshakeLimiter handshakeLimiter;
+  private final EvictionBrake brake = new EvictionBrake();
 
   private final PipelinedRequests.Budget pipelined =
       new PipelinedRequests.Budget(MAX_PIPELINED_BYTES);
@@ -84,6 +85,7 @@ public final class ConnectionLimiter {
       shakeHands(connection, tls.acceptClient(channel));
       channel.pipeline().addFirst(handshakeLimiter.newHandler());
     }
+    brake.install(channel);
     channel.pipeline().addFirst(connection);
     open.put(http, connection);
     idle.add(connection);
@@ -190,6 +192,7 @@ public final class ConnectionLimiter {
   private void forget(HttpConnection http, ClientConnection connection) {
     unmarkBusy(connection);
     open.remove(http);
+    brake.closed(connection.loop());
     remnants.remove(connection);
     idle.remove(connection);
     bulkyHeads.remove(connection);

@@ -2,6 +2,8 @@ package io.ringstream.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Ascii;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.AdmissionControl;
@@ -78,8 +80,15 @@ final class HttpExchange {
 
   void begin(Routes routes, AdmissionControl admission) {
     if (request.decoderResult().isFailure()) {
-      String fault = request.decoderResult().cause().getMessage();
-      refuseAndClose(new Refusal(Code.INVALID_REQUEST, "This is not valid HTTP: " + fault));
+      Throwable fault = request.decoderResult().cause();
+      refuseAndClose(
+          new Refusal(
+              Code.INVALID_REQUEST,
+              fault instanceof TooLongHttpLineException
+                  ? "A URL may have %d KiB once it is escaped. Shorten its 'where'."
+                      .formatted(BoundedRequestDecoder.MAX_REQUEST_LINE_BYTES >> 10)
+                  : "This is not valid HTTP: "
+                      + Ascii.truncate(String.valueOf(fault.getMessage()), 256, "...")));
       return;
     }
     request.handler(this::receive).endHandler(_ -> end());

@@ -46,6 +46,7 @@ import java.util.stream.Stream;
  */
 public final class Routes {
   private static final List<String> NONE = List.of();
+  private static final int MAX_PATH_CHARS = 2_048;
 
   private final ClusterApi cluster;
   private final List<Route> all = new ArrayList<>();
@@ -162,6 +163,9 @@ public final class Routes {
 
   /** Throws the refusal if there is no such route. */
   Route find(HttpMethod method, String path) {
+    if (path.length() > MAX_PATH_CHARS) {
+      throw new Refusal(Code.NOT_FOUND, "Nothing is served at so long a path.");
+    }
     List<Route> here = byPath.get(path);
     if (here == null) {
       here = byPath.get(path.substring(0, path.lastIndexOf('/') + 1) + "{id}");

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.request;
 
+import com.google.common.base.Ascii;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
@@ -11,12 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The parameters of a request. Only {@code &} separates them. */
 public final class QueryParameters {
+  /** No more is quoted in a refusal, or kept for a route that takes no parameters. */
+  private static final int MAX_STRAY_CHARS = 128;
+
   private final Map<String, List<String>> values = new HashMap<>();
 
   /** Refuses unknown names: a misspelt {@code min_watermark} must not quietly weaken an answer. */
   QueryParameters(@Nullable String escaped, List<String> known) {
     if (escaped == null) {
       return;
+    }
+    if (known.isEmpty() && escaped.length() > MAX_STRAY_CHARS) {
+      throw StrictDecoding.invalid("query", "must be empty on this route");
     }
     for (String pair : escaped.split("&", -1)) {
       if (pair.isEmpty()) {
@@ -25,7 +32,9 @@ public final class QueryParameters {
       int equals = pair.indexOf('=');
       String name = StrictDecoding.unescape("query", equals < 0 ? pair : pair.substring(0, equals));
       if (!known.contains(name)) {
-        throw StrictDecoding.invalid(name, "is not one of this route's parameters " + known);
+        throw StrictDecoding.invalid(
+            Ascii.truncate(name, MAX_STRAY_CHARS, "..."),
+            "is not one of this route's parameters " + known);
       }
       String value = equals < 0 ? "" : StrictDecoding.unescape(name, pair.substring(equals + 1));
       values.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);

@@ -129,8 +129,14 @@ class QuestionsOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void theLongestPredicateFitsInAUrl() throws IOException {
+    assertThat(wire.get("/v1/links?where=" + "%22".repeat(32_768)).status()).isEqualTo(200);
+    assertThat(wire.get("/v1/summary").status()).isEqualTo(200);
+  }
+
+  @Test
   void whatIsNotHttpGetsAProblemAndNoMore() throws IOException {
-    assertThat(wire.get("/v1/group?entity=" + "a".repeat(20_000)).code())
+    assertThat(wire.get("/v1/group?entity=" + "a".repeat(120_000)).code())
         .isEqualTo("invalid_request");
     assertThat(wire.isHungUpOn()).isTrue();
     assertThat(connect().head("POST /v1/links", "Content-Length: many").read().code())
