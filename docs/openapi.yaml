@@ -1222,6 +1222,12 @@ paths:
       operationId: beginBackup
       tags: [cluster]
       summary: The point for a backup that begins now
+      parameters:
+        - name: Ringstream-Backup-Format
+          in: header
+          description: Says that the backup will include holds and watches. Without it, a cluster that has any gives 422 to Java's HTTP client, which the commands of earlier versions use.
+          schema: {type: string}
+          example: "2"
       responses:
         "200":
           description: The point. The cluster keeps nothing for it.
@@ -1280,6 +1286,37 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restore/backup:
+    put:
+      operationId: beginRestore
+      tags: [cluster]
+      summary: Record in the audit log which backup a cluster without links is about to be given
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [backup]
+              properties:
+                backup: {type: string}
+            example: {"backup": "0b1c6f0e-5a54-4d0c-9c53-7f1d2e9a8b10"}
+      responses:
+        "200":
+          description: It is recorded as `restore.begun`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [backup]
+                properties:
+                  backup: {type: string}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}

@@ -18,6 +18,11 @@ public record Backup(
     List<Long> ends,
     List<Mute> mutes,
     Map<String, String> holds) {
+  /** A client sends this header with {@link #FORMAT} to say that it keeps holds and watches. */
+  public static final String FORMAT_HEADER = "Ringstream-Backup-Format";
+
+  public static final String FORMAT = "2";
+
   public Backup {
     // Backups made by version 0.1 lack this field.
     holds = holds == null ? Map.of() : holds;
@@ -25,6 +30,11 @@ public record Backup(
 
   /** {@code now} in its predicate is {@code nowMillis}. */
   public record Mute(String id, String where, long nowMillis) {}
+
+  /** The id of the backup that an empty cluster is about to be given. */
+  public record Restoring(String backup) {
+    public static final String AUDIT_ACTION = "restore.begun";
+  }
 
   /** A shard's surviving links up to the position {@code reached}, packed as nodes pack them. */
   public record Page(long reached, int links, byte[] data) {}

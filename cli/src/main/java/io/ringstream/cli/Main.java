@@ -130,7 +130,9 @@ public final class Main {
             new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
             true,
             UTF_8);
-    System.exit(commands().setOut(out).execute(arguments));
+    int code = commands().setOut(out).execute(arguments);
+    // The launcher must be able to tell a "no" from the JVM's own failure, which has the same code.
+    System.exit(code == Exit.NO ? Integer.getInteger("ringstream.exit.no", code) : code);
   }
 
   public static CommandLine commands() {

@@ -18,7 +18,16 @@ public final class Backups {
   }
 
   public Backup begin() {
-    return transport.call(new Request("GET", "/v1/backup"), Backup.class, timeout);
+    Request request = new Request("GET", "/v1/backup").header(Backup.FORMAT_HEADER, Backup.FORMAT);
+    return transport.call(request, Backup.class, timeout);
+  }
+
+  /** Has the audit log record the backup's id. Refused with {@code CONFLICT} if there are links. */
+  public void beginRestore(String id) {
+    transport.call(
+        new Request("PUT", "/v1/restore/backup").json(new Backup.Restoring(id)),
+        Backup.Restoring.class,
+        timeout);
   }
 
   /** Refused with {@code CONFLICT} once a cut has taken effect after the backup's watermark. */

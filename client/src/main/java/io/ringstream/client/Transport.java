@@ -6,12 +6,13 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Transport implements AutoCloseable {
   private static final long FIRST_BACKOFF_MILLIS = 20;
   private static final long LONGEST_BACKOFF_MILLIS = 1000;
+  private static final int MIN_PROGRESS_BYTES = 16 << 10;
 
   private final HttpClient http;
   private final NodeSelector rotation;
@@ -220,9 +222,25 @@ final class Transport implements AutoCloseable {
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    var reply = http.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    var body = new ByteArrayOutputStream();
+    var reply =
+        http.sendAsync(
+            request.build(),
+            _ ->
+                BodySubscribers.mapping(
+                    BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(body::writeBytes)),
+                    _ -> body.toByteArray()));
     try {
-      return reply.get(limitNanos, NANOSECONDS);
+      for (int received = 0; ; received = body.size()) {
+        try {
+          return reply.get(limitNanos, NANOSECONDS);
+        } catch (TimeoutException overdue) {
+          // A large reply on a slow link would never arrive if each try began again.
+          if (body.size() - received < MIN_PROGRESS_BYTES) {
+            throw overdue;
+          }
+        }
+      }
     } finally {
       reply.cancel(true);
     }

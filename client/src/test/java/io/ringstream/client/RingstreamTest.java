@@ -1,9 +1,11 @@
 package io.ringstream.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.net.httpserver.HttpServer;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
@@ -11,6 +13,8 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.client.FakeNode.Reply;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -77,6 +82,35 @@ class RingstreamTest {
           .hasMessageContaining("There is no alert 9");
     }
     assertThat(gaps).containsExactly(new Watches.Gap(4, 8));
+  }
+
+  @Test
+  void aReplyThatKeepsArrivingMayTakeLongerThanOneTry() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            for (int part = 0; part < 30; part++) {
+              exchange.getResponseBody().write(" ".repeat(32 << 10).getBytes(UTF_8));
+              exchange.getResponseBody().flush();
+              LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+            exchange.getResponseBody().write(AT_7.body().getBytes(UTF_8));
+          }
+        });
+    node.start();
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    try (var cluster =
+        Ringstream.at(List.of(url))
+            .replyLimit(Duration.ofSeconds(2))
+            .timeout(Duration.ofSeconds(10))
+            .connect()) {
+      assertThat(cluster.summary().watermark()).isEqualTo(7);
+    } finally {
+      node.stop(0);
+    }
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -96,6 +97,53 @@ class BackupIT {
     assertThat(chain(fresh.client()).links().getFirst().tags()).hasSize(17);
     assertThat(fresh.client().send(Request.get("/v1/holds")).json().at("/holds/case/keep").asText())
         .isEqualTo("'17th' in tags");
+  }
+
+  @Test
+  void aRestoreResumesOnlyTheBackupThatItBeganWith() {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    old.client().save(Handmade.line("a", "b"));
+    Path other = dir.resolve("other");
+    backup(old).requireSuccess();
+    Script.run("backup", "--to", other, "--dir", old.dir()).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    restore(fresh).requireSuccess();
+
+    for (LocalCluster cluster : List.of(old, fresh)) {
+      assertThat(
+              Script.run("restore", "--from", other, "--dir", cluster.dir(), "--resume").output())
+          .contains("not from this backup");
+      assertThat(cluster.client().summary().links()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void costlyMutesAndAHoldThatNoLongerCompilesDoNotSpoilARestore() {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    Client client = old.client();
+    // An upgraded cluster can have more mutes in force than it would accept now.
+    for (int mute = 0; mute < 12; mute++) {
+      String where = "dst.matches(r'^domain:.*\\.vendor%02d\\.example\\.com$')".formatted(mute);
+      Map<String, Object> terms = Map.of("where", where, "now_millis", 0);
+      assertThat(client.send(Request.put("/v1/restore/mutes/m" + mute, terms)).isSuccess())
+          .isTrue();
+    }
+    client.save(Handmade.line("a", "b"));
+    Await.until("the mutes", client::summary, summary -> summary.mutes().size() == 12);
+    // The sum overflows from that second on.
+    long second = Instant.now().getEpochSecond() + 10;
+    String keep = "int(now) + %d > 0".formatted(Long.MAX_VALUE - second + 1);
+    assertThat(client.send(Request.put("/v1/holds/h", Map.of("keep", keep))).isSuccess()).isTrue();
+    Request byOldCommand = Request.get("/v1/backup").header("User-Agent", "Java-http-client/25");
+    assertThat(client.send(byOldCommand).toString()).contains("an older command");
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    Await.until("that second", Instant::now, now -> now.getEpochSecond() > second);
+
+    assertThat(restore(fresh).output()).contains("The hold h keeps every link");
+
+    assertSame(fresh.client().summary(), client.summary());
+    assertThat(fresh.client().summary().mutes()).hasSize(12);
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -99,6 +101,24 @@ class HistoryIT {
     Request path = Request.get("/v1/path").with("a", "a").with("b", "b");
     Await.until(
         "all tags", () -> client.send(path).json().at("/links/0/tags"), tags -> tags.size() == 12);
+  }
+
+  @Test
+  void aTreesCursorExpiresOnceTheTaggingsAfterItHaveLeftTheMetadata() {
+    Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
+    client.save(line("a", "b") + line("b", "c") + line("c", "d"));
+    Request tree = Request.get("/v1/tree").with("entity", "a").with("limit", 1);
+    Request second = tree.with("cursor", client.send(tree).json().get("next").asText());
+
+    for (int number = 0; number < 8; number++) {
+      String names =
+          IntStream.range(0, 1_000).mapToObj("'%024d'"::formatted).collect(Collectors.joining(","));
+      Map<String, String> body = Map.of("tag", "t", "where", "src in [" + names + "]");
+      Request tagging = Request.put("/v1/taggings/t" + number, body);
+      Await.until("room for the tagging", () -> client.send(tagging), Reply::isSuccess);
+    }
+
+    Await.until("409", () -> client.send(second).toString(), text -> text.startsWith("409"));
   }
 
   private static String text(Path file) {

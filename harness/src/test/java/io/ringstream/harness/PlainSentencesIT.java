@@ -64,6 +64,12 @@ class PlainSentencesIT {
         "install a JDK 25");
   }
 
+  @Test
+  void aJvmThatCannotStartDoesNotSayNotConnected() {
+    assertThat(Script.shell("JAVA_TOOL_OPTIONS=-Xmx1k ringstream connected a b").exitCode())
+        .isEqualTo(70);
+  }
+
   private Path config(String more) throws IOException {
     String settings = "cluster = c\nid = 0\nmemory = 1g\nmembers = 0@127.0.0.1:%d:%d\n%s\n";
     return Files.writeString(

@@ -125,14 +125,7 @@ public final class Routes {
     add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
-    add(
-        GET,
-        "/v1/backup",
-        ADMINISTER,
-        200,
-        LIGHT,
-        NONE,
-        call -> cluster.backups().begin(call.caller()));
+    add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, backups::begin);
     add(
         GET,
         "/v1/backup/shards/{id}",
@@ -149,6 +142,7 @@ public final class Routes {
         COSTLY,
         List.of("sequence"),
         backups::restorePage);
+    add(PUT, "/v1/restore/backup", ADMINISTER, 200, LIGHT, NONE, backups::beginRestore);
     add(PUT, "/v1/restore/mutes/{id}", ADMINISTER, 202, LIGHT, NONE, backups::restoreMute);
 
     add(GET, "/v1/status", WATCH, 200, LIGHT, NONE, _ -> cluster.status());

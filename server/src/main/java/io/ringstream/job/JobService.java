@@ -3,6 +3,7 @@ package io.ringstream.job;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
@@ -93,12 +94,7 @@ public final class JobService implements ClusterApi.Jobs {
   @Override
   public CompletableFuture<Job> place(
       Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
-    return placeAsOf(calendar.millis(), kind, id, predicate, tag, author);
-  }
-
-  /** Submits a job that was first requested at {@code now}, which its predicate may depend on. */
-  public CompletableFuture<Job> placeAsOf(
-      long now, Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
+    long now = calendar.millis();
     return compile(predicate, now)
         .thenCompose(
             formula ->
@@ -106,6 +102,22 @@ public final class JobService implements ClusterApi.Jobs {
                     new JobSpec(kind, id, predicate, formula, tag, author.name(), now),
                     author,
                     null));
+  }
+
+  /** Submits a backup's mute, with the {@code now} that its predicate had. */
+  public CompletableFuture<Job> restore(Backup.Mute mute, Author author) {
+    long now = mute.nowMillis();
+    return compile(mute.where(), now)
+        .thenApply(
+            formula ->
+                new JobSpec(
+                    Job.Kind.MUTE, mute.id(), mute.where(), formula, null, author.name(), now))
+        .thenCompose(
+            spec ->
+                one(
+                    spec.kind(),
+                    spec.id(),
+                    earlier -> new SubmitJob(spec, Map.of(), earlier, author, null, true)));
   }
 
   @Override

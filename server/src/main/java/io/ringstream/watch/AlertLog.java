@@ -23,7 +23,7 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   /** A million alerts exceed this only if their names hold over 30 bytes each that look random. */
   static final long MAX_BYTES = 32 << 20;
 
-  private static final int BLOCK_ALERTS = 1_000;
+  static final int BLOCK_ALERTS = 1_000;
 
   /** {@link Columns}, compressed with zstd. */
   public record Block(int plainBytes, byte[] compressed) {}

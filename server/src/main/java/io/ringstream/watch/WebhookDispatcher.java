@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class WebhookDispatcher {
   static final long FIRST_BACKOFF_MILLIS = 250;
   static final long MAX_BACKOFF_MILLIS = 30_000;
-  private static final int SCANNED_ALERTS = 1_000;
   private static final int BUFFERED_ALERTS = 50;
 
   /** A node that was paused may no longer lead, and its watches and prefixes may be gone. */
@@ -31,6 +30,8 @@ public final class WebhookDispatcher {
   private final InstantSource calendar;
   private final Map<String, Consumer> consumers = new TreeMap<>();
   private final Map<String, Long> uncommitted = new TreeMap<>();
+  private final AlertScanner scanner = new AlertScanner();
+  private final Queue<Consumer> scanning = new ArrayDeque<>();
   private boolean committing;
   private long leaseEndMillis = Long.MIN_VALUE;
 
@@ -58,6 +59,22 @@ public final class WebhookDispatcher {
   public @Nullable String error(String id) {
     Consumer consumer = consumers.get(id);
     return consumer == null ? null : consumer.error;
+  }
+
+  /** One scan at a time is queued on the loop, so that no backlog holds up rounds or heartbeats. */
+  private void scanInTurn(Consumer consumer) {
+    scanning.add(consumer);
+    if (scanning.size() == 1) {
+      loop.execute(this::scanNext);
+    }
+  }
+
+  private void scanNext() {
+    scanning.element().scan();
+    scanning.remove();
+    if (!scanning.isEmpty()) {
+      loop.execute(this::scanNext);
+    }
   }
 
   private void commitOffsets() {
@@ -116,7 +133,7 @@ public final class WebhookDispatcher {
       if (!webhook.isAllowedBy(state.prefixes())) {
         failed("its URL no longer begins with an allowed prefix");
       } else if (next == null) {
-        scan(state.alerts());
+        scanInTurn(this);
       } else if (loop.nowMillis() >= leaseEndMillis) {
         renewLease();
       } else {
@@ -124,17 +141,13 @@ public final class WebhookDispatcher {
       }
     }
 
-    /** Reads one stretch of the log, so that a long backlog never holds up the loop. */
-    private void scan(AlertLog alerts) {
-      List<Alert> stretch = alerts.after(offset, SCANNED_ALERTS);
-      stretch.stream()
-          .filter(alert -> alert.watch().equals(id))
-          .limit(BUFFERED_ALERTS)
-          .forEach(buffer::add);
-      if (buffer.isEmpty()) {
-        advanceTo(stretch.isEmpty() ? alerts.newest() : stretch.getLast().number());
+    private void scan() {
+      AlertScanner.Found found = scanner.next(log.view().state().alerts(), id, offset);
+      found.alerts().stream().limit(BUFFERED_ALERTS).forEach(buffer::add);
+      if (buffer.isEmpty() && consumers.get(id) == this) {
+        advanceTo(found.through());
       }
-      loop.execute(this::step);
+      step();
     }
 
     private void renewLease() {

@@ -548,6 +548,11 @@ public final class FakeCluster
   }
 
   @Override
+  public CompletableFuture<Backup.Restoring> beginRestore(String backup, String by) {
+    return answer(new Backup.Restoring(backup), "beginRestore", backup, by);
+  }
+
+  @Override
   public CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by) {
     return answer(new Receipt(WATERMARK, 1, Map.of(), List.of()), "restore", stream, sequence, by);
   }

@@ -1,6 +1,7 @@
 package io.ringstream.cli.admin;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
@@ -15,10 +16,15 @@ import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +37,8 @@ import picocli.CommandLine.Option;
       "Exits with 1 if the cluster's summary then differs from the backup's."
     })
 public final class RestoreCommand implements Callable<Integer> {
+  private static final Duration RESUMABLE_FOR = Duration.ofDays(7);
+
   @Mixin private Remote remote;
 
   @Option(names = "--from", required = true, paramLabel = "FOLDER", description = "The backup.")
@@ -61,11 +69,15 @@ public final class RestoreCommand implements Callable<Integer> {
       return Exit.OK;
     }
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
-      if (!resume && cluster.backups().begin().ends().stream().anyMatch(end -> end > 0)) {
-        throw new Failure(
-            "This cluster has links already: use a new one, or add --resume if they are this backup's.");
+      begin(cluster, contents.id());
+      if (!contents.hasWatches()) {
+        terminal.note(
+            "The command of version 0.1 made this backup, so it has no holds or watches.");
       }
-      contents.point().holds().forEach(cluster::setHold);
+      boolean allHolds = true;
+      for (Map.Entry<String, String> hold : contents.point().holds().entrySet()) {
+        allHolds &= restoreHold(cluster, hold.getKey(), hold.getValue(), terminal);
+      }
       // The mutes come before the links, while they cost nothing, and since the forest may not fit
       // without.
       boolean allMutes = true;
@@ -73,9 +85,62 @@ public final class RestoreCommand implements Callable<Integer> {
         allMutes &= restore(cluster, mute, terminal);
       }
       forEachPage(contents, "Restored", terminal, (slot, data) -> restore(cluster, slot, data));
-      watches.restore(cluster, !withoutWebhooks);
+      if (!allMutes) {
+        terminal.note(
+            "The links are restored, but the groups differ without those mutes, so no watch is set. Order mutes with the same ids in their place, and run this again with --resume.");
+        return Exit.NO;
+      }
+      watches.restore(cluster, !withoutWebhooks, terminal);
       int exit = compare(contents, cluster.summary(), terminal);
-      return allMutes ? exit : Exit.NO;
+      return allHolds ? exit : Exit.NO;
+    }
+  }
+
+  /** Pages count once only under their own backup's id, and only while producers are remembered. */
+  private void begin(Ringstream cluster, String backup) {
+    try {
+      cluster.backups().beginRestore(backup);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.CONFLICT) {
+        throw refusal;
+      }
+      AuditEntry begun = lastRestore(cluster);
+      if (begun == null || !begun.subject().equals(backup)) {
+        throw new Failure("This cluster has links that are not from this backup: use a new one.");
+      } else if (begun.at().plus(RESUMABLE_FOR).isBefore(Instant.now())) {
+        throw new Failure("The restore of this backup began over a week ago: use a new cluster.");
+      } else if (!resume) {
+        throw new Failure("This cluster has links of this backup already: add --resume to go on.");
+      }
+    }
+  }
+
+  private static @Nullable AuditEntry lastRestore(Ringstream cluster) {
+    return Stream.iterate(
+            cluster.audit(0),
+            page -> !page.isEmpty(),
+            page -> cluster.audit(page.getLast().number()))
+        .flatMap(List::stream)
+        .filter(entry -> entry.action().equals(Backup.Restoring.AUDIT_ACTION))
+        .reduce((_, later) -> later)
+        .orElse(null);
+  }
+
+  /** A hold that no longer compiles spares every link, as it did in the old cluster. */
+  private static boolean restoreHold(
+      Ringstream cluster, String id, String keep, Terminal terminal) {
+    try {
+      cluster.setHold(id, keep);
+      return true;
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.INVALID_PREDICATE) {
+        throw refusal;
+      }
+      cluster.setHold(id, "true");
+      terminal.note(
+          "The hold %s keeps every link until you set it again. It was %s. %s"
+              .formatted(id, keep, refusal.detail()));
+      return false;
     }
   }
 
@@ -98,7 +163,7 @@ public final class RestoreCommand implements Callable<Integer> {
     terminal.endProgress();
   }
 
-  /** An earlier release allowed costlier mutes. One of those must not keep the links out. */
+  /** An earlier release allowed more predicates. One of those must not keep the links out. */
   private static boolean restore(Ringstream cluster, Backup.Mute mute, Terminal terminal) {
     try {
       cluster.backups().restore(mute);
@@ -106,8 +171,13 @@ public final class RestoreCommand implements Callable<Integer> {
       if (refusal.code() != Code.INVALID_PREDICATE && refusal.code() != Code.CONFLICT) {
         throw refusal;
       }
-      terminal.note("The mute " + mute.id() + " is left out. " + refusal.detail());
-      return false;
+      boolean isReplaced = cluster.summary().mutes().contains(mute.id());
+      if (!isReplaced) {
+        terminal.note(
+            "The mute %s is left out. It was %s. %s"
+                .formatted(mute.id(), mute.where(), refusal.detail()));
+      }
+      return isReplaced;
     }
     if (cluster.mutes().await(mute.id(), _ -> {}).state() != Job.State.DONE) {
       throw new Failure("The mute " + mute.id() + " did not take effect: use a new cluster.");

@@ -3,6 +3,7 @@ package io.ringstream.cli.admin;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Watch;
+import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
 import io.ringstream.platform.codec.StoredFormat;
 import java.util.List;
@@ -33,7 +34,7 @@ record WatchBackup(List<String> prefixes, Map<String, Watch.Definition> watches)
   }
 
   /** A webhook that the admin had stopped, by withdrawing its prefix, is left out. */
-  void restore(Ringstream cluster, boolean withWebhooks) {
+  void restore(Ringstream cluster, boolean withWebhooks, Terminal terminal) {
     if (withWebhooks && !prefixes.isEmpty()) {
       cluster.watches().setWebhookPrefixes(prefixes);
     }
@@ -42,6 +43,10 @@ record WatchBackup(List<String> prefixes, Map<String, Watch.Definition> watches)
           String url = watch.webhook();
           boolean posts =
               withWebhooks && url != null && prefixes.stream().anyMatch(url::startsWith);
+          if (withWebhooks && url != null && !posts) {
+            terminal.note(
+                "The watch " + id + " gets no webhook, because its prefix was withdrawn.");
+          }
           cluster.watches().set(id, posts ? watch : watch.withoutWebhook());
         });
   }

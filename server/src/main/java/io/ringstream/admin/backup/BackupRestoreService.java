@@ -79,6 +79,21 @@ public record BackupRestoreService(
   }
 
   @Override
+  public CompletableFuture<Backup.Restoring> beginRestore(String backup, String by) {
+    return controller
+        .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
+        .thenCompose(
+            present -> {
+              if (LongStream.of(present.positions()).anyMatch(end -> end > 0)) {
+                throw new Refusal(Code.CONFLICT, "This cluster has links already.");
+              }
+              return controller.call(
+                  new RecordAudit(by, Backup.Restoring.AUDIT_ACTION, backup, ""), TIMEOUT_MILLIS);
+            })
+        .thenApply(_ -> new Backup.Restoring(backup));
+  }
+
+  @Override
   public CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by) {
     return scan.loop()
         .submitReadOnly(
@@ -100,7 +115,7 @@ public record BackupRestoreService(
 
   @Override
   public CompletableFuture<Job> restore(Backup.Mute mute, Author author) {
-    return jobs.placeAsOf(mute.nowMillis(), Job.Kind.MUTE, mute.id(), mute.where(), null, author);
+    return jobs.restore(mute, author);
   }
 
   private Backup backupAt(ReadResponse present) {

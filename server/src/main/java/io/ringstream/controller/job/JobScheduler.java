@@ -114,6 +114,9 @@ public final class JobScheduler {
       requireCurrentHolds(pendingState.metadata(), request);
       PolicyUpdater.requireCurrent(pendingState.metadata(), request.decision());
       TaggingFailures.admit(pendingState.metadata(), spec);
+      if (spec.kind() == Job.Kind.MUTE && !request.isRestored()) {
+        MuteCostLimit.requireCapacity(pendingState.metadata(), spec, weights);
+      }
       enqueueWithinQuota(pendingState, spec);
       TaggingFailures.dismissIfOrderedAgain(pendingState, spec);
     } else if (known.kind() == Job.Kind.UNMUTE && !known.hasEnded()) {
@@ -237,8 +240,6 @@ public final class JobScheduler {
     JobListLimits.requireMemory(metadata, spec, weights);
     if (spec.kind() == Job.Kind.TAGGING) {
       JobListLimits.requireCapacityForTagging(metadata, spec, weights, purgedEverywhere);
-    } else if (spec.kind() == Job.Kind.MUTE) {
-      MuteCostLimit.requireCapacity(metadata, spec, weights);
     }
     // The scope is used up only if the job is accepted.
     pendingState.reviseIfItFits(

@@ -165,15 +165,25 @@ public final class ControllerMessages {
 
   /**
    * Submits a job. For a cut, {@code holds} are the predicates that were compiled into its spec, by
-   * id.
+   * id. A mute that {@code isRestored} was in force in a backup, and is taken whatever it costs.
    */
   public record SubmitJob(
       JobSpec spec,
       Map<String, String> holds,
       JobAndAuditArchive.Lookup earlier,
       Author author,
-      @Nullable PolicyDecision decision)
+      @Nullable PolicyDecision decision,
+      boolean isRestored)
       implements Change<Jobs> {
+    public SubmitJob(
+        JobSpec spec,
+        Map<String, String> holds,
+        JobAndAuditArchive.Lookup earlier,
+        Author author,
+        @Nullable PolicyDecision decision) {
+      this(spec, holds, earlier, author, decision, false);
+    }
+
     /** For a job that no policy has ordered. */
     public SubmitJob(
         JobSpec spec, Map<String, String> holds, JobAndAuditArchive.Lookup earlier, Author author) {

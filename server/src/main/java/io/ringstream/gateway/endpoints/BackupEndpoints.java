@@ -1,9 +1,11 @@
 package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
@@ -17,8 +19,38 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves the HTTP endpoints for backups and restores. */
 public record BackupEndpoints(ClusterApi cluster) {
+  private static final String OLD_COMMANDS_AGENT = "Java-http-client";
+
   public static final List<String> PAGE_PARAMETERS =
       List.of("from", "to", "watermark", "plan_version");
+
+  /** The command of version 0.1 would leave holds and watches out, and report success. */
+  public CompletableFuture<Backup> begin(AdmittedRequest call) {
+    String agent = Objects.requireNonNullElse(call.header("User-Agent"), "");
+    if (call.header(Backup.FORMAT_HEADER) != null || !agent.startsWith(OLD_COMMANDS_AGENT)) {
+      return cluster.backups().begin(call.caller());
+    }
+    return cluster
+        .watches()
+        .list()
+        .thenCombine(
+            cluster.jobs().holds(), (watches, holds) -> watches.size() + holds.holds().size())
+        .thenCompose(
+            count -> {
+              if (count > 0) {
+                throw new Refusal(
+                    Code.INVALID_REQUEST,
+                    "This cluster has holds or watches, which an older command may leave out of a backup. Upgrade the command, or send the header %s: %s."
+                        .formatted(Backup.FORMAT_HEADER, Backup.FORMAT));
+              }
+              return cluster.backups().begin(call.caller());
+            });
+  }
+
+  public CompletableFuture<Backup.Restoring> beginRestore(AdmittedRequest call) {
+    String backup = call.json().only("backup").text("backup");
+    return cluster.backups().beginRestore(backup, call.caller());
+  }
 
   public CompletableFuture<Backup.Page> page(AdmittedRequest call) {
     long from = whole(call, "from", 0);

@@ -8,6 +8,7 @@ import io.ringstream.api.Link;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupMemberRange;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +49,15 @@ final class GroupMemberLister {
   }
 
   CompletableFuture<Answer.Tree> next(String text, Freshness freshness) {
-    return page(
+    GroupMemberCursor cursor =
         GroupMemberCursor.decode(
-            ListingSnapshot.requireAtHand(seal.open(text), queryContext.readView(), freshness)));
+            ListingSnapshot.requireAtHand(seal.open(text), queryContext.readView(), freshness));
+    if (withTreeLinks) {
+      // Taggings leave the ring alone, but after many the earlier tags can no longer be told.
+      WatermarkLinkReader.requireNoCutAfter(
+          queryContext.metadata(), cursor.listingSnapshot().watermark());
+    }
+    return page(cursor);
   }
 
   private CompletableFuture<Answer.Tree> page(GroupMemberCursor cursor) {

@@ -118,6 +118,11 @@ final class LinkQueryContext {
     return endpoint.loop().nowMillis() < limits.workUntilMillis();
   }
 
+  /** Completes when the question has no time left. */
+  CompletableFuture<?> afterItsTime() {
+    return endpoint.loop().pause(limits.workUntilMillis() - endpoint.loop().nowMillis());
+  }
+
   /** Whether the forest proves that no chain in the scope joins the snapshot's two names. */
   boolean areApart() {
     return (!muted || snapshot.mutes().isEmpty())

@@ -25,7 +25,11 @@ record NeighborPageBuilder(
             (scope, budget) -> new CountNeighbors(scope, budget, entity, cursor.after(), limit))
         .thenCompose(
             counted ->
-                counted.finished() || !context.hasTime() ? completedFuture(counted) : count(shard));
+                counted.finished() || !context.hasTime()
+                    ? completedFuture(counted)
+                    : counted.mustWait()
+                        ? context.afterItsTime().thenApply(_ -> counted)
+                        : count(shard));
   }
 
   private ResultPage<Neighbor> merge(List<CountedNeighbors> shards) {

@@ -1,8 +1,10 @@
 package io.ringstream.shard.read;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.NameHasher;
@@ -99,10 +101,12 @@ public final class WatermarkLinkReader {
   }
 
   public static void requireNoCutAfter(ClusterMetadata metadata, long watermark) {
-    if (metadata.cutAfter(watermark).isPresent()) {
+    JobRecord later = metadata.cutAfter(watermark).orElse(null);
+    if (later != null) {
       throw new Refusal(
           Code.CURSOR_EXPIRED,
-          "A cut has taken effect since the first page. Start again from the first page.");
+          (later.kind() == Job.Kind.CUT ? "A cut has" : "Too many jobs have")
+              + " taken effect since the first page. Start again from the first page.");
     }
   }
 }

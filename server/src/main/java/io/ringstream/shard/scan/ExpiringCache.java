@@ -1,6 +1,9 @@
 package io.ringstream.shard.scan;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -8,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the values that were put most recently, within limits on their number and size, and each
- * for its own time. A value may grow while it is cached, so each put measures all of them again. It
- * is not thread-safe.
+ * for its own time. If all are in use, the senior ones stay, so that their users can finish. A
+ * value may grow while it is cached, so each put measures all of them again. It is not thread-safe.
  */
 final class ExpiringCache<K, V> {
+  /** A value counts as in use for this long after it was put. */
+  static final long IN_USE_MILLIS = 6_000;
+
+  private final Comparator<K> seniorFirst;
   private final int maxEntries;
   private final long maxBytes;
   private final ToLongFunction<V> bytesOf;
@@ -20,7 +27,13 @@ final class ExpiringCache<K, V> {
 
   private record Entry<V>(V value, long putMillis, long keepMillis) {}
 
-  ExpiringCache(int maxEntries, long maxBytes, ToLongFunction<V> bytesOf, LongSupplier clock) {
+  ExpiringCache(
+      int maxEntries,
+      long maxBytes,
+      ToLongFunction<V> bytesOf,
+      Comparator<K> seniorFirst,
+      LongSupplier clock) {
+    this.seniorFirst = seniorFirst;
     this.maxEntries = maxEntries;
     this.maxBytes = maxBytes;
     this.bytesOf = bytesOf;
@@ -32,12 +45,15 @@ final class ExpiringCache<K, V> {
     return entry == null ? null : entry.value();
   }
 
-  /** Evicts the oldest values to make room. The new value stays even if it is too large. */
-  void put(K key, V value, long keepMillis) {
+  /** Returns false if the new value itself had to make room. One that is alone always stays. */
+  boolean put(K key, V value, long keepMillis) {
     entries.putLast(key, new Entry<>(value, clock.getAsLong(), keepMillis));
     while (entries.size() > maxEntries || (entries.size() > 1 && bytes() > maxBytes)) {
-      entries.pollFirstEntry();
+      Map.Entry<K, Entry<V>> oldest = entries.firstEntry();
+      boolean isIdle = clock.getAsLong() - oldest.getValue().putMillis() >= IN_USE_MILLIS;
+      entries.remove(isIdle ? oldest.getKey() : Collections.max(entries.keySet(), seniorFirst));
     }
+    return entries.containsKey(key);
   }
 
   void remove(K key) {

@@ -5,11 +5,14 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
 import io.ringstream.shard.scan.ScanMessages.CountedNeighbors;
 import io.ringstream.shard.scan.ScanMessages.Scope;
+import java.util.Comparator;
 
 /**
  * Serves {@link CountNeighbors}. A busy entity's links may take longer to read than one request may
  * last, and the partial counts do not fit in a cursor. So the most recently used counts are kept,
- * for the next request to continue or to page through. Losing one only repeats the work.
+ * for the next request to continue or to page through. Losing one only repeats the work. If there
+ * is not room for all that are in use, every replica keeps those of the oldest listings, which
+ * therefore end, and tells the others to wait.
  */
 final class LinksPerNeighborService {
   private static final int MAX_KEPT = 32;
@@ -28,6 +31,11 @@ final class LinksPerNeighborService {
 
   private static final long EXPIRE_EVERY_MILLIS = 5_000;
 
+  private static final Comparator<Key> OLDEST_LISTING_FIRST =
+      Comparator.<Key>comparingLong(key -> key.scope().watermark())
+          .thenComparing(Key::entity)
+          .thenComparing(key -> String.valueOf(key.scope().where()));
+
   private final long maxBytes;
   private final ExpiringCache<Key, LinksPerNeighborScan> kept;
 
@@ -36,7 +44,8 @@ final class LinksPerNeighborService {
   LinksPerNeighborService(EventLoop loop, long maxBytes) {
     this.maxBytes = maxBytes;
     this.kept =
-        new ExpiringCache<>(MAX_KEPT, maxBytes, LinksPerNeighborScan::bytes, loop::nowMillis);
+        new ExpiringCache<>(
+            MAX_KEPT, maxBytes, LinksPerNeighborScan::bytes, OLDEST_LISTING_FIRST, loop::nowMillis);
     loop.afterEvery(EXPIRE_EVERY_MILLIS, kept::removeExpired);
   }
 
@@ -70,7 +79,9 @@ final class LinksPerNeighborService {
           count.markInterrupted();
         }
         if (count.wasInterrupted()) {
-          kept.put(key, count, Long.MAX_VALUE);
+          if (!kept.put(key, count, Long.MAX_VALUE) && !count.isDone()) {
+            return CountedNeighbors.NO_ROOM;
+          }
         } else if (count.steps() >= WORTH_KEEPING_STEPS) {
           kept.put(key, count, KEEP_MILLIS);
         }

@@ -109,8 +109,16 @@ public final class ScanMessages {
    *
    * @param finished otherwise there are none yet, and the same request again continues the count
    * @param more there may be further ones after these
+   * @param mustWait the count could not be kept, so asking again at once would only waste work
    */
-  public record CountedNeighbors(boolean finished, List<Answer.Neighbor> neighbors, boolean more) {}
+  public record CountedNeighbors(
+      boolean finished, List<Answer.Neighbor> neighbors, boolean more, boolean mustWait) {
+    static final CountedNeighbors NO_ROOM = new CountedNeighbors(false, List.of(), true, true);
+
+    CountedNeighbors(boolean finished, List<Answer.Neighbor> neighbors, boolean more) {
+      this(finished, neighbors, more, false);
+    }
+  }
 
   /** The first names that match a {@link io.ringstream.model.search.NamePattern}. */
   public record FindNames(Scope scope, Budget budget, String pattern, int limit)

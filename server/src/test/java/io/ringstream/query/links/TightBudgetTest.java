@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,7 @@ class TightBudgetTest {
   private Subgraph truth;
   private Formula where;
   private long stepMillis = 20;
+  private long watermark = 1;
 
   @BeforeEach
   void fill(@TempDir Path folder) {
@@ -91,6 +93,27 @@ class TightBudgetTest {
     assertThat(pages.stream().flatMap(List::stream).toList())
         .hasSizeGreaterThan(2_000)
         .isEqualTo(List.copyOf(truth.neighborsOf(HUB).values()));
+  }
+
+  @Test
+  void listingsOfAHubThatOutnumberTheKeptCountsAllGetTheirTurn() {
+    stepMillis = 200;
+    var waiting = new ArrayList<>(LongStream.rangeClosed(1, 18).boxed().toList());
+    for (int round = 0; round < 1_000 && !waiting.isEmpty(); round++) {
+      var pages = new HashMap<Long, CompletableFuture<ResultPage<Answer.Neighbor>>>();
+      for (long listing : waiting) {
+        watermark = listing;
+        LinkQueryContext context = context(0, 20_000);
+        LinkPageCursor first = LinkPageCursor.first(context.snapshot(), 0, false);
+        pages.put(listing, new NeighborPageBuilder(context, HUB, 10, first).fill());
+      }
+      while (!pages.values().stream().allMatch(CompletableFuture::isDone)) {
+        loop.runFor(100);
+      }
+      waiting.removeIf(listing -> !pages.get(listing).join().rows().isEmpty());
+    }
+
+    assertThat(waiting).isEmpty();
   }
 
   @Test
@@ -353,7 +376,7 @@ class TightBudgetTest {
   }
 
   private LinkQueryContext context(long millis, long bytes) {
-    var snapshot = new QuerySnapshot(1, false, List.of(), 1, shards.ends(), List.of());
+    var snapshot = new QuerySnapshot(watermark, false, List.of(), 1, shards.ends(), List.of());
     var limits =
         new LinkQueryContext.Limits(loop.nowMillis() + millis, Long.MAX_VALUE, bytes, false);
     return new LinkQueryContext(

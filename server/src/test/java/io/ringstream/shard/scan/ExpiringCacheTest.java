@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ExpiringCacheTest {
   private long nowMillis;
   private final ExpiringCache<String, String> cache =
-      new ExpiringCache<>(3, 10, String::length, () -> nowMillis);
+      new ExpiringCache<>(3, 10, String::length, (_, _) -> 0, () -> nowMillis);
 
   @Test
   void aValueExpiresUnlessItIsPutAgain() {
