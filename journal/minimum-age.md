@@ -30,4 +30,4 @@ disk. So a cut that dropped under 80% of its aim does not start that wait.
 
 - [A flood stops aging](bugs/flood-makes-aging-delete-all-real-history.md) only while it is under the minimum age.
 - When aging may drop nothing, the disks fill and batches are refused. That is deliberate: an operator can undo a refusal, and not a deletion.
-- The age goes by the clock of control's leader. A clock that jumps ahead by days shortens it by as much.
+- The age goes by [most members' clocks](bugs/wrong-clock-deletes-held-links.md). In a cluster of one, a clock that jumps ahead by days shortens it by as much.

@@ -150,7 +150,9 @@ public final class TokenService implements ClusterApi.Tokens {
   /** A newer metadata version is already on its way, in the reply to a heartbeat. */
   private CompletableFuture<ClusterMetadata> awaitMetadata(long version, long deadlineMillis) {
     ClusterMetadata metadata = metadataCache.latest();
-    return (metadata != null && metadata.version() >= version) || loop.nowMillis() >= deadlineMillis
+    boolean hasHeard = controller.lastMetadataAtMillis().isPresent();
+    return (hasHeard && metadata != null && metadata.version() >= version)
+            || loop.nowMillis() >= deadlineMillis
         ? completedFuture(metadataCache.atLeast(version))
         : loop.pause(AWAIT_METADATA_MILLIS)
             .thenCompose(_ -> awaitMetadata(version, deadlineMillis));

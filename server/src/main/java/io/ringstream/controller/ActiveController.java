@@ -112,6 +112,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final MembershipReconciler members;
   private final ArchiveRetention retention;
   private final ChangeFence fence;
+  private final ClockVote clocks;
   private final WatchCoordinator watches;
   private final SlowNodeDetector slowNodes;
   private final ShardQuorumRecovery recovery;
@@ -165,6 +166,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
 
+    this.clocks = new ClockVote(loop::nowMillis);
     this.fence = new ChangeFence(log, loop::nowMillis);
     this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
 
@@ -194,6 +196,7 @@ final class ActiveController implements CommitBatcher.Listener {
     liveness.announce(beat.node());
     if (rounds.state().metadata().member(beat.node().id()).isPresent()) {
       liveness.heard(beat.node().id(), beat.nodeReport());
+      clocks.heard(beat.node().id(), beat.clockMillis());
     }
     Predicate<ControllerState> isNewer =
         state -> state.metadata().version() > beat.nodeReport().metadataVersion();
@@ -204,7 +207,8 @@ final class ActiveController implements CommitBatcher.Listener {
                 isNewer.test(state)
                     ? MetadataUpdate.page(state.metadata(), beat.endedJobs())
                     : null,
-                ready));
+                ready,
+                clocks.time(state.metadata().memberIds()).orElse(null)));
   }
 
   CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
@@ -391,7 +395,8 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.read(
         state ->
             new StatusBuilder(state, liveness, ringProgress, throttle, security)
-                .describe(self, asker, watches.warnings()));
+                .describe(self, asker, watches.warnings())
+                .withMoreWarnings(clocks.warnings(state.metadata().memberIds(), liveness::isUp)));
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
@@ -47,7 +48,6 @@ import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -59,6 +59,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class JobService implements ClusterApi.Jobs {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long COUNT_MATCHES_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 300;
+  private static final Pattern NOW = Pattern.compile("\\bnow\\b");
 
   private final LoopRpc endpoint;
   private final EventLoop compiler;
@@ -74,7 +76,7 @@ public final class JobService implements ClusterApi.Jobs {
   private final ControllerClient controller;
   private final JobArchiveReader archive;
   private final Map<Job.Kind, SharedRead<List<Job>>> listings = new ConcurrentHashMap<>();
-  private final InstantSource calendar;
+  private final ClusterClock calendar;
 
   /** {@code compiler} is a loop that may be blocked: the first predicate takes a second or so. */
   public JobService(
@@ -82,7 +84,7 @@ public final class JobService implements ClusterApi.Jobs {
       EventLoop compiler,
       MetadataCache metadataCache,
       ControllerClient controller,
-      InstantSource calendar) {
+      ClusterClock calendar) {
     this.endpoint = endpoint;
     this.compiler = compiler;
     this.metadataCache = metadataCache;
@@ -95,7 +97,7 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Job> place(
       Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
     long now = calendar.millis();
-    return compile(predicate, now)
+    return compileNow(predicate, now)
         .thenCompose(
             formula ->
                 submit(
@@ -124,7 +126,7 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, Author author) {
     long now = calendar.millis();
-    return compile(drop, now)
+    return compileNow(drop, now)
         .thenCompose(
             formula ->
                 submit(
@@ -146,7 +148,7 @@ public final class JobService implements ClusterApi.Jobs {
   CompletableFuture<Job> placeFor(
       PolicyDecision decision, String id, String drop, @Nullable Long maxDropped, long now) {
     Author author = Author.cluster(StoredPolicy.author(decision.name()));
-    return compile(drop, now)
+    return compileNow(drop, now)
         .thenApply(
             formula ->
                 new JobSpec(
@@ -211,7 +213,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   /** A hold that compiled when it was set may fail at another time. It then keeps every link. */
   private CompletableFuture<Formula> compileHold(String keep, long nowMillis) {
-    return compile(keep, nowMillis)
+    return compileNow(keep, nowMillis)
         .exceptionallyCompose(
             failure ->
                 RpcException.cause(failure) instanceof Refusal refusal
@@ -305,6 +307,7 @@ public final class JobService implements ClusterApi.Jobs {
     }
     return compiler
         .submitReadOnly(() -> compile(PolicyRunner.validate(policy), now))
+        .thenRun(() -> calendar.requireAgreed(now))
         .thenCompose(_ -> policies(new SetPolicy(id, policy, author, now)));
   }
 
@@ -314,7 +317,7 @@ public final class JobService implements ClusterApi.Jobs {
   /** The links that {@code spared} is true of count as held. */
   CompletableFuture<Findings> countMatches(String predicate, @Nullable String spared) {
     long now = calendar.millis();
-    return compile(predicate, now)
+    return compileNow(predicate, now)
         .thenCompose(
             formula ->
                 controller
@@ -373,6 +376,18 @@ public final class JobService implements ClusterApi.Jobs {
   private CompletableFuture<CountedMatches> askAgain(
       ClusterMetadata metadata, CountMatches request) {
     return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askReplicas(metadata, request));
+  }
+
+  /** Compiles as of a time just read, on which a majority must agree if the predicate uses it. */
+  private CompletableFuture<Formula> compileNow(String predicate, long nowMillis) {
+    return compile(predicate, nowMillis)
+        .thenApply(
+            formula -> {
+              if (NOW.matcher(predicate).find()) {
+                calendar.requireAgreed(nowMillis);
+              }
+              return formula;
+            });
   }
 
   private CompletableFuture<Formula> compile(String predicate, long nowMillis) {

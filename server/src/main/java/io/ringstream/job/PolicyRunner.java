@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.metadata.ClusterMetadata;
@@ -13,7 +14,6 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +42,7 @@ public final class PolicyRunner {
   private final MetadataCache metadataCache;
   private final JobService service;
   private final Supplier<CompletableFuture<Usage>> usage;
-  private final InstantSource calendar;
+  private final ClusterClock calendar;
   private final BooleanSupplier leads;
 
   /** Policies that were refused for a reason that lasts. Futures end on several threads. */
@@ -62,7 +62,7 @@ public final class PolicyRunner {
       MetadataCache metadataCache,
       JobService service,
       Supplier<CompletableFuture<Usage>> usage,
-      InstantSource calendar,
+      ClusterClock calendar,
       BooleanSupplier leads) {
     this.loop = loop;
     this.metadataCache = metadataCache;
@@ -112,7 +112,8 @@ public final class PolicyRunner {
         .retainAll(metadata == null ? Set.of() : Set.copyOf(metadata.policies().values()));
     restedAfter.removeIf(number -> metadata == null || metadata.jobs(number - 1, number).isEmpty());
     CompletableFuture<?> work = completedFuture(true);
-    if (metadata != null && leads.getAsBoolean()) {
+    // The status warns of clocks that do not agree.
+    if (metadata != null && leads.getAsBoolean() && calendar.isAgreed()) {
       for (var policy : metadata.policies().entrySet()) {
         if (resting.contains(policy.getValue())) {
           continue;

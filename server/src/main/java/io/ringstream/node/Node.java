@@ -9,6 +9,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.controller.ControllerReplica;
 import io.ringstream.controller.client.ArchiveFollower;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.client.WatchService;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
@@ -58,6 +59,7 @@ public final class Node implements ClusterApi {
   private final NodeEnvironment world;
   private final long incarnation;
   private final MetadataCache metadataCache;
+  private final ClusterClock clock;
   private final ControllerClient controller;
   private final ControllerReplica replicaHandle;
   private final LocalShardReplicas shards;
@@ -80,6 +82,7 @@ public final class Node implements ClusterApi {
     this.world = world;
     this.incarnation = random.nextLong();
     this.metadataCache = new MetadataCache(config.data().resolve("plan"));
+    this.clock = new ClusterClock(world.calendar(), loops.main()::nowMillis);
     this.controller = new ControllerClient(config, main, metadataCache);
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     this.replicaHandle =
@@ -91,7 +94,7 @@ public final class Node implements ClusterApi {
             world.logs(),
             metadataCache,
             controller,
-            world.calendar(),
+            clock,
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(
                 new WatchedNameLookup(main, metadataCache), world.webhooks(), random));
@@ -130,23 +133,21 @@ public final class Node implements ClusterApi {
                 loops.compiler(),
                 metadataCache,
                 groupQueries,
-                world.calendar(),
+                clock,
                 config.budget().queryBytes()),
             loops.main());
-    this.service =
-        new JobService(main, loops.compiler(), metadataCache, controller, world.calendar());
+    this.service = new JobService(main, loops.compiler(), metadataCache, controller, clock);
     var policies =
         new PolicyRunner(
             loops.main(),
             metadataCache,
             service,
             () -> controller.call(new ReadUsage(), STATUS_TIMEOUT_MILLIS),
-            world.calendar(),
+            clock,
             replicaHandle::isActive);
     replicaHandle.reportPolicyWarnings(policies::warnings);
     metadataCache.watch(loops.main(), this::advise);
-    this.tokens =
-        new TokenService(config, loops.main(), metadataCache, controller, world.calendar());
+    this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
     var inbound =
         new InboundProbe(
             config.self(), world.machine().loop(), world.peers(), controller::cannotCall);
@@ -158,7 +159,7 @@ public final class Node implements ClusterApi {
         metadataCache,
         controller,
         config.scrubEvery());
-    controller.startHeartbeats(this::nodeReport);
+    controller.startHeartbeats(this::nodeReport, clock);
   }
 
   @Override
@@ -205,7 +206,7 @@ public final class Node implements ClusterApi {
             controller,
             dispatch,
             service,
-            world.calendar()));
+            clock));
   }
 
   @Override
@@ -252,6 +253,14 @@ public final class Node implements ClusterApi {
   @Override
   public CompletableFuture<FencingToken> fence(String subject) {
     return asMember(controller).call(new IssueFence(subject), FENCE_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public long nowMillis() {
+    if (!clock.isSet()) {
+      throw Refusal.unavailable("This node has yet to learn the time from the others.");
+    }
+    return clock.millis();
   }
 
   @Override

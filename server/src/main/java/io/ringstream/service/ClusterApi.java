@@ -54,6 +54,9 @@ public interface ClusterApi {
   /** Throws the refusal if this node has been removed, or has not been added yet. */
   void requireMember();
 
+  /** The time of day by most members' clocks. Throws a refusal until this node has heard it. */
+  long nowMillis();
+
   /** Asks the controller for the token that goes with a change of {@code subject}. */
   CompletableFuture<FencingToken> fence(String subject);
 

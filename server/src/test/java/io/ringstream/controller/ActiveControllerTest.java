@@ -151,7 +151,8 @@ class ActiveControllerTest {
         new Heartbeat(
             node,
             0,
-            new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE)));
+            new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE),
+            0));
   }
 
   private void commitFor(long millis) {

@@ -71,6 +71,7 @@ public final class FakeCluster
   public volatile boolean remembersTokens;
 
   public volatile boolean slow;
+  public volatile long clockAheadMillis;
   public volatile int watchedNames = 1;
   public volatile CompletableFuture<Void> definitionGate = completedFuture(null);
   public volatile boolean removed;
@@ -96,6 +97,11 @@ public final class FakeCluster
   public CompletableFuture<FencingToken> fence(String subject) {
     fencedSubjects.add(subject);
     return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1, 0));
+  }
+
+  @Override
+  public long nowMillis() {
+    return System.currentTimeMillis() + clockAheadMillis;
   }
 
   @Override

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
@@ -127,7 +129,9 @@ class MinimumAgeTest {
     NodeConfig config =
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var endpoint = new LoopRpc(peers, loop);
-    InstantSource calendar = InstantSource.fixed(NOW);
+    // This node's own clock is wrong by more than the minimum age.
+    var calendar = new ClusterClock(InstantSource.fixed(NOW.plus(Duration.ofDays(8))), () -> 0);
+    calendar.adopt(new ClusterTime(NOW.toEpochMilli(), true));
     var service =
         new JobService(
             endpoint,

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
@@ -22,6 +24,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.predicate.Formula;
+import io.ringstream.service.Author;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.nio.file.Path;
@@ -39,12 +42,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A full disk with 100 links, with the times 1 to 100, under a policy that keeps half. */
 class PolicyRunnerTest {
   private static final long FAILED_AT_MILLIS = 2_000;
+  private static final long NOW_MILLIS = 4_000;
 
   /** The node that took the policy has a clock that is behind. */
   private static final long SET_AT_MILLIS = 1_000;
 
   private static final Policy SCHEDULE = new Policy.Schedule("false", 2);
 
+  private JobService service;
+  private boolean clocksAgree = true;
   private Usage usage = new Usage(9, 100, 100, 0.95, false, false);
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
@@ -111,6 +117,22 @@ class PolicyRunnerTest {
 
     loop.runFor(1_000);
     assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
+  }
+
+  @Test
+  void withoutAMajorityOfClocksNoCutThatDependsOnTheTimeIsOrdered() {
+    clocksAgree = false;
+    run(withPolicy(SCHEDULE, 0));
+    Author admin = Author.cluster("root");
+
+    var timed = service.place(Job.Kind.CUT, "old", "time < now", null, admin);
+    service.place(Job.Kind.CUT, "plain", "sensor == 'unknown'", null, admin);
+    loop.runFor(0);
+
+    assertThat(timed).isCompletedExceptionally();
+    assertThat(peers.waiting(SubmitJob.class))
+        .singleElement()
+        .matches(cut -> cut.spec().id().equals("plain"));
   }
 
   /** It was ordered when there were 100 links, and is not purged. */
@@ -180,8 +202,9 @@ class PolicyRunnerTest {
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var endpoint = new LoopRpc(peers, loop);
     var control = new ControllerClient(config, endpoint, metadataCache);
-    InstantSource calendar = InstantSource.fixed(Instant.ofEpochMilli(2 * FAILED_AT_MILLIS));
-    var service = new JobService(endpoint, loop, metadataCache, control, calendar);
+    var calendar = new ClusterClock(InstantSource.fixed(Instant.ofEpochMilli(NOW_MILLIS)), () -> 0);
+    calendar.adopt(new ClusterTime(NOW_MILLIS, clocksAgree));
+    service = new JobService(endpoint, loop, metadataCache, control, calendar);
     var runner =
         new PolicyRunner(
             loop, metadataCache, service, () -> completedFuture(usage), calendar, () -> true);

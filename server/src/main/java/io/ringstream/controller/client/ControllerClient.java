@@ -62,8 +62,8 @@ public final class ControllerClient {
     return endpoint.loop().submit(() -> search.call(request, timeoutMillis));
   }
 
-  public void startHeartbeats(Supplier<NodeReport> nodeReport) {
-    endpoint.loop().execute(() -> beat(nodeReport));
+  public void startHeartbeats(Supplier<NodeReport> nodeReport, ClusterClock clock) {
+    endpoint.loop().execute(() -> beat(nodeReport, clock));
   }
 
   /** Whether the last heartbeat was answered. Any thread may call. */
@@ -117,8 +117,10 @@ public final class ControllerClient {
     return search.likely();
   }
 
-  private void beat(Supplier<NodeReport> nodeReport) {
-    var beat = new Heartbeat(config.self(), metadataCache.endedJobs(), nodeReport.get());
+  private void beat(Supplier<NodeReport> nodeReport, ClusterClock clock) {
+    var beat =
+        new Heartbeat(
+            config.self(), metadataCache.endedJobs(), nodeReport.get(), clock.ownMillis());
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint
@@ -127,20 +129,26 @@ public final class ControllerClient {
             search.call(beat, HEARTBEAT_TIMEOUT_MILLIS),
             heartbeatResponse -> {
               MetadataUpdate revision = heartbeatResponse.revision();
+              // A reply that this node reads after a pause has the time at which the pause began.
+              if (endpoint.loop().nowMillis() - sentMillis <= 2 * HEARTBEAT_TIMEOUT_MILLIS) {
+                Optional.ofNullable(heartbeatResponse.time()).ifPresent(clock::adopt);
+              }
               metadataCache.noteReady(heartbeatResponse.ready());
               Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
               if (revision == null || !revision.partial()) {
                 controllerReachable = true;
-                lastMetadataAtMillis = OptionalLong.of(sentMillis);
+                // Tokens are trusted from here on, and a batch must not come before the time.
+                lastMetadataAtMillis =
+                    clock.isSet() ? OptionalLong.of(sentMillis) : OptionalLong.empty();
               }
               // The next report is made after this loop has taken up the new metadata.
-              endpoint.loop().execute(() -> beat(nodeReport));
+              endpoint.loop().execute(() -> beat(nodeReport, clock));
             },
             _ -> {
               controllerReachable = false;
               askAround();
               tellOfLongSearch();
-              endpoint.loop().after(RETRY_MILLIS, () -> beat(nodeReport));
+              endpoint.loop().after(RETRY_MILLIS, () -> beat(nodeReport, clock));
             });
   }
 

@@ -54,11 +54,18 @@ public final class ControllerMessages {
   /**
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
    * the node.
+   *
+   * @param clockMillis the time of day by the node's own clock
    */
-  public record Heartbeat(NodeAddress node, int endedJobs, NodeReport nodeReport)
+  public record Heartbeat(NodeAddress node, int endedJobs, NodeReport nodeReport, long clockMillis)
       implements RpcRequest<HeartbeatResponse> {}
 
-  public record HeartbeatResponse(@Nullable MetadataUpdate revision, Set<Integer> ready) {}
+  /** {@code time} is null until a new leader has heard enough clocks. */
+  public record HeartbeatResponse(
+      @Nullable MetadataUpdate revision, Set<Integer> ready, @Nullable ClusterTime time) {}
+
+  /** The median of the members' clocks, and whether most members' clocks are close to it. */
+  public record ClusterTime(long millis, boolean agreed) {}
 
   /**
    * Sent to any node by one that cannot find the controller. It asks for metadata newer than {@code

@@ -162,7 +162,7 @@ public final class IngestEndpoint implements AutoCloseable {
         query.optional("sensor"),
         query.all("tag"),
         Set.copyOf(query.all("extra")),
-        System.currentTimeMillis(),
+        cluster.nowMillis(),
         call.caller(),
         call.limits());
   }
