@@ -8,5 +8,8 @@
   `max_dropped`, from the controller's count of the stored links and not from the sample: a tenth of all links above its estimate,
   and never so much that under half of `keep` is left. After such a failure the next cut aims at half as much. It used to keep
   less, for a kind of failure that no longer exists.
-- **Test:** `ScatteredOrderTest`, and `PolicyRunnerTest.theCutsLimitComesFromTheStoredLinksAndNotFromTheSample`.
+  A costly hold can leave time for one slice only, and the limit then failed every try. So aging counts again, at other places, until
+  it has 16 slices of each shard.
+- **Test:** `ScatteredOrderTest`, `PolicyRunnerTest.aSampleOfFewSlicesIsContinuedElsewhereUntilItIsFair`,
+  and `PolicyRunnerTest.theCutsLimitComesFromTheStoredLinksAndNotFromTheSample`.
   `afterACutThatWouldHaveDroppedTooMuchTheNextAimsAtHalfAsMuch` replaces the test that expected the next cut to keep less.

@@ -1,5 +1,6 @@
 package io.ringstream.job;
 
+import com.google.common.collect.Streams;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
@@ -18,7 +19,9 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Works out whether an aging policy should cut at that time, and what. It has no side effects. */
 record AgingPlanner(Policy.Aging aging, Instant now) {
@@ -45,6 +48,8 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
 
   /** If a flood is over this share of all links, aging deletes nothing. */
   private static final double MAX_FLOOD_SHARE = 0.2;
+
+  private static final int MERGED_TIMES = 1_000;
 
   record Cut(String drop, long maxDropped) {}
 
@@ -144,6 +149,53 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
       last = OptionalLong.of(entry.getKey());
     }
     return last;
+  }
+
+  /** Each shard's earlier and later sample as one, in which every slice has the same weight. */
+  static List<CountedMatches> merged(List<CountedMatches> earlier, List<CountedMatches> later) {
+    return earlier.isEmpty()
+        ? later
+        : Streams.zip(earlier.stream(), later.stream(), AgingPlanner::merged).toList();
+  }
+
+  private static CountedMatches merged(CountedMatches one, CountedMatches other) {
+    if (one.exact() || other.exact()) {
+      return other.exact() ? other : one;
+    }
+    int slices = one.slices() + other.slices();
+    ToLongFunction<ToLongFunction<CountedMatches>> mean =
+        count ->
+            Math.ceilDiv(
+                count.applyAsLong(one) * one.slices() + count.applyAsLong(other) * other.slices(),
+                slices);
+    double matching =
+        (double) one.matching() * one.slices() + (double) other.matching() * other.slices();
+    long[] times =
+        Stream.of(one, other)
+            .flatMapToLong(
+                part ->
+                    evenlyDrawn(
+                        part.matchingTimes(),
+                        (int)
+                            Math.ceil(
+                                MERGED_TIMES
+                                    * (double) part.matching()
+                                    * part.slices()
+                                    / Math.max(1, matching))))
+            .toArray();
+    return new CountedMatches(
+        mean.applyAsLong(CountedMatches::matching),
+        mean.applyAsLong(CountedMatches::others),
+        mean.applyAsLong(CountedMatches::held),
+        false,
+        times,
+        slices);
+  }
+
+  private static LongStream evenlyDrawn(long[] times, int count) {
+    long[] sorted = LongStream.of(times).sorted().toArray();
+    return IntStream.range(0, count)
+        .mapToLong(i -> sorted[(int) ((i + 0.5) * sorted.length / count)]);
   }
 
   private void requireEnoughToDrop(List<CountedMatches> shards) {

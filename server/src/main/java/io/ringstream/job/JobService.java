@@ -282,7 +282,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<DryRun> dryRun(String predicate) {
-    return countMatches(predicate, null)
+    return countMatches(predicate, null, 0)
         .thenApply(
             countMatches ->
                 new DryRun(
@@ -315,7 +315,8 @@ public final class JobService implements ClusterApi.Jobs {
   record Findings(long watermark, List<CountedMatches> shards) {}
 
   /** The links that {@code spared} is true of count as held. */
-  CompletableFuture<Findings> countMatches(String predicate, @Nullable String spared) {
+  CompletableFuture<Findings> countMatches(
+      String predicate, @Nullable String spared, int slicesBefore) {
     long now = calendar.millis();
     return compileNow(predicate, now)
         .thenCompose(
@@ -332,7 +333,9 @@ public final class JobService implements ClusterApi.Jobs {
                                             .toList())
                                 .thenCompose(holds -> compileHolds(holds, now))
                                 .thenCompose(
-                                    held -> countMatchesAll(formula, held.orElse(null), present))));
+                                    held ->
+                                        countMatchesAll(
+                                            formula, held.orElse(null), present, slicesBefore))));
   }
 
   private CompletableFuture<Map<String, String>> holdsAt(ReadResponse present) {
@@ -345,7 +348,7 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   private CompletableFuture<Findings> countMatchesAll(
-      Formula formula, @Nullable Formula held, ReadResponse present) {
+      Formula formula, @Nullable Formula held, ReadResponse present, int slicesBefore) {
     ClusterMetadata metadata = metadataCache.metadata();
     var shards = new ArrayList<CompletableFuture<CountedMatches>>();
     for (int shard = 0; shard < metadata.shards().size(); shard++) {
@@ -358,7 +361,8 @@ public final class JobService implements ClusterApi.Jobs {
               present.metadataVersion(),
               formula,
               held,
-              COUNT_MATCHES_MILLIS);
+              COUNT_MATCHES_MILLIS,
+              slicesBefore);
       shards.add(
           askReplicas(metadata, request).exceptionallyCompose(_ -> askAgain(metadata, request)));
     }

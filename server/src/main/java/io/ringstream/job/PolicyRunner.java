@@ -14,6 +14,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,9 @@ public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
   private static final long CHECK_EVERY_MILLIS = 1_000;
   private static final long REST_MILLIS = 60_000;
+
+  /** That many places in a shard give its times to about a twentieth of its links. */
+  private static final int MIN_SLICES = 16;
 
   /** A time this far in the future was taken from a clock that has since been put back. */
   private static final long MAX_FUTURE_MILLIS = 60_000;
@@ -227,11 +231,9 @@ public final class PolicyRunner {
       return completedFuture(false);
     }
     restAfterLackOfTags(earlier);
-    return service
-        .countMatches(planner.oldEnough(), "!(" + AgingPlanner.unspared(aging) + ")")
+    return sample(planner, List.of())
         .thenApply(
-            found ->
-                planner.plan(found.shards(), now.linksStored(), standing.failuresInARow(earlier)))
+            found -> planner.plan(found, now.linksStored(), standing.failuresInARow(earlier)))
         .thenCompose(
             plan ->
                 plan.map(
@@ -245,6 +247,28 @@ public final class PolicyRunner {
                                     planner.now().toEpochMilli())
                                 .thenApply(_ -> true))
                     .orElseGet(() -> completedFuture(false)));
+  }
+
+  /**
+   * A busy node, or a costly hold, leaves time for few slices. So it counts until it has enough.
+   */
+  private CompletableFuture<List<CountedMatches>> sample(
+      AgingPlanner planner, List<CountedMatches> earlier) {
+    int slicesBefore =
+        earlier.stream()
+            .filter(shard -> !shard.exact())
+            .mapToInt(CountedMatches::slices)
+            .min()
+            .orElse(0);
+    return service
+        .countMatches(
+            planner.oldEnough(), "!(" + AgingPlanner.unspared(planner.aging()) + ")", slicesBefore)
+        .thenApply(found -> AgingPlanner.merged(earlier, found.shards()))
+        .thenCompose(
+            all ->
+                all.stream().allMatch(shard -> shard.exact() || shard.slices() >= MIN_SLICES)
+                    ? completedFuture(all)
+                    : sample(planner, all));
   }
 
   /** Whoever has cancelled a tagging may be about to order a better one. */

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -70,6 +71,24 @@ class PolicyRunnerTest {
     nextCut();
 
     assertThat(peers.waiting(SubmitJob.class).getFirst().spec().maxDropped()).isEqualTo(30);
+  }
+
+  @Test
+  void aSampleOfFewSlicesIsContinuedElsewhereUntilItIsFair() {
+    run(0, 0);
+    var slicesBefore = new ArrayList<Integer>();
+    for (long first : new long[] {76, 1, 51, 26}) {
+      peers.reply(ReadWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
+      loop.runFor(0);
+      slicesBefore.add(peers.waiting(CountMatches.class).getFirst().slicesBefore());
+      long[] times = LongStream.range(first, first + 25).toArray();
+      peers.reply(CountMatches.class, _ -> true, new CountedMatches(100, 0, 0, false, times, 4));
+      loop.runFor(0);
+    }
+
+    assertThat(slicesBefore).containsExactly(0, 4, 8, 12);
+    assertThat(peers.waiting(SubmitJob.class).getFirst().spec().predicate())
+        .containsPattern("00:00:00.05[01]Z");
   }
 
   @Test

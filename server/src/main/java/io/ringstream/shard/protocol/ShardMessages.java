@@ -128,6 +128,8 @@ public final class ShardMessages {
   /**
    * Asks any replica what a cut would drop at that watermark, at which the shard ended at {@code
    * to}.
+   *
+   * @param slicesBefore how many slices earlier samples have read. This one begins elsewhere.
    */
   public record CountMatches(
       int shard,
@@ -136,20 +138,21 @@ public final class ShardMessages {
       long metadataVersion,
       Formula formula,
       @Nullable Formula held,
-      long budgetMillis)
+      long budgetMillis,
+      int slicesBefore)
       implements RpcRequest<CountedMatches> {}
 
   /**
-   * Counts, scaled up from a sample unless {@code exact}.
+   * Counts, scaled up from a sample of that many {@code slices} unless {@code exact}.
    *
    * @param matching the links that the cut would drop
    * @param held those of the others that match, and that a hold saves
    * @param matchingTimes the times of some of the matching links, drawn at random
    */
   public record CountedMatches(
-      long matching, long others, long held, boolean exact, long[] matchingTimes) {
+      long matching, long others, long held, boolean exact, long[] matchingTimes, int slices) {
     public CountedMatches(long matching, long others, boolean exact, long[] matchingTimes) {
-      this(matching, others, 0, exact, matchingTimes);
+      this(matching, others, 0, exact, matchingTimes, 1);
     }
   }
 

@@ -19,6 +19,7 @@ final class LinkSampler {
   private final LinkStore store;
   private final ReadFilter rules;
   private final long end;
+  private final long shift;
   private final long slices;
   private final ScatteredOrder order;
   private final long deadlineMillis;
@@ -26,7 +27,7 @@ final class LinkSampler {
   private long positionsDone;
 
   /** How much of the store was seen. */
-  record Share(long positionsSeen, long positions) {
+  record Share(long positionsSeen, long positions, int slices) {
     boolean isAll() {
       return positionsSeen == positions;
     }
@@ -37,13 +38,22 @@ final class LinkSampler {
   }
 
   /** Creates a sampler of the links before {@code end}. */
-  LinkSampler(EventLoop loop, LinkStore store, ReadFilter rules, long end, long budgetMillis) {
+  LinkSampler(
+      EventLoop loop,
+      LinkStore store,
+      ReadFilter rules,
+      long end,
+      long budgetMillis,
+      int slicesBefore) {
     this.loop = loop;
     this.store = store;
     this.rules = rules;
     this.end = end;
-    this.slices = Math.ceilDiv(end, SLICE_POSITIONS);
-    this.order = new ScatteredOrder(slices);
+    // There may be time for only part of a slice, so a further sample begins exactly at its point.
+    long start = (long) (ScatteredOrder.shareAfter(slicesBefore) * end);
+    this.shift = slicesBefore == 0 ? 0 : Math.floorMod(-start, SLICE_POSITIONS);
+    this.slices = end == 0 ? 0 : Math.ceilDiv(end + shift, SLICE_POSITIONS);
+    this.order = new ScatteredOrder(slices, (start + shift) / SLICE_POSITIONS);
     this.deadlineMillis = loop.nowMillis() + budgetMillis;
   }
 
@@ -54,12 +64,13 @@ final class LinkSampler {
 
   private void step(Consumer<ReadFilter.Filtered> counter) {
     if (slicesDone == slices || hasSeenEnough()) {
-      result.complete(new Share(positionsDone, end));
+      result.complete(new Share(positionsDone, end, (int) slicesDone));
       return;
     }
     slicesDone++;
-    long from = order.next() * SLICE_POSITIONS;
-    long to = Math.min(end, from + SLICE_POSITIONS);
+    long first = order.next() * SLICE_POSITIONS - shift;
+    long from = Math.max(0, first);
+    long to = Math.min(end, first + SLICE_POSITIONS);
     try {
       for (long at = from; at < to && !hasSeenEnough(); ) {
         var span = new PositionRange(at, to);

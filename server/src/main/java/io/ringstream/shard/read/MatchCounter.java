@@ -49,6 +49,7 @@ final class MatchCounter {
         seen.scaleUp(others),
         seen.scaleUp(held),
         seen.isAll(),
-        Arrays.copyOf(times, (int) Math.min(matching, SAMPLED_TIMES)));
+        Arrays.copyOf(times, (int) Math.min(matching, SAMPLED_TIMES)),
+        seen.slices());
   }
 }

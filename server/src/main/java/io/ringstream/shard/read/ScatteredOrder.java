@@ -14,13 +14,22 @@ public final class ScatteredOrder {
   private long next;
 
   public ScatteredOrder(long slices) {
+    this(slices, slices / 2);
+  }
+
+  ScatteredOrder(long slices, long first) {
     this.slices = slices;
     long step = Math.round(slices * GOLDEN_RATIO);
     while (slices > 0 && LongMath.gcd(step, slices) != 1) {
       step++;
     }
     this.stride = step;
-    this.next = slices / 2;
+    this.next = first;
+  }
+
+  /** Where the order is after that many steps from the middle, as a share of the whole. */
+  static double shareAfter(int steps) {
+    return (0.5 + steps * GOLDEN_RATIO) % 1;
   }
 
   public long next() {

@@ -161,7 +161,13 @@ public final class ShardReadService {
     ReadFilter rules =
         rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), replica);
     var surveyor = new MatchCounter(request);
-    return new LinkSampler(loop, replica.store(), rules, request.to(), request.budgetMillis())
+    return new LinkSampler(
+            loop,
+            replica.store(),
+            rules,
+            request.to(),
+            request.budgetMillis(),
+            request.slicesBefore())
         .feed(surveyor::count)
         .thenApply(
             seen -> {
