@@ -7,8 +7,8 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
-import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
@@ -78,7 +78,7 @@ class PolicyRunnerTest {
     run(0, 0);
     var slicesBefore = new ArrayList<Integer>();
     for (long first : new long[] {76, 1, 51, 26}) {
-      peers.reply(ReadWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
+      peers.reply(ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
       loop.runFor(0);
       slicesBefore.add(peers.waiting(CountMatches.class).getFirst().slicesBefore());
       long[] times = LongStream.range(first, first + 25).toArray();

@@ -9,7 +9,6 @@ import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AppendNonce;
 import io.ringstream.platform.raft.RaftMessages.ConfirmTerm;
 import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
-import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
@@ -51,12 +50,13 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long RETRY_MILLIS = 100;
   private static final long CALL_MILLIS = 2_000;
-  private static final long ERASE_MILLIS = 2 * RatisStateMachine.ERASE_DELAY_MILLIS;
+
   private static final int MAX_CLOSE_WAITS = 300;
 
   private final int group;
   private final LoopRpc endpoint;
   private final Path folder;
+  private final Executor blocking;
   private final List<Integer> hint;
   private final RecoveryEpoch epoch;
   private final RejoinGuard rejoinGuard;
@@ -84,6 +84,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.group = group;
     this.endpoint = endpoint;
     this.folder = folder;
+    this.blocking = blocking;
     this.hint = hint;
     this.epoch = epoch;
     this.floorCheck = new FloorCheck(epoch);
@@ -259,15 +260,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<RpcRequest.Done> erase() {
-    var erased = new CompletableFuture<RpcRequest.Done>();
-    long through = machine.lastDataIndex();
-    // One erasure serves all members, so the followers leave it to the leader at first.
-    endpoint
-        .loop()
-        .after(
-            isLeader() ? ERASE_MILLIS / 2 : 2 * ERASE_MILLIS,
-            () -> askUntilErased(through, erased));
-    return erased;
+    return new LogEraser(group, this, machine, endpoint, blocking).start();
   }
 
   @Override
@@ -377,25 +370,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
         .whenComplete((_, _) -> endpoint.loop().after(RETRY_MILLIS, this::completeRejoin));
   }
 
-  private void askUntilErased(long through, CompletableFuture<RpcRequest.Done> erased) {
-    if (!isAlive()) {
-      erased.completeExceptionally(RpcException.declined("the log is closed"));
-    } else if (division().getRaftLog().getStartIndex() > through) {
-      // Files are deleted in the order of the log's other work, so one more entry sees them gone.
-      Futures.relay(endpoint.call(leader(), new AppendNonce(group, 0), CALL_MILLIS), erased);
-    } else {
-      endpoint
-          .call(leader(), new AppendErasure(group), CALL_MILLIS)
-          .whenComplete(
-              (_, _) -> endpoint.loop().after(ERASE_MILLIS, () -> askUntilErased(through, erased)));
-    }
-  }
-
   private long term() {
     return division().getInfo().getCurrentTerm();
   }
 
-  private RaftServer.Division division() {
+  RaftServer.Division division() {
     return requireNonNull(division);
   }
 }

@@ -48,6 +48,10 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   private @Nullable RaftServer server;
   private @Nullable IncomingSnapshot incoming;
   private long bytesSinceSnapshot;
+
+  /** An erasure that comes in the middle of a batch waits for its end. */
+  private boolean owesErasure;
+
   private volatile @Nullable LogDurability durability;
   private boolean folderIsReleased;
   private volatile long lastDataIndex = -1;
@@ -123,9 +127,10 @@ final class RatisStateMachine<R> extends BaseStateMachine {
       Message outcome = apply(entry);
       updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
       bytesSinceSnapshot += entry.size() + ENTRY_OVERHEAD_BYTES;
-      boolean erase = LogEntryCodec.kindOf(entry) == LogEntryCodec.ERASE;
-      if ((erase || bytesSinceSnapshot >= snapshotBytes) && machine.canSnapshot()) {
-        snapshot(TermIndex.valueOf(logged), erase);
+      owesErasure |= LogEntryCodec.kindOf(entry) == LogEntryCodec.ERASE;
+      if ((owesErasure || bytesSinceSnapshot >= snapshotBytes) && machine.canSnapshot()) {
+        snapshot(TermIndex.valueOf(logged), owesErasure);
+        owesErasure = false;
       }
       return completedFuture(outcome);
     } catch (IOException | RuntimeException failure) {
@@ -185,6 +190,10 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   public CompletableFuture<Void> truncate(long index) {
     durability().beforeTruncating(index);
     return completedFuture(null);
+  }
+
+  Path logFolder() {
+    return requireNonNull(logFolder);
   }
 
   LogDurability durability() {

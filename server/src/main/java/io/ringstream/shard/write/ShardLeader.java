@@ -44,6 +44,12 @@ public final class ShardLeader {
   private static final long STORE_WATERMARKS_WITHIN_MILLIS = 500;
   private static final long RESIGN_AFTER_MILLIS = 5_000;
 
+  /**
+   * A replica can take a snapshot only between two batches. After this many entries in a row that
+   * end within one, the next ends with a batch.
+   */
+  private static final int MAX_ENTRIES_WITHIN_BATCHES = 6;
+
   private final int shard;
   private final LoopRpc endpoint;
   private final EventLoop loop;
@@ -65,6 +71,7 @@ public final class ShardLeader {
   private boolean reporting;
   private State state = State.LEADING;
   private long lastEntryMillis;
+  private int entriesWithinBatches;
   private long lastReportMillis;
 
   /** It only ever moves down this list. */
@@ -217,7 +224,11 @@ public final class ShardLeader {
       bytes +=
           MergedBatches.takes(fragment) ? MergedBatches.mostBytesFor(fragment) : fragment.bytes();
       linksSinceReport += fragment.links();
+      if (fragment.last() && entriesWithinBatches >= MAX_ENTRIES_WITHIN_BATCHES) {
+        break;
+      }
     }
+    entriesWithinBatches = toAppend.isEmpty() ? 0 : entriesWithinBatches + 1;
     return taken;
   }
 

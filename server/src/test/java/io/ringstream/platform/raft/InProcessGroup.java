@@ -63,6 +63,10 @@ final class InProcessGroup implements AutoCloseable {
     return logs.get(node);
   }
 
+  Text machine(int node) {
+    return machines.get(node);
+  }
+
   String text(int node) {
     return machines.get(node).text();
   }

@@ -1,5 +1,6 @@
 package io.ringstream.shard.write;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
@@ -13,6 +14,7 @@ import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Batch;
 import io.ringstream.model.Chunks;
+import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
@@ -29,9 +31,12 @@ import io.ringstream.shard.state.ShardStateMachine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,7 @@ class ShardLeaderTest {
   private ControllerClient controller;
   private ShardLeader leader;
   private long batchesSent;
+  private long memoryBytes = 1 << 20;
   private DiskCredit room = DiskCredit.UNLIMITED;
   private DiskCredit greatestRoom = DiskCredit.UNLIMITED;
 
@@ -278,7 +284,7 @@ class ShardLeaderTest {
   /** The new leader has committed its empty entry, and waits for a response to its first report. */
   private void beginTerm() {
     var limits =
-        new ShardLeader.Limits(PACE_MILLIS, () -> 100, new AppendQueue.MemoryPool(1 << 20));
+        new ShardLeader.Limits(PACE_MILLIS, () -> 100, new AppendQueue.MemoryPool(memoryBytes));
     leader =
         new ShardLeader(
             0, endpoint, new RaftReplicaHandle.Open<>(log, machine), controller, limits);
@@ -286,6 +292,38 @@ class ShardLeaderTest {
   }
 
   /** Sends the producer's first batch. To call it again is to retry. */
+  @Test
+  void howeverLargeBatchesFollowEachOtherSomeEntriesEndBetweenTwo() {
+    memoryBytes = 64 << 20;
+    grantCredit(0);
+    leader.end();
+    beginTerm();
+    var random = new Random(1);
+    List<Link> noise =
+        Stream.generate(
+                () -> random.ints(400, 'a', 'z').mapToObj(Character::toString).collect(joining()))
+            .limit(800)
+            .map(name -> new Link(name, "hub", Instant.EPOCH, "", List.of()))
+            .toList();
+    List<PackedChunk> full = List.of(Chunks.pack(noise), Chunks.pack(noise));
+    List<PackedChunk> rest = List.of(Chunks.pack(noise.subList(0, 1)));
+    var sender = new ClientKey("t", "import");
+    for (int batch = 0; batch < 40; batch++) {
+      leader.save(new Save(0, sender, new BatchFragment(batch, 0, false, null, full), 60_000));
+      leader.save(new Save(0, sender, new BatchFragment(batch, 1, true, null, rest), 60_000));
+    }
+    loop.runFor(PACE_MILLIS);
+    grantCredit(10 * AMPLE_CREDIT);
+
+    var canSnapshot = new ArrayList<Boolean>();
+    for (int entry = 0; entry < 10; entry++) {
+      commit();
+      canSnapshot.add(machine.canSnapshot());
+    }
+
+    assertThat(canSnapshot).contains(false, true);
+  }
+
   private CompletableFuture<Saved> save(String producer, int count) {
     return save(new ClientKey("t", producer), producer, count, TIMEOUT_MILLIS);
   }
