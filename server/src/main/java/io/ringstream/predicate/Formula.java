@@ -1,6 +1,8 @@
 package io.ringstream.predicate;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * A checked predicate as plain data, with {@code now} and every other constant worked out. It is
@@ -35,8 +37,22 @@ public sealed interface Formula extends FormulaNode {
 
   record OneOf(StringExpr text, List<String> words) implements Formula {}
 
-  /** Some part of {@code text} matches an RE2 expression. */
-  record Matches(StringExpr text, String regex) implements Formula {}
+  /**
+   * Some part of {@code text} matches an RE2 expression.
+   *
+   * @param classes the characters of its Unicode classes, by name. Any other has those of RE2/J
+   *     1.8.
+   */
+  record Matches(StringExpr text, String regex, Map<String, List<Integer>> classes)
+      implements Formula {
+    public Matches {
+      classes = Objects.requireNonNullElse(classes, Map.of());
+    }
+
+    public Matches(StringExpr text, String regex) {
+      this(text, regex, Map.of());
+    }
+  }
 
   record Less(IntExpr left, IntExpr right) implements Formula {}
 

@@ -4,6 +4,7 @@ import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
 import io.ringstream.api.Refusal;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.compile.SymbolicValue.Known;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -144,7 +145,13 @@ final class CelTranslator {
       int chars = arguments.getFirst() instanceof Known(String text) ? text.length() : 0;
       budget.spend(10 * RegexValidator.compileSteps(regex) + instructions * (1 + chars));
       if (arguments.getFirst() instanceof Known text) {
-        return constant(call, List.of(text, new Known(regex)));
+        return constant(
+            call,
+            List.of(
+                text,
+                new Known(
+                    UnicodeClasses.expanded(
+                        FunctionTranslator.matches(new StringExpr.Literal(""), regex)))));
       }
     }
     if (arguments.stream().allMatch(Known.class::isInstance)) {

@@ -97,6 +97,8 @@ public final class CompileBudget {
           case String text -> 1 + text.length() / CHARS_PER_NODE;
           case IntExpr.TimePart time -> nodes(time.offsets());
           case IntExpr.ReceivedPart received -> nodes(received.offsets());
+          case Formula.Matches matches ->
+              1 + matches.classes().values().stream().mapToLong(List::size).sum() / CHARS_PER_NODE;
           case CelByteString bytes -> 1 + bytes.size() / CHARS_PER_NODE;
           default -> 1;
         };

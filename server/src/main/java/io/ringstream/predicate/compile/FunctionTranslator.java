@@ -44,8 +44,7 @@ final class FunctionTranslator {
       case "startsWith" -> related(left, Relation.STARTS_WITH, right);
       case "endsWith" -> related(left, Relation.ENDS_WITH, right);
       case "contains" -> related(left, Relation.CONTAINS, right);
-      case "matches" ->
-          SymbolicValue.of(new Formula.Matches(left.text(), RegexValidator.checked(right)));
+      case "matches" -> SymbolicValue.of(matches(left.text(), RegexValidator.checked(right)));
       case "size" -> size(left);
       case "_+_" -> plus(left, right);
       case "_-_" -> minus(left, right);
@@ -58,6 +57,10 @@ final class FunctionTranslator {
         throw new UnsupportedExpression(advice(function));
       }
     };
+  }
+
+  static Formula.Matches matches(StringExpr text, String regex) {
+    return new Formula.Matches(text, regex, UnicodeClasses.in(regex));
   }
 
   private static String advice(String function) {

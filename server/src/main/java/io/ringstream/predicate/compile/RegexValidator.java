@@ -67,6 +67,10 @@ public final class RegexValidator {
     return AlternativeSeparator.separated(regex);
   }
 
+  static boolean mayIgnoreCase(String regex) {
+    return IGNORE_CASE.matcher(regex).find();
+  }
+
   static int instructions(String regex) {
     return compiled(regex).programSize();
   }

@@ -10,6 +10,7 @@ import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.Utf8Slice;
 import io.ringstream.predicate.ZoneOffsets;
 import io.ringstream.predicate.compile.RegexValidator;
+import io.ringstream.predicate.compile.UnicodeClasses;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -45,7 +46,7 @@ final class RowEvaluator {
       case Formula.Related related ->
           related(text(related.left()), related.relation(), text(related.right()));
       case Formula.OneOf oneOf -> oneOf(text(oneOf.text()), oneOf.words());
-      case Formula.Matches matches -> matches(text(matches.text()), matches.regex());
+      case Formula.Matches matches -> matches(text(matches.text()), matches);
       case Formula.Less less -> less(quantity(less.left()), quantity(less.right()));
       case Formula.Equal equal -> equal(quantity(equal.left()), quantity(equal.right()));
     };
@@ -91,9 +92,10 @@ final class RowEvaluator {
     return row -> set.contains(text.apply(row));
   }
 
-  private static Predicate<RowCursor> matches(Function<RowCursor, Utf8Slice> text, String regex) {
-    Pattern pattern = RegexValidator.compiled(regex);
-    Utf8Slice required = Utf8Slice.of(RegexPrefilter.of(regex));
+  private static Predicate<RowCursor> matches(
+      Function<RowCursor, Utf8Slice> text, Formula.Matches matches) {
+    Pattern pattern = RegexValidator.compiled(UnicodeClasses.expanded(matches));
+    Utf8Slice required = Utf8Slice.of(RegexPrefilter.of(matches.regex()));
     return row -> {
       Utf8Slice subject = text.apply(row);
       return subject.contains(required) && pattern.matcher(subject.toString()).find();

@@ -3,6 +3,7 @@ package io.ringstream.predicate.compile;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
@@ -15,10 +16,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code matches} with a second engine, the JDK's. */
 class PatternMeaningTest {
@@ -29,9 +33,7 @@ class PatternMeaningTest {
               .split(" "));
   private static final List<String> REPEATS = List.of("", "", "", "", "", "?", "*", "+", "{2}");
   private static final List<String> NAMES = names();
-  private static final Chunk LINKS =
-      Chunks.of(
-          NAMES.stream().map(src -> new Link(src, "x", Instant.EPOCH, "", List.of())).toList());
+  private static final Chunk LINKS = linksFrom(NAMES);
 
   private final Random random = new Random(1);
 
@@ -47,6 +49,43 @@ class PatternMeaningTest {
   @ValueSource(strings = {"^(A|[aA]b)$", "^([Aa]\\d|A[b|])$", "^(?:(?:a|A)b+|A\\d)$"})
   void aLetterIsNotTakenForTheSameInBothCases(String regex) {
     assertSameMeaning(regex);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          \\p{Cyrillic};      \\p{IsCyrillic}
+          \\p{^Han};          \\P{IsHan}
+          \\P{^Greek};        \\p{IsGreek}
+          \\pL;               \\p{L}
+          \\p{So};            \\p{So}
+          [\\pN\\PL-];        [\\p{N}\\P{L}-]
+          [^\\p{Lu}\\pM];     [^\\p{Lu}\\p{M}]
+          [\\\\pL]|\\Q\\pL\\E; [\\\\pL]
+          """)
+  void unicodeClassesHaveTheCharactersOfTodaysUnicode(String regex, String inJava) {
+    LinkPredicate predicate = LinkPredicate.of(compile(regex));
+    List<String> letters =
+        IntStream.iterate(0x21, point -> point < 0x32000, point -> point + 5)
+            .filter(point -> Character.getType(point) != Character.SURROGATE)
+            .mapToObj(Character::toString)
+            .toList();
+    for (List<String> some : Lists.partition(letters, Chunk.MAX_LINKS)) {
+      assertThat(predicate.matches(linksFrom(some)).stream().mapToObj(some::get).toList())
+          .isEqualTo(some.stream().filter(Pattern.compile(inJava).asPredicate()).toList());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Under (?i), a Unicode class lacks the characters of newer versions of Unicode")
+  void soTheyHaveWhereCaseIsIgnored() {
+    assertThat(
+            LinkPredicate.of(compile("(?i)\\p{Cyrillic}"))
+                .matches(linksFrom(List.of("\u1C80")))
+                .cardinality())
+        .isOne();
   }
 
   @Test
@@ -72,6 +111,11 @@ class PatternMeaningTest {
     assertThat(matching(compile(regex)))
         .as(regex)
         .isEqualTo(NAMES.stream().filter(Pattern.compile(regex).asPredicate()).toList());
+  }
+
+  private static Chunk linksFrom(List<String> names) {
+    return Chunks.of(
+        names.stream().map(src -> new Link(src, "x", Instant.EPOCH, "", List.of())).toList());
   }
 
   private static Formula compile(String regex) {

@@ -1,0 +1,50 @@
+package io.ringstream.predicate.compile;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Splits a valid RE2 pattern into quotations, classes, escapes and single characters. */
+final class RegexTokens {
+  private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
+
+  private RegexTokens() {}
+
+  static List<String> of(String regex) {
+    var tokens = new ArrayList<String>();
+    for (int at = 0; at < regex.length(); at += tokens.getLast().length()) {
+      tokens.add(regex.substring(at, tokenEnd(regex, at)));
+    }
+    return tokens;
+  }
+
+  private static int tokenEnd(String regex, int at) {
+    if (regex.startsWith("\\Q", at)) {
+      int end = regex.indexOf("\\E", at + 2);
+      return end < 0 ? regex.length() : end + 2;
+    }
+    if (regex.startsWith("\\p", at) || regex.startsWith("\\P", at)) {
+      return regex.charAt(at + 2) == '{' ? regex.indexOf('}', at) + 1 : at + 3;
+    }
+    return switch (regex.charAt(at)) {
+      case '\\' -> at + 2;
+      case '[' -> classEnd(regex, regex.startsWith("[^", at) ? at + 2 : at + 1);
+      default -> at + 1;
+    };
+  }
+
+  /** A class's first character may be a closing bracket. */
+  private static int classEnd(String regex, int first) {
+    Matcher named = NAMED_CLASS.matcher(regex);
+    int at = first;
+    while (at < regex.length() && (at == first || regex.charAt(at) != ']')) {
+      if (named.region(at, regex.length()).lookingAt()) {
+        at = named.end();
+      } else {
+        at += regex.charAt(at) == '\\' ? 2 : 1;
+      }
+    }
+    return Math.min(at + 1, regex.length());
+  }
+}
