@@ -92,6 +92,7 @@ public final class ControllerReplica {
   private final Supplier<Label> newKey;
   private final WatchEnvironment watches;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
+  private final SoleMemberGuard soleMemberGuard;
   private @Nullable ActiveController activeController;
   private volatile Supplier<List<String>> policyWarnings = List::of;
   private volatile BooleanSupplier isUnreachable = () -> false;
@@ -116,6 +117,7 @@ public final class ControllerReplica {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.client = client;
+    this.soleMemberGuard = new SoleMemberGuard(config, endpoint, metadataCache);
     this.newKey = newKey;
     this.watches = watches;
     this.replicaHandle =
@@ -257,7 +259,10 @@ public final class ControllerReplica {
     if (metadata == null) {
       lookForCluster();
     } else if (metadata.control().holders().contains(config.id())) {
-      replicaHandle.take(metadata.control().members(), RecoveryEpoch.ONLY);
+      if (soleMemberGuard.passes(metadata)) {
+        replicaHandle.take(
+            metadata.control().members(), metadata.control().isAtRest(), RecoveryEpoch.ONLY);
+      }
       replicaHandle
           .taken()
           .ifPresent(taken -> taken.log().reconfigure(metadata.control().target(), false));

@@ -191,7 +191,10 @@ public final class LocalShardReplicas {
   private void tick(int shard, Replica replica) {
     ReplicaPlacement placement = metadataCache.metadata().placement(shard);
     if (placement.holders().contains(config.id())) {
-      replica.replicaHandle.take(placement.members(), placement.epoch().seenBy(incarnation));
+      if (mayOpen(placement)) {
+        replica.replicaHandle.take(
+            placement.members(), placement.isAtRest(), placement.epoch().seenBy(incarnation));
+      }
     } else if (replica.replicaHandle.isVacated()) {
       replicas.remove(shard);
     } else if (controller.isConfirmed(metadataCache.metadata())) {
@@ -227,6 +230,14 @@ public final class LocalShardReplicas {
               }
             });
     shardLeader(shard, replica).ifPresent(ShardLeader::tick);
+  }
+
+  /** A sole member elects itself, so it must be sure that its group has not grown since. */
+  private boolean mayOpen(ReplicaPlacement placement) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    return !placement.members().equals(List.of(config.id()))
+        || (config.members().size() == 1 && metadata.members().size() == 1)
+        || controller.isConfirmed(metadata);
   }
 
   /**

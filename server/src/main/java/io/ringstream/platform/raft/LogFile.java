@@ -41,6 +41,8 @@ record LogFile(
   private static final Pattern OPEN = Pattern.compile("log_inprogress_(\\d{1,18})");
   private static final ByteBuffer HEADER = ByteBuffer.wrap("RaftLog1".getBytes(US_ASCII));
   private static final int MAX_LENGTH_BYTES = 4;
+  private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+  private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
   private static final int MAX_FILE_BYTES = 4 * RatisSettings.LOG_FILE_BYTES;
 
   /** The least that a disk writes whole or not at all. */
@@ -120,6 +122,20 @@ record LogFile(
     return bytesOf(path, soundBytes).array();
   }
 
+  /** How many sound entries lie beyond the first that cannot be read. */
+  int countEntriesBeyondTheTail() throws IOException {
+    ByteBuffer bytes = bytesOf(path, MAX_FILE_BYTES);
+    int found = 0;
+    for (int at = soundBytes + 1; at < bytes.limit(); at++) {
+      Body body = bodyAt(bytes, at);
+      if (beginsLikeAnEntry(bytes, body.from()) && entryAt(bytes, at) != null) {
+        found++;
+        at = body.to() + Integer.BYTES - 1;
+      }
+    }
+    return found;
+  }
+
   /** For a file that should hold the entry {@link #next}. */
   CorruptFileException damage() {
     return new CorruptFileException(
@@ -160,6 +176,18 @@ record LogFile(
       }
     }
     return false;
+  }
+
+  /** An entry begins with its term and its index. Few other places are worth a checksum. */
+  private static boolean beginsLikeAnEntry(ByteBuffer bytes, int from) {
+    if (from >= bytes.limit() || bytes.get(from) != TERM_TAG) {
+      return false;
+    }
+    int last = from + 1;
+    while (last < bytes.limit() && bytes.get(last) < 0) {
+      last++;
+    }
+    return last + 1 < bytes.limit() && bytes.get(last + 1) == INDEX_TAG;
   }
 
   private static @Nullable LogEntryProto entryAt(ByteBuffer bytes, int at) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
   private static final String REWRITTEN = "rewritten";
+
+  private static final int MAX_ENTRIES_PER_SYNC = RaftServerConfigKeys.Log.FORCE_SYNC_NUM_DEFAULT;
 
   private final Path folder;
   private final Path snapshots;
@@ -66,7 +69,7 @@ public final class LogRecovery {
   public static LogRecovery plan(Path folder, boolean alone) throws IOException {
     var recovery = new LogRecovery(folder);
     recovery.readEntries();
-    recovery.requireAllThatWasSynced();
+    recovery.requireAllThatWasSynced(alone);
     recovery.readVote();
     recovery.readMembers(alone);
     return recovery;
@@ -80,6 +83,26 @@ public final class LogRecovery {
   /** The index of the last entry in the log or its snapshot, or -1 if there is none. */
   public long lastIndex() {
     return Math.max(snapshot.getIndex(), kept.isEmpty() ? -1 : kept.getLast().next() - 1);
+  }
+
+  /** Whether the newest list of members in that folder has only one, and no change is under way. */
+  static boolean hasOneMember(Path folder) throws IOException {
+    Path file = folder.resolve(MEMBERS);
+    try {
+      // The log is read only if the file says so, since it may have a later list.
+      if (!Files.exists(file) || !hasOneMember(RaftLogVerifier.readMembers(file))) {
+        return false;
+      }
+      List<LogEntryProto> lists = plan(folder, true).memberLists();
+      return lists.isEmpty() || hasOneMember(lists.getLast());
+    } catch (CorruptFileException _) {
+      return false;
+    }
+  }
+
+  private static boolean hasOneMember(LogEntryProto list) {
+    return list.getConfigurationEntry().getPeersCount() == 1
+        && list.getConfigurationEntry().getOldPeersCount() == 0;
   }
 
   /** Afterwards all that the log holds is durable. A crash at any step leaves less to do. */
@@ -132,13 +155,13 @@ public final class LogRecovery {
         && (file.isEmpty() || file.term() >= earlier.term());
   }
 
-  private void requireAllThatWasSynced() throws CorruptFileException {
+  private void requireAllThatWasSynced(boolean alone) throws IOException {
     LogFile last = kept.isEmpty() ? null : kept.getLast();
     boolean endsBadly = last != null && (last.tail() != LogFile.Tail.CLEAN || last.isShort());
     boolean isDamaged =
         mark.isPresent()
             ? lastIndex() < mark.getAsLong()
-            : !beyondTheEnd.isEmpty() || (last != null && !isExplainedByACrash(last));
+            : !beyondTheEnd.isEmpty() || (last != null && !isExplainedByACrash(last, alone));
     if (last != null && endsBadly) {
       if (isDamaged) {
         throw last.damage();
@@ -151,10 +174,16 @@ public final class LogRecovery {
     }
   }
 
-  /** Ratis truncates a closed file at an entry's end, and only then renames it. */
-  private static boolean isExplainedByACrash(LogFile last) {
+  /**
+   * Ratis truncates a closed file at an entry's end, and only then renames it. Sound entries can
+   * follow a torn one only if they were to share its sync. A sole member waits for each entry
+   * before it appends the next, but a follower may be sent many at once.
+   */
+  private static boolean isExplainedByACrash(LogFile last, boolean alone) throws IOException {
     return last.tail() == LogFile.Tail.CLEAN
-        || (last.tail() == LogFile.Tail.INCOMPLETE && last.isOpen());
+        || (last.tail() == LogFile.Tail.INCOMPLETE
+            && last.isOpen()
+            && last.countEntriesBeyondTheTail() < (alone ? 1 : MAX_ENTRIES_PER_SYNC));
   }
 
   private CorruptFileException missing(long through) {
@@ -241,7 +270,18 @@ public final class LogRecovery {
    * Linux never writes a page again after a failed sync. So the last file is copied.
    */
   private void repair(LogFile file, boolean isLast) throws IOException {
-    if (file.tail() != LogFile.Tail.CLEAN) {
+    if (file.tail() != LogFile.Tail.CLEAN
+        && mark.isEmpty()
+        && file.countEntriesBeyondTheTail() > 0) {
+      // It may be damage all the same, and the member is then an older disk.
+      Path copy = folder.resolve(ENTRIES).resolve(REWRITTEN + DurableFiles.TEMPORARY_SUFFIX);
+      DurableFiles.sync(Files.copy(file.path(), copy));
+      RaftReplicaHandle.setAside(copy, folder.resolve("../..").normalize());
+      LOG.warn(
+          "{} is cut off at entry {}, which is incomplete; a copy is set aside",
+          file.path(),
+          file.next());
+    } else if (file.tail() != LogFile.Tail.CLEAN) {
       LOG.info("{} is cut off at entry {}, whose write was not finished", file.path(), file.next());
     }
     if (file.isEmpty()) {

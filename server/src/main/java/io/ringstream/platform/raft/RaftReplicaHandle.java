@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens and closes this node's replica of one Raft group, as the metadata assigns and removes it.
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   /** The subfolder that keeps files which may be damaged, until good copies have replaced them. */
   public static final String ASIDE = "aside";
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftReplicaHandle.class);
 
   private final int group;
   private final Path folder;
@@ -86,8 +90,16 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     return vacated && !changing;
   }
 
-  /** Opens the log, or opens it again if it has stopped or a new epoch has begun. */
   public void take(List<Integer> members, RecoveryEpoch epoch) {
+    take(members, false, epoch);
+  }
+
+  /**
+   * Opens the log, or opens it again if it has stopped or a new epoch has begun.
+   *
+   * @param settled whether the group is known to have committed those members
+   */
+  public void take(List<Integer> members, boolean settled, RecoveryEpoch epoch) {
     Open<R, M> now = taken;
     if (!changing && (now == null || !now.log().isAlive() || epoch.number() != openedEpoch)) {
       // A log that is opened a second time may have been set aside, with its votes.
@@ -98,11 +110,24 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
           () -> {
             // After a power cut, retrying senders would take most of the core.
             Runnable stepBack = maintenance.goFirst();
+            Path log = folder.resolve("log");
+            boolean outgrown = settled && members.size() > 1 && logs.hasOneMember(log);
+            if (outgrown) {
+              LOG.warn(
+                  "The log in {} is from before its group had other members, and will be copied from them",
+                  log);
+              setAside(log);
+            }
             M machine = newMachine.get();
             taken =
                 new Open<>(
                     logs.open(
-                        group, folder.resolve("log"), members, opening, snapshotBytes, machine),
+                        group,
+                        log,
+                        members,
+                        outgrown ? opening.unvouched() : opening,
+                        snapshotBytes,
+                        machine),
                     machine);
             stepBack.run();
           });

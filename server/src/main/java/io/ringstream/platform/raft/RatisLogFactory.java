@@ -104,6 +104,16 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     }
   }
 
+  @Override
+  public boolean hasOneMember(Path folder) {
+    try {
+      List<Path> own = RaftLogVerifier.foldersIn(folder);
+      return !own.isEmpty() && LogRecovery.hasOneMember(own.getFirst());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   private <R> RatisLog<R> start(
       int group,
       Path folder,

@@ -100,5 +100,10 @@ public interface ReplicatedLog<R> {
         RecoveryEpoch epoch,
         long snapshotBytes,
         ReplicatedStateMachine<R> machine);
+
+    /** Whether the log in that folder, which is not open, would elect its member unasked. */
+    default boolean hasOneMember(Path folder) {
+      return false;
+    }
   }
 }

@@ -141,6 +141,42 @@ class LogRecoveryTest {
   }
 
   @Test
+  void withoutAMarkALostSectorBeforeASoundEntryIsDamageToASoleMember() throws Exception {
+    Files.delete(own.resolve(SyncMark.FILE));
+    change(open, LogRecoveryTest::withoutSecondSector);
+
+    assertRefusedAndUntouched();
+  }
+
+  /** It may have been sent both entries at once. */
+  @Test
+  void anyOtherMemberKeepsACopyOfWhatItCutsOffThen() throws Exception {
+    Files.delete(own.resolve(SyncMark.FILE));
+    change(open, LogRecoveryTest::withoutSecondSector);
+    byte[] before = Files.readAllBytes(open);
+
+    log = open(THREE, new Text(), Long.MAX_VALUE);
+
+    assertThat(RaftLogVerifier.list(replica.resolve(RaftReplicaHandle.ASIDE)))
+        .singleElement()
+        .satisfies(copy -> assertThat(copy).hasBinaryContent(before));
+  }
+
+  @ParameterizedTest(name = "the others are known to have joined: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLogOfOneMemberIsSetAsideOnceItsGroupHasGrown(boolean settled) {
+    var loop = new ManualEventLoop();
+    var logs = new RatisLogFactory(new LoopRpc(new ManualRpc(), new ManualEventLoop()), false);
+    var handle = new RaftReplicaHandle<>(0, replica, Long.MAX_VALUE, logs, loop, Text::new);
+
+    handle.take(THREE, settled, RecoveryEpoch.ONLY);
+    loop.runFor(0);
+    log = handle.taken().orElseThrow().log();
+
+    assertThat(Files.exists(replica.resolve(RaftReplicaHandle.ASIDE))).isEqualTo(settled);
+  }
+
+  @Test
   void provenDamageSetsAMembersLogAside() throws Exception {
     change(open, bytes -> Tear.LAST_PAGE_IS_MISSING.of(bytes, startOfLast));
 
@@ -267,6 +303,11 @@ class LogRecoveryTest {
       Thread.sleep(10);
     }
     return log.append(entry.getBytes(UTF_8)).join();
+  }
+
+  private static byte[] withoutSecondSector(byte[] bytes) {
+    Arrays.fill(bytes, 512, 1024, (byte) 0);
+    return bytes;
   }
 
   private static void change(Path file, UnaryOperator<byte[]> change) throws IOException {

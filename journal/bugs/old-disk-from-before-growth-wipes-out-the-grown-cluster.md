@@ -1,0 +1,15 @@
+# One older disk, from when the cluster had one node, replaced the grown cluster
+
+**Found by** an independent test of recovery.
+
+**How it showed.** A cluster grew from one node to three. All stopped, and node 0 came back first, with a disk from before. It answered without the later links and acknowledged new ones, and the others then went over to its state.
+
+**Cause.** A restarted member asks the other members on its own disk's list. That list had no others, so it elected itself.
+
+**Fix.** While its metadata names it as the controller's only member, a node opens no log until every other node in its settings or metadata has answered with nothing newer (`SoleMemberGuard`).
+A log that has one member is set aside if the metadata says that its group has finished growing. The node is then copied like an empty one.
+A node that lists only itself has nobody to ask, which is why it is told to list the others once the cluster has grown.
+
+**Test.** `SoleMemberGuardTest`, and `LogRecoveryTest.aLogOfOneMemberIsSetAsideOnceItsGroupHasGrown`.
+
+**Cost.** A cluster of one that lists nodes which do not run yet waits for them after a restart, unless `trust-disk` is set. Its log says so.
