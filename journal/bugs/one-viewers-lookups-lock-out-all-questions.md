@@ -10,6 +10,9 @@ every node, and alerts came seconds late.
 **Fix:** Each question carries its token's name, and the head shares the places by token, as the gateway shares memory.
 The watches have places of their own.
 
+Two other queues behind the gateway went by order of arrival, and now go by token as well: a replica's memory for scans
+(`TightBudgetTest.oneTokensScansLeaveAReplicaRoomForAnothers`), and the compiler of predicates (`PredicateCompileQueueTest`).
+
 **Test:** `RingHeadTest.oneTokensLookupsLeaveRoomForOthersAndForTheWatches`.
 
 **Cost:** A token that is alone gets seven eighths of the queue.

@@ -72,6 +72,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   private final LoopRpc endpoint;
   private final EventLoop compiler;
+  private final PredicateCompileQueue predicates;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final JobArchiveReader archive;
@@ -87,6 +88,7 @@ public final class JobService implements ClusterApi.Jobs {
       ClusterClock calendar) {
     this.endpoint = endpoint;
     this.compiler = compiler;
+    this.predicates = new PredicateCompileQueue(compiler);
     this.metadataCache = metadataCache;
     this.controller = controller;
     this.archive = new JobArchiveReader(metadataCache.archive(), compiler);
@@ -97,7 +99,7 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Job> place(
       Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
     long now = calendar.millis();
-    return compileNow(predicate, now)
+    return compileNow(predicate, now, author.name())
         .thenCompose(
             formula ->
                 submit(
@@ -126,7 +128,7 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, Author author) {
     long now = calendar.millis();
-    return compileNow(drop, now)
+    return compileNow(drop, now, author.name())
         .thenCompose(
             formula ->
                 submit(
@@ -384,7 +386,12 @@ public final class JobService implements ClusterApi.Jobs {
 
   /** Compiles as of a time just read, on which a majority must agree if the predicate uses it. */
   private CompletableFuture<Formula> compileNow(String predicate, long nowMillis) {
-    return compile(predicate, nowMillis)
+    return compileNow(predicate, nowMillis, PredicateCompileQueue.SHARED_TURN);
+  }
+
+  private CompletableFuture<Formula> compileNow(String predicate, long nowMillis, String token) {
+    return predicates
+        .compile(predicate, nowMillis, token)
         .thenApply(
             formula -> {
               if (NOW.matcher(predicate).find()) {
@@ -395,7 +402,7 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   private CompletableFuture<Formula> compile(String predicate, long nowMillis) {
-    return new PredicateCompileQueue(compiler).compile(predicate, nowMillis);
+    return predicates.compile(predicate, nowMillis);
   }
 
   private CompletableFuture<Map<String, Policy>> policies(RpcRequest<Policies> request) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.predicate.Formula;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,9 @@ class PredicateCompileQueueTest {
     loop.nowMillis += PredicateCompileQueue.MAX_WAIT_MILLIS + 1;
     CompletableFuture<Formula> timely = queue.compile("true", 0);
 
-    loop.tasks.forEach(Runnable::run);
+    while (!loop.tasks.isEmpty()) {
+      loop.tasks.remove().run();
+    }
 
     assertThat(late.exceptionNow())
         .isInstanceOfSatisfying(
@@ -47,5 +51,21 @@ class PredicateCompileQueueTest {
     public void execute(Runnable task) {
       tasks.add(task);
     }
+  }
+
+  @Test
+  void oneTokensPredicatesDoNotGoBeforeAllOthers() {
+    var loop = new ManualEventLoop();
+    var queue = new PredicateCompileQueue(loop);
+    var order = new ArrayList<String>();
+    for (int i = 0; i < 20; i++) {
+      queue.compile("true", 0, "greedy").thenRun(() -> order.add("greedy"));
+    }
+    queue.compile("true", 0, "modest").thenRun(() -> order.add("modest"));
+
+    loop.runFor(1);
+
+    assertThat(order).hasSize(21);
+    assertThat(order.indexOf("modest")).isLessThan(3);
   }
 }

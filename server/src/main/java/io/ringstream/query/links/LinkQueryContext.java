@@ -62,7 +62,8 @@ final class LinkQueryContext {
    * @param bytes for the names and links that it holds
    * @param optional it fails at once if no replica of some shard has an index that has caught up
    */
-  record Limits(long workUntilMillis, long refuseAtMillis, long bytes, boolean optional) {}
+  record Limits(
+      long workUntilMillis, long refuseAtMillis, long bytes, boolean optional, String token) {}
 
   /** A link that was looked for; null if there is none, or if the search was not finished. */
   record Probe(@Nullable Link link, boolean finished) {}
@@ -95,7 +96,12 @@ final class LinkQueryContext {
         snapshot,
         where,
         muted,
-        new Limits(limits.workUntilMillis(), limits.refuseAtMillis(), limits.bytes(), true));
+        new Limits(
+            limits.workUntilMillis(),
+            limits.refuseAtMillis(),
+            limits.bytes(),
+            true,
+            limits.token()));
   }
 
   QuerySnapshot snapshot() {
@@ -181,7 +187,8 @@ final class LinkQueryContext {
         new Budget(
             Math.clamp(limits.workUntilMillis() - nowMillis, CALL_MILLIS / 6, maxMillis),
             (int) Math.max(MIN_REPLY_BYTES, limits.bytes() / Math.max(4, shards())),
-            limits.optional());
+            limits.optional(),
+            limits.token());
     long timeoutMillis =
         Math.min(budget.millis() + SLACK_MILLIS, limits.refuseAtMillis() - nowMillis);
     int node = bestReplica(shard);

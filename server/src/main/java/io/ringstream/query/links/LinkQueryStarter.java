@@ -41,7 +41,7 @@ public final class LinkQueryStarter {
 
   private final LoopRpc endpoint;
   private final EventLoop loop;
-  private final EventLoop compiler;
+  private final PredicateCompileQueue predicates;
   private final MetadataCache metadataCache;
   private final GroupQueryService forest;
   private final InstantSource calendar;
@@ -69,7 +69,7 @@ public final class LinkQueryStarter {
       long bytes) {
     this.endpoint = endpoint;
     this.loop = endpoint.loop();
-    this.compiler = compiler;
+    this.predicates = new PredicateCompileQueue(compiler);
     this.metadataCache = metadataCache;
     this.forest = forest;
     this.calendar = calendar;
@@ -147,7 +147,7 @@ public final class LinkQueryStarter {
       long workMillis,
       Function<LinkQueryContext, CompletableFuture<T>> work) {
     long startMillis = loop.nowMillis();
-    return compile(options.filter(), nowMillis)
+    return compile(options, nowMillis)
         .thenCompose(
             where ->
                 retry(
@@ -170,7 +170,7 @@ public final class LinkQueryStarter {
           Code.CURSOR_EXPIRED,
           "This cursor is older than min_watermark. Start again from the first page.");
     }
-    return compile(options.filter(), at.nowMillis())
+    return compile(options, at.nowMillis())
         .thenCompose(
             where ->
                 retry(
@@ -233,16 +233,17 @@ public final class LinkQueryStarter {
             Math.max(startMillis + workMillis, loop.nowMillis() + MIN_WORK_MILLIS),
             startMillis + REFUSE_MILLIS,
             bytesPerQuestion,
-            false);
+            false,
+            options.sender().token());
     return new LinkQueryContext(
         endpoint, metadataCache, snapshot, where.orElse(null), options.filter().muted(), limits);
   }
 
-  private CompletableFuture<Optional<Formula>> compile(LinkFilter filter, long nowMillis) {
-    String where = filter.where();
+  private CompletableFuture<Optional<Formula>> compile(Options options, long nowMillis) {
+    String where = options.filter().where();
     return where == null
         ? completedFuture(Optional.empty())
-        : new PredicateCompileQueue(compiler).compile(where, nowMillis).thenApply(Optional::of);
+        : predicates.compile(where, nowMillis, options.sender().token()).thenApply(Optional::of);
   }
 
   /** A cursor is valid only for the question that it came from. No name has a line break. */

@@ -44,8 +44,9 @@ public final class ScanMessages {
    *
    * @param optional the question can do without a reply, so a replica whose index is far behind
    *     refuses with {@code BACKPRESSURE} and does not scan
+   * @param token whose share of the replica's memory the request takes
    */
-  public record Budget(long millis, int replyBytes, boolean optional) {}
+  public record Budget(long millis, int replyBytes, boolean optional, String token) {}
 
   /** A request that reads links. Its reply may be long, so it must not hold up a heartbeat. */
   public interface Scan<R> extends RpcRequest<R> {

@@ -2,6 +2,8 @@ package io.ringstream.shard.scan;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.fair.FairShareLimiter;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -15,7 +17,6 @@ import io.ringstream.shard.scan.ScanMessages.MeasureHubs;
 import io.ringstream.shard.scan.ScanMessages.Scan;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 
 /** Serves the {@link ScanMessages} for this node's replicas. Requests take turns, step by step. */
@@ -31,14 +32,14 @@ public final class ScanService {
   private final WatermarkLinkReader.Factory readers;
 
   /**
-   * In bytes. It is taken on the network's thread, so that requests cannot pile up in the loop's
-   * queue either. A request that finds none is declined, and goes to another replica.
+   * In bytes, shared by token. It is taken on the network's thread, so that requests cannot pile up
+   * in the loop's queue either. A request that finds none is declined, and goes to another replica.
    */
-  private final Semaphore memory;
+  private final FairShareLimiter memory;
 
   /** The service uses a quarter of {@code bytes} to cache the neighbour counts of busy entities. */
   public ScanService(LoopRpc endpoint, WatermarkLinkReader.Factory readers, long bytes) {
-    memory = new Semaphore(Math.toIntExact(bytes - bytes / 4));
+    memory = new FairShareLimiter(bytes - bytes / 4);
     this.endpoint = endpoint;
     this.loop = endpoint.loop();
     this.readers = readers;
@@ -60,7 +61,8 @@ public final class ScanService {
               int bytes =
                   Math.toIntExact(
                       REQUEST_BYTES + request.nameBytes() + request.budget().replyBytes());
-              if (!memory.tryAcquire(bytes)) {
+              var asker = new ClientKey(request.budget().token(), "");
+              if (!tryReserve(asker, bytes)) {
                 return CompletableFuture.failedFuture(
                     RpcException.declined("this node is reading for too many questions"));
               }
@@ -73,8 +75,20 @@ public final class ScanService {
                         run(source, newTask.apply(source, request), untilMillis, reply);
                         return reply;
                       })
-                  .whenComplete((_, _) -> memory.release(bytes));
+                  .whenComplete((_, _) -> release(asker, bytes));
             });
+  }
+
+  private synchronized boolean tryReserve(ClientKey asker, long bytes) {
+    boolean fits = memory.allows(asker, bytes);
+    if (fits) {
+      memory.add(asker, bytes);
+    }
+    return fits;
+  }
+
+  private synchronized void release(ClientKey asker, long bytes) {
+    memory.add(asker, -bytes);
   }
 
   /** An index is behind because its node is busy, which is the worst time to scan for nothing. */

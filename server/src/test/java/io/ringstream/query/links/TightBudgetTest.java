@@ -17,6 +17,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.shard.scan.ScanMessages;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.LocalShards;
 import io.ringstream.simulation.Subgraph;
@@ -35,6 +36,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,28 @@ class TightBudgetTest {
 
     assertThat(pages).allMatch(page -> page.size() < 1_000);
     assertThat(pages.stream().flatMap(List::stream).map(Link::dst).toList()).isEqualTo(names);
+  }
+
+  @Test
+  void oneTokensScansLeaveAReplicaRoomForAnothers() {
+    List<CompletableFuture<?>> flood =
+        Stream.<CompletableFuture<?>>generate(() -> scanAs("greedy")).limit(50).toList();
+
+    assertThat(flood.getLast()).isCompletedExceptionally();
+    assertThat(scanAs("modest")).isNotCompletedExceptionally();
+  }
+
+  private CompletableFuture<?> scanAs(String token) {
+    return peers.call(
+        1,
+        new ScanMessages.FindLinks(
+            new ScanMessages.Scope(0, 1, 1, 1, null, false),
+            new ScanMessages.Budget(100, 1_024, false, token),
+            0,
+            List.of(),
+            List.of(),
+            1),
+        1_000);
   }
 
   @Test
@@ -378,7 +402,7 @@ class TightBudgetTest {
   private LinkQueryContext context(long millis, long bytes) {
     var snapshot = new QuerySnapshot(watermark, false, List.of(), 1, shards.ends(), List.of());
     var limits =
-        new LinkQueryContext.Limits(loop.nowMillis() + millis, Long.MAX_VALUE, bytes, false);
+        new LinkQueryContext.Limits(loop.nowMillis() + millis, Long.MAX_VALUE, bytes, false, "ann");
     return new LinkQueryContext(
         new LoopRpc(peers, loop), metadataCache, snapshot, where, false, limits);
   }
