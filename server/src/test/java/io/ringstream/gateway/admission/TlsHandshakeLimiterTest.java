@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsHandshakeLimiterTest {
   private long nowNanos;
@@ -67,6 +68,16 @@ class TlsHandshakeLimiterTest {
   @Test
   void aClientThatSendsMoreThanAHelloIsHungUpOn() {
     assertThat(call("x".repeat(20_000)).isOpen()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A second hello, which a client sends when it is asked for another curve, is not paced")
+  void aSecondHelloWaitsForItsTurnToo() {
+    nextTurn();
+    first.writeInbound(Unpooled.wrappedBuffer(new byte[] {22, 3, 3, 0, 4, 1, 0, 0, 0}));
+
+    assertThat(greeted).containsExactly("first");
   }
 
   private void nextTurn() {
