@@ -15,11 +15,12 @@ record Criterion(String cel, Predicate<Link> matches) {
   static Criterion draw(World world) {
     Criterion first = simple(world);
     String spared = world.oneOf(Sensors.TAGS);
-    return world.chance(0.6)
-        ? first
-        : new Criterion(
-            first.cel + " && !('" + spared + "' in tags)",
-            first.matches.and(link -> !link.tags().contains(spared)));
+    return world.chance(0.6) ? first : first.sparing(spared);
+  }
+
+  Criterion sparing(String tag) {
+    return new Criterion(
+        cel + " && !('" + tag + "' in tags)", matches.and(link -> !link.tags().contains(tag)));
   }
 
   private static Criterion simple(World world) {

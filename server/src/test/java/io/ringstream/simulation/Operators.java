@@ -190,6 +190,10 @@ final class Operators {
           unconfirmed--;
           assertThat(job.scope()).as("the scope of %s", job).isGreaterThan(seenBefore);
           hear(job, null);
+          if (kind == Job.Kind.TAGGING && fleet.isStormy() && world.chance(0.2)) {
+            place(Job.Kind.CUT, Criterion.draw(world).sparing(tag));
+            world.after(world.around(100 * MILLI), () -> withdraw(job));
+          }
         },
         refusal -> {
           Matcher failed = FAILED_TAGGING.matcher(refusal.detail());
@@ -229,14 +233,17 @@ final class Operators {
             .filter(job -> !isSettled(job) || job.kind() == Job.Kind.MUTE)
             .toList();
     if (!open.isEmpty()) {
-      Job known = world.oneOf(open);
-      withdrawn.add(known.id());
-      fleet.ask(
-          node -> node.jobs().withdraw(kindOf(known), known.id(), Author.cluster("operator")),
-          job -> hear(job, null),
-          refusal ->
-              assertThat(refusal.code()).as("withdrawing %s", known).isNotEqualTo(Code.NOT_FOUND));
+      withdraw(world.oneOf(open));
     }
+  }
+
+  private void withdraw(Job known) {
+    withdrawn.add(known.id());
+    fleet.ask(
+        node -> node.jobs().withdraw(kindOf(known), known.id(), Author.cluster("operator")),
+        job -> hear(job, null),
+        refusal ->
+            assertThat(refusal.code()).as("withdrawing %s", known).isNotEqualTo(Code.NOT_FOUND));
   }
 
   /** {@code knownBefore} is what had been heard of the order before the request was sent. */
