@@ -198,7 +198,9 @@ class CommandsIT {
             "1 link dropped",
             "1 of them by a hold");
     assertThat(json("ringstream cut show slip").get("max_dropped").asLong()).isEqualTo(101);
-    assertThat(ok(cut + "slip")).as("the same command again").contains("1 link dropped");
+    assertThat(ok(cut + "slip"))
+        .as("the same command again")
+        .contains("1 link dropped", "nothing new is ordered");
     assertThat(ok("ringstream connected h1 h2")).startsWith("Connected.");
     assertThat(ok("ringstream hold lift recent")).contains("There are no holds");
   }
@@ -228,6 +230,12 @@ class CommandsIT {
         .contains("Not connected", "muted: hub");
     ok("ringstream mute lift hub");
     ok("ringstream connected e1 e2");
+  }
+
+  @Test
+  void removingAPolicyOrAHoldThatDoesNotExistFails() {
+    assertThat(shell("ringstream policy remove weekley").exitCode()).isEqualTo(2);
+    assertThat(shell("ringstream hold lift case7").exitCode()).isEqualTo(2);
   }
 
   @Test

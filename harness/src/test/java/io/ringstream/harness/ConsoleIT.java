@@ -219,6 +219,22 @@ class ConsoleIT extends ConsoleFixture {
   }
 
   @Test
+  void theSameFormTagsTheLinksThatHaveArrivedSinceItsLastOrder() {
+    open("#/orders?kind=tagging&tag=again&where=sensor%3D%3D'twice'");
+    for (int links = 1; links <= 2; links++) {
+      client.save(line("t:a", "t:" + links, NOON, "twice"));
+      browser.click("#preview");
+      browser.await("#give", "Tag " + links);
+      browser.click("#give");
+      browser.await(".result", "is ordered");
+    }
+
+    assertThat(client.send(Request.get("/v1/taggings")).json().findValuesAsText("tag"))
+        .filteredOn("again"::equals)
+        .hasSize(2);
+  }
+
+  @Test
   void aPreviewShowsWhatHoldsSaveAndATaggingThatMatchesNothingIsFlagged() {
     client.save(line("h:a", "h:b", NOON, "held") + line("h:c", "h:d", NOON, "held"));
     client.send(Request.put("/v1/holds/case", Map.of("keep", "src == 'h:a'")));

@@ -106,7 +106,13 @@ public final class HoldCommand implements Callable<Integer> {
   @Command(description = "Lift a hold. Cuts that were ordered before still spare its links.")
   void lift(@Parameters(paramLabel = "ID") String id) throws IOException {
     try (Ringstream cluster = remote.connect()) {
-      show(cluster.liftHold(id));
+      boolean isKnown = cluster.holds().holds().containsKey(id);
+      // The request also overtakes an earlier one that may still be on its way.
+      Holds left = cluster.liftHold(id);
+      if (!isKnown) {
+        throw new Failure("There is no hold " + id + ": see ringstream hold list.");
+      }
+      show(left);
     }
   }
 

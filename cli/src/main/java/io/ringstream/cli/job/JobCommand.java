@@ -1,8 +1,10 @@
 package io.ringstream.cli.job;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Jobs;
 import io.ringstream.client.Ringstream;
@@ -46,7 +48,28 @@ public abstract class JobCommand implements Callable<Integer> {
   /** {@code job} is given the id and the predicate. Returns the exit code. */
   int place(Ringstream cluster, Job.Kind kind, BiFunction<String, String, Job> job) {
     String id = placing.id(kind);
-    Job placed = selection.submit(remote.terminal(), predicate -> job.apply(id, predicate));
+    Job placed;
+    try {
+      placed = selection.submit(remote.terminal(), predicate -> job.apply(id, predicate));
+    } catch (Refusal refusal) {
+      if (refusal.isInDoubt()) {
+        remote
+            .terminal()
+            .note(
+                "The %s %s may have been ordered. To try again without ordering a second, add --id %2$s"
+                    .formatted(Formatting.word(kind), id));
+      }
+      throw refusal;
+    }
+    if (placing.chosenId().isPresent()
+        && placed.state() != Job.State.QUEUED
+        && placed.state() != Job.State.RUNNING) {
+      remote
+          .terminal()
+          .note(
+              JobText.name(placed)
+                  + " has already ended, so nothing new is ordered. For that, choose another id.");
+    }
     Job last = placing.noWait ? placed : follow(cluster, placed);
     report(last);
     return Exit.yesIf(last.state() != Job.State.FAILED && last.state() != Job.State.CANCELLED);

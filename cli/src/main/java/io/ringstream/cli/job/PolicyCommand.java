@@ -106,7 +106,16 @@ public final class PolicyCommand implements Callable<Integer> {
 
   @Command(description = "Remove a policy. Its cut is cancelled, unless that has taken effect.")
   void remove(@Parameters(paramLabel = "ID") String id) throws IOException {
-    run(cluster -> cluster.removePolicy(id));
+    run(
+        cluster -> {
+          boolean isKnown = cluster.policies().containsKey(id);
+          // The request also overtakes an earlier one that may still be on its way.
+          Map<String, Policy> left = cluster.removePolicy(id);
+          if (!isKnown) {
+            throw new Failure("There is no policy " + id + ": see ringstream policy.");
+          }
+          return left;
+        });
   }
 
   private void run(Function<Ringstream, Map<String, Policy>> request) throws IOException {

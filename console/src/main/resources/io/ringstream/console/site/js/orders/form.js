@@ -48,10 +48,13 @@ export function orderForm(terms) {
     tag: rearm(tag.value.trim()),
     id: id.value || id.placeholder,
   });
+  const renewId = () => {
+    id.placeholder = `${kind.value}-${new Date().toISOString().slice(0, 23).replace(/[-:]/g, "")}`;
+  };
   const arrange = () => {
     form.querySelector(".meaning").textContent = KINDS[kind.value].meaning;
     tag.disabled = tag.parentNode.hidden = kind.value !== "tagging";
-    id.placeholder = `${kind.value}-${new Date().toISOString().slice(0, 19).replace(/[-:]/g, "")}`;
+    renewId();
     fill(result);
   };
   form.addEventListener("input", () => {
@@ -62,7 +65,7 @@ export function orderForm(terms) {
     event.preventDefault();
     const order = draft();
     fill(result, el("p.hint", {}, "Counting…"));
-    const outcome = await preview(order, result).catch((refusal) => [
+    const outcome = await preview(order, result, renewId).catch((refusal) => [
       fault(where, refusal),
       explain(refusal, () => form.requestSubmit()),
     ]);
@@ -126,7 +129,7 @@ function fields(terms) {
   ];
 }
 
-async function preview(order, result) {
+async function preview(order, result, placed) {
   const asked = new Date().toISOString();
   const run = await call("POST", "dry-runs", { drop: order.where });
   const all = run.would_drop + run.would_keep;
@@ -138,7 +141,7 @@ async function preview(order, result) {
   const links = about + count(reached, "link");
   // The limit leaves room for links that arrive meanwhile, and for a sample's error.
   const limit = reached + Math.floor(reached / (run.exact ? 20 : 4)) + 100;
-  const give = () => place({ ...order, limit }, result);
+  const give = () => place({ ...order, limit, watermark: run.watermark }, result, placed);
   const hasHeld = isCut && run.held > 0;
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
   return el(
@@ -202,9 +205,11 @@ function confirmCut(order, links, share, give) {
   dialog.showModal();
 }
 
-async function place(order, result) {
+/** A retry keeps the order's id. Once it is placed, the form's next order needs another. */
+async function place(order, result, onPlaced) {
   try {
     const placed = await call("PUT", `${order.kind}s/${order.id}`, KINDS[order.kind].body(order));
+    onPlaced();
     fill(
       result,
       el(
@@ -214,7 +219,9 @@ async function place(order, result) {
           "p",
           {},
           el("strong", {}, placed.id),
-          ` is ordered, with scope ${number(placed.scope)}.`,
+          placed.scope > order.watermark
+            ? ` is ordered, with scope ${number(placed.scope)}.`
+            : " was ordered before, so nothing new has been. Choose another id to order it again.",
         ),
         el(
           "p.hint",
@@ -228,7 +235,7 @@ async function place(order, result) {
   } catch (refusal) {
     fill(
       result,
-      explain(refusal, () => place(order, result)),
+      explain(refusal, () => place(order, result, onPlaced)),
     );
   }
   result.querySelector("a, button")?.focus();
