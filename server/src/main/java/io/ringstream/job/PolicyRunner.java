@@ -244,7 +244,7 @@ public final class PolicyRunner {
                                     standing.nextCutId(decision.name(), earlier),
                                     cut.drop(),
                                     cut.maxDropped(),
-                                    planner.now().toEpochMilli())
+                                    calendar.millis())
                                 .thenApply(_ -> true))
                     .orElseGet(() -> completedFuture(false)));
   }
