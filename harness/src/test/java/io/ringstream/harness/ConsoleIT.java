@@ -226,7 +226,7 @@ class ConsoleIT extends ConsoleFixture {
       browser.click("#preview");
       browser.await("#give", "Tag " + links);
       browser.click("#give");
-      browser.await(".result", "is ordered");
+      browser.await(".result", "is ordered, with scope");
     }
 
     assertThat(client.send(Request.get("/v1/taggings")).json().findValuesAsText("tag"))
