@@ -7,6 +7,6 @@
 **Cause:** No reader compared its number with the page's `newest`.
 
 **Fix:** Both libraries, and so the command, refuse a number above `newest`, and say to start from 0. The route still accepts it, because that is how the console
-learns the newest number. `alerts --watch` notes an id that no watch has. A reader cannot tell if the restored cluster has passed its number already.
+learns the newest number. Without `--follow`, `alerts --watch` notes an id that no watch has. A reader cannot tell if the restored cluster has passed its number already.
 
 **Test:** `RingstreamTest.aReaderOfAlertsIsToldOfAGapAndOfANumberThatWasNeverGiven`, and the test of that name in Python.

@@ -33,7 +33,10 @@ public final class AlertsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Ringstream cluster = remote.connect()) {
       Watches watches = cluster.watches();
-      if (watch != null && watches.list().stream().noneMatch(it -> it.id().equals(watch))) {
+      // A follower may well be started before its watch is set.
+      if (!follow
+          && watch != null
+          && watches.list().stream().noneMatch(it -> it.id().equals(watch))) {
         remote.terminal().note("There is no watch " + watch + " now: see ringstream watch list.");
       }
       Alert.Page page;

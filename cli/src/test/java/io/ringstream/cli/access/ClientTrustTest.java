@@ -73,7 +73,7 @@ class ClientTrustTest {
   }
 
   private URI start(String signer) throws IOException, GeneralSecurityException {
-    byte[] reply = "{\"watermark\":7}".getBytes(UTF_8);
+    byte[] reply = "{\"watermark\":7,\"stale\":false}".getBytes(UTF_8);
     var node = HttpsServer.create(new InetSocketAddress(HOST, 0), 0);
     node.setHttpsConfigurator(new HttpsConfigurator(certifiedBy(signer)));
     node.createContext(
