@@ -6,9 +6,9 @@
 
 **Cause:** Each read made a message, the strings and the JSON, and reserved nothing until all three existed.
 
-**Fix:** The gateway first asks how many names the watch has, and reserves the most that they can take. The controller
-hands out long watches at 16 MiB a second, whichever nodes ask.
+**Fix:** A node first asks how large the watch is, and reserves that. The names stay packed until the JSON is written.
+The controller hands out long watches at 16 MiB a second, whichever nodes ask.
 
-**Test:** `ReplyMemoryOverHttpTest.aLongWatchIsReadOnlyIfThereIsRoomForItsNames`.
+**Test:** `WatchServiceTest`, and `ReplyMemoryOverHttpTest.aLongWatchIsReadOnlyIfThereIsRoomForItsNames`.
 
-**Cost:** A node of 1 GB reads one long watch at a time, and gives the others 429.
+**Cost:** One more round trip for each read, and 429 when many long watches are read at once.

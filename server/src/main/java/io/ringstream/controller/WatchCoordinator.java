@@ -98,7 +98,7 @@ final class WatchCoordinator implements WatchLog {
     endpoint.serve(DeleteWatch.class, request -> leader.get().delete(request));
     endpoint.serve(SetPrefixes.class, request -> leader.get().setPrefixes(request));
     endpoint.serve(ListWatches.class, _ -> leader.get().list());
-    endpoint.serve(GetWatch.class, get -> leader.get().definition(get.id()));
+    endpoint.serve(GetWatch.class, get -> leader.get().definition(get));
     endpoint.serve(GetPrefixes.class, _ -> leader.get().read(all -> new Prefixes(all.prefixes())));
     endpoint.serve(ReadAlerts.class, page -> leader.get().read(state -> alerts(state, page)));
   }
@@ -346,12 +346,16 @@ final class WatchCoordinator implements WatchLog {
             .toList());
   }
 
-  private CompletableFuture<Definition> definition(String id) {
+  private CompletableFuture<Definition> definition(GetWatch request) {
     return read(
         state -> {
-          StoredWatch watch = find(state, id);
-          longReads.charge(watch.lists().bytes());
-          return new Definition(watch.lists(), watch.webhook());
+          StoredWatch watch = find(state, request.id());
+          long bytes = watch.lists().bytes() + (long) Integer.BYTES * watch.lists().names();
+          if (bytes > request.maxBytes()) {
+            return new Definition(bytes, null, null);
+          }
+          longReads.charge(bytes);
+          return new Definition(bytes, watch.lists(), watch.webhook());
         });
   }
 

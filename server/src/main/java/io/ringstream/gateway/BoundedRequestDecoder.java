@@ -30,7 +30,7 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
   private static final int MAX_BODY_BUFFER_BYTES = 64 << 10;
 
   /** Every open connection may keep a buffer for lines of this size. */
-  private static final int USUAL_LINE_BYTES = 1 << 10;
+  private static final int USUAL_LINE_BYTES = 2 << 10;
 
   private static final Http1ServerConfig LIMITS =
       new Http1ServerConfig()
@@ -43,6 +43,7 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
   private int lines;
 
   private boolean hasGrown;
+  private boolean isGrowthUncharged;
 
   private BoundedRequestDecoder(ClientConnection connection) {
     super(LIMITS);
@@ -57,7 +58,12 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
 
   /** Whether it holds more than an idle connection's decoder does. */
   boolean isBulky() {
-    return lines > 0 || hasGrown;
+    return lines > 0 || isGrowthUncharged;
+  }
+
+  /** Admission has charged the request for the lines so far. */
+  void charged() {
+    isGrowthUncharged = false;
   }
 
   @Override
@@ -72,7 +78,10 @@ final class BoundedRequestDecoder extends VertxHttpRequestDecoder {
       lineBytes -= decoded instanceof HttpContent content ? content.content().readableBytes() : 0;
       hasEnded = decoded instanceof LastHttpContent last && last.decoderResult().isSuccess();
     }
-    hasGrown |= lineBytes > USUAL_LINE_BYTES;
+    if (lineBytes > USUAL_LINE_BYTES) {
+      hasGrown = true;
+      isGrowthUncharged = true;
+    }
     if (hasEnded && hasGrown && connection.isOpen()) {
       install(context.pipeline(), connection);
     }

@@ -144,6 +144,15 @@ final class ClientConnection extends ChannelDuplexHandler {
     }
   }
 
+  /** The head now counts against its token's memory, and no longer among those of strangers. */
+  void headCharged() {
+    all.unmarkBulkyHead(this);
+    BoundedRequestDecoder decoder = channel.pipeline().get(BoundedRequestDecoder.class);
+    if (decoder != null) {
+      decoder.charged();
+    }
+  }
+
   void requestEnded(HttpExchange exchange) {
     if (arriving == exchange) {
       arriving = null;

@@ -115,10 +115,10 @@ final class HttpExchange {
     return write(reply);
   }
 
-  /** Whether the head takes more memory than admission allows for a request. */
+  /** Whether the head takes more memory than any connection may hold without being charged. */
   boolean hasLongHead() {
     return AdmittedRequest.headBytes(request.uri(), request.headers())
-        > AdmissionControl.REQUEST_BYTES;
+        > 2 * AdmissionControl.REQUEST_BYTES;
   }
 
   /** Called once a tick until the request has all arrived. */
@@ -171,6 +171,9 @@ final class HttpExchange {
         connection.tokenShown(caller.name());
       }
       arriving = new AdmittedRequest(request, route, caller, admission);
+      if (caller.secretSha256() != null) {
+        connection.headCharged();
+      }
       if (waitsToSend()) {
         request.response().writeContinue();
       }

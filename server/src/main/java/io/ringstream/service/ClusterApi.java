@@ -192,7 +192,7 @@ public interface ClusterApi {
     CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author);
 
     /** All that was set, secrets included. */
-    CompletableFuture<Watch.Definition> definition(String id);
+    CompletableFuture<Watch.Definition> definition(String id, ReplyMemory memory);
 
     CompletableFuture<List<Watch>> list();
 

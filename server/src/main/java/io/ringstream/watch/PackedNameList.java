@@ -3,10 +3,10 @@ package io.ringstream.watch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Distinct names in sorted order, packed into two arrays so that a long list is cheap to keep.
@@ -25,8 +25,19 @@ public record PackedNameList(byte[] utf8, int[] ends) {
     return new PackedNameList(bytes.toByteArray(), ends);
   }
 
+  /** A view, which makes each string when it is asked for. */
   public List<String> toList() {
-    return IntStream.range(0, size()).mapToObj(this::get).toList();
+    return new AbstractList<>() {
+      @Override
+      public String get(int index) {
+        return PackedNameList.this.get(index);
+      }
+
+      @Override
+      public int size() {
+        return ends.length;
+      }
+    };
   }
 
   int size() {

@@ -72,7 +72,7 @@ public final class FakeCluster
 
   public volatile boolean slow;
   public volatile long clockAheadMillis;
-  public volatile int watchedNames = 1;
+  public volatile long watchBytes;
   public volatile CompletableFuture<Void> definitionGate = completedFuture(null);
   public volatile boolean removed;
   public volatile boolean revoked;

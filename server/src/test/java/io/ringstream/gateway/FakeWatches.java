@@ -4,6 +4,7 @@ import io.ringstream.api.Alert;
 import io.ringstream.api.Watch;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ReplyMemory;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,8 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   }
 
   @Override
-  public CompletableFuture<Watch.Definition> definition(String id) {
+  public CompletableFuture<Watch.Definition> definition(String id, ReplyMemory memory) {
+    memory.add(cluster.watchBytes);
     CompletableFuture<Void> gate = cluster.definitionGate;
     return cluster
         .answer(
@@ -42,7 +44,7 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
 
   @Override
   public CompletableFuture<List<Watch>> list() {
-    return cluster.answer(List.of(watch(cluster.watchedNames)), "watches");
+    return cluster.answer(List.of(watch(1)), "watches");
   }
 
   @Override

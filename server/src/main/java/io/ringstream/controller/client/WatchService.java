@@ -1,10 +1,11 @@
 package io.ringstream.controller.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ringstream.api.Alert;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Watch;
-import io.ringstream.controller.protocol.WatchMessages;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.GetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.GetWatch;
@@ -17,16 +18,18 @@ import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.Webhook;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests about watches to the controller. Any thread may call.
  *
- * @param background sorts and unpacks long lists of names
+ * @param background sorts long lists of names
  */
 public record WatchService(ControllerClient controller, EventLoop background)
     implements ClusterApi.Watches {
@@ -50,10 +53,23 @@ public record WatchService(ControllerClient controller, EventLoop background)
   }
 
   @Override
-  public CompletableFuture<Watch.Definition> definition(String id) {
+  public CompletableFuture<Watch.Definition> definition(String id, ReplyMemory memory) {
+    return read(id, memory, 0);
+  }
+
+  /** The first reply says how much to reserve, and so does a later one if the watch has grown. */
+  private CompletableFuture<Watch.Definition> read(
+      String id, ReplyMemory memory, long reservedBytes) {
     return controller
-        .call(new GetWatch(id), TIMEOUT_MILLIS)
-        .thenApplyAsync(WatchService::unpack, background);
+        .call(new GetWatch(id, reservedBytes), TIMEOUT_MILLIS)
+        .thenCompose(
+            stored -> {
+              if (stored.lists() != null) {
+                return completedFuture(unpack(stored.lists(), stored.webhook()));
+              }
+              memory.add(stored.bytes() - reservedBytes);
+              return read(id, memory, stored.bytes());
+            });
   }
 
   @Override
@@ -83,10 +99,10 @@ public record WatchService(ControllerClient controller, EventLoop background)
         .thenApply(Prefixes::prefixes);
   }
 
-  private static Watch.Definition unpack(WatchMessages.Definition stored) {
-    PackedNameList b = stored.lists().b();
-    var plain = Watch.Definition.of(stored.lists().a().toList(), b == null ? null : b.toList());
-    Webhook hook = stored.webhook();
+  private static Watch.Definition unpack(WatchLists lists, @Nullable Webhook hook) {
+    PackedNameList b = lists.b();
+    var plain = Watch.Definition.of(lists.a().toList(), b == null ? null : b.toList());
+
     return hook == null
         ? plain
         : new Watch.Definition(

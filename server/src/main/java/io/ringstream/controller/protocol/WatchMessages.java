@@ -35,14 +35,15 @@ public final class WatchMessages {
 
   public record Watches(List<Watch> watches) {}
 
-  public record GetWatch(String id) implements RpcRequest<Definition> {
+  public record GetWatch(String id, long maxBytes) implements RpcRequest<Definition> {
     @Override
     public boolean bulk() {
       return true;
     }
   }
 
-  public record Definition(WatchLists lists, @Nullable Webhook webhook) {}
+  /** It lacks the lists if their {@code bytes} on the heap are more than the request allowed. */
+  public record Definition(long bytes, @Nullable WatchLists lists, @Nullable Webhook webhook) {}
 
   public record SetPrefixes(List<String> prefixes, Author author) implements Change<Prefixes> {}
 

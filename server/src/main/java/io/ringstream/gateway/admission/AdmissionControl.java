@@ -55,13 +55,16 @@ public final class AdmissionControl {
     return admit(sender, cost, 0, declaredBytes);
   }
 
-  /** A head that takes more than {@link #REQUEST_BYTES} is charged at once, and until the reply. */
+  /**
+   * A head that takes more than {@link #REQUEST_BYTES} is charged at once, and until the reply. It
+   * counts twice, for the decoder's buffer.
+   */
   public synchronized Claim admit(ClientKey sender, Cost cost, long headBytes, long declaredBytes) {
     requireAllowedLength(declaredBytes);
     if (declaredBytes > 0) {
       requireMemory(sender, 0, declaredBytes + REQUEST_BYTES);
     }
-    var claim = new Claim(sender, cost, Math.max(REQUEST_BYTES, headBytes));
+    var claim = new Claim(sender, cost, headBytes > REQUEST_BYTES ? 2 * headBytes : REQUEST_BYTES);
     if (headBytes > REQUEST_BYTES) {
       claim.growTo(0);
     }

@@ -7,10 +7,8 @@ import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.service.ClusterApi;
-import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.Webhook;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,24 +58,7 @@ public record WatchEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Watch.Definition> definition(AdmittedRequest call) {
-    String id = call.id();
-    ReplyMemory memory = call.replyMemory();
-    return cluster
-        .watches()
-        .list()
-        .thenCompose(
-            all -> {
-              all.stream()
-                  .filter(watch -> watch.id().equals(id))
-                  .forEach(watch -> memory.add(bytesToRead(watch)));
-              return cluster.watches().definition(id);
-            });
-  }
-
-  /** The names come in a message, and become strings and then JSON. Only their number is known. */
-  private static long bytesToRead(Watch watch) {
-    long names = (long) watch.names() + Objects.requireNonNullElse(watch.targets(), 0);
-    return names * BYTES_PER_NAME + 3 * Math.min(names * Link.MAX_NAME_BYTES, Watch.MAX_BYTES);
+    return cluster.watches().definition(call.id(), call.replyMemory());
   }
 
   public CompletableFuture<Watches> delete(AdmittedRequest call) {

@@ -116,13 +116,29 @@ class OverloadOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void aTokensLongHeadsAreChargedAndNotHungUpOn() throws Exception {
+    start();
+    String[] head = {
+      "Expect: 100-continue", "Content-Length: " + LINK.length(), "Padding: " + "x".repeat(5000)
+    };
+    List<RawHttpClient> uploads = new ArrayList<>();
+    while (uploads.size() < 200) {
+      uploads.add(connect().head(POST, head));
+      assertThat(uploads.getLast().read().status()).isEqualTo(100);
+    }
+
+    assertThat(gateway.heldBytes()).isGreaterThan(200 * 5000);
+    assertThat(uploads.getFirst().write(LINK).read().status()).isEqualTo(200);
+  }
+
+  @Test
   void manyLongHeadsCannotWaitForTheirBodies() throws Exception {
     start();
     String[] head = {"Expect: 100-continue", "Content-Length: 9", "Padding: " + "x".repeat(4000)};
-    RawHttpClient first = connect().head(POST, head);
+    RawHttpClient first = connect().bearing(null).head("DELETE /tickets/a", head);
     assertThat(first.read().status()).isEqualTo(100);
     for (int i = 0; i < 200; i++) {
-      connect().head(POST, head);
+      connect().bearing(null).head("DELETE /tickets/a", head);
     }
     assertThat(first.isHungUpOn()).isTrue();
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
-import io.ringstream.api.Watch;
 import io.ringstream.gateway.FakeCluster;
 import io.ringstream.gateway.RawHttpClient;
 import io.ringstream.gateway.request.HttpReply;
@@ -22,7 +21,7 @@ class ReplyMemoryOverHttpTest extends GatewayFixture {
   @Test
   void aLongWatchIsReadOnlyIfThereIsRoomForItsNames() throws Exception {
     start();
-    cluster.watchedNames = Watch.MAX_NAMES;
+    cluster.watchBytes = SMALLEST_ROOM_BYTES / 2;
     CompletableFuture<Void> gate = cluster.definitionGate = new CompletableFuture<>();
     RawHttpClient first = connect().head("GET /v1/watches/feed");
     await("it is being read", () -> cluster.calls.contains(List.of("definition", "feed")));
