@@ -61,6 +61,26 @@ class LocalCommandIT {
   }
 
   @Test
+  void anAddedNodeHasAFolderOfItsOwnAndNobodyVouchesForIt() throws IOException {
+    local(
+            "start",
+            "--nodes",
+            1,
+            "--base-port",
+            ports.first(),
+            "--set",
+            "trust-disk=true",
+            "--set",
+            "data=" + dir.resolve("own-disk"))
+        .requireSuccess();
+
+    local("add").requireSuccess();
+
+    assertThat(Files.readString(dir.resolve("node-1/node.conf")))
+        .doesNotContain("trust-disk = true", "own-disk");
+  }
+
+  @Test
   void startFailsAsSoonAsANodeEnds() {
     // No JVM starts with an option that it does not know.
     Command start =

@@ -208,6 +208,9 @@ public final class LocalCluster {
             .getLast()
             .at(node(id).configFile())
             .with(ConfigKey.ID, Integer.toString(id))
+            // These two speak of the last node's own disk.
+            .with(ConfigKey.DATA, "data")
+            .with(ConfigKey.TRUST_DISK, "false")
             .withMembers(members);
     (before.ca() == null ? added : certify(added)).write();
     node(id).requireFreePorts(Deadline.after(PORT_GRACE));
