@@ -282,7 +282,8 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<Done> broken(ReportRingFailure report) {
     return rounds.pendingRequest(
-        pendingState -> ring.broken(pendingState, report.ringEpoch(), report.suspect()),
+        pendingState ->
+            ring.broken(pendingState, report.ringEpoch(), report.suspect(), report.slowSender()),
         _ -> Done.DONE);
   }
 

@@ -164,8 +164,14 @@ public final class ControllerMessages {
    */
   public record AddStage(RingEpochId ringEpoch, int stage) implements RpcRequest<Done> {}
 
-  /** Reports that a ring message was lost, perhaps by the fault of {@code suspect}. */
-  public record ReportRingFailure(RingEpochId ringEpoch, int suspect) implements RpcRequest<Done> {}
+  /**
+   * Reports that a ring message was lost, perhaps by the fault of {@code suspect}.
+   *
+   * @param slowSender the sender, if the connection stood and the message was too slow, which may
+   *     be the fault of either end; or else {@code NOBODY}
+   */
+  public record ReportRingFailure(RingEpochId ringEpoch, int suspect, int slowSender)
+      implements RpcRequest<Done> {}
 
   /** Reports that a stage's host has so far reached no usable replica of its journal. */
   public record ReportJournalLost(RingEpochId ringEpoch) implements RpcRequest<Done> {}

@@ -10,6 +10,7 @@ import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
+import io.ringstream.platform.rpc.RpcException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -86,11 +87,18 @@ public final class RingReconciler {
     }
   }
 
-  public void broken(NextControllerState pendingState, RingEpochId ringEpoch, int suspect) {
+  public void broken(
+      NextControllerState pendingState, RingEpochId ringEpoch, int suspect, int slowSender) {
     ForestGeneration generation = pendingState.metadata().generation(ringEpoch).orElse(null);
     if (generation != null) {
       liveness.suspect(suspect);
       String why = "a ring message was lost on the way to node " + suspect;
+      if (slowSender != RpcException.NOBODY) {
+        liveness.suspectSlowLink(slowSender, suspect);
+        why =
+            "a ring message took too long from node %d to node %d: check the bandwidth of both"
+                .formatted(slowSender, suspect);
+      }
       if (!layOut(pendingState, generation, pendingState.checkpoint(generation), why)) {
         throw Refusal.unavailable("too few nodes are up to hold the ring");
       }

@@ -92,7 +92,8 @@ final class StagePlacer {
 
   private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {
     return Comparator.<Integer, Boolean>comparing(liveness::isSuspect)
-        .thenComparing(metadata::isSlow);
+        .thenComparing(metadata::isSlow)
+        .thenComparingInt(liveness::recentSlowLinks);
   }
 
   /** Successive journals go to successive nodes, so that all share the work of keeping them. */

@@ -37,6 +37,7 @@ public final class NodeLiveness {
   private static final long MAX_TICK_MILLIS = 300;
 
   private static final long SUSPICION_MILLIS = 5_000;
+  private static final long SLOW_LINK_MILLIS = 30 * 60_000;
   private static final long LOST_AFTER_MILLIS = 4_000;
   private static final long SHORT_FOR_MILLIS = 12_000;
   private static final int MAX_ANNOUNCEMENTS = 4096;
@@ -48,6 +49,7 @@ public final class NodeLiveness {
   private final Set<Integer> gone = new HashSet<>();
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Integer, Long> suspectedAt = new HashMap<>();
+  private final Map<Integer, SlowLinks> slowLinks = new HashMap<>();
 
   private final Map<Integer, Announcement> announcements = new TreeMap<>();
 
@@ -68,6 +70,8 @@ public final class NodeLiveness {
 
   /** {@code purgedThrough} is the most that this run of the node has claimed. */
   private record Heard(NodeReport nodeReport, int purgedThrough, long atMillis) {}
+
+  private record SlowLinks(int count, long lastMillis) {}
 
   private record Announcement(NodeAddress node, long atMillis) {}
 
@@ -206,6 +210,22 @@ public final class NodeLiveness {
   /** Records that another node cannot reach this one, although the controller may. */
   public void suspect(int node) {
     suspectedAt.put(node, clock.getAsLong());
+  }
+
+  /** Records that a ring message between those nodes was too slow. Either may lack bandwidth. */
+  public void suspectSlowLink(int sender, int receiver) {
+    for (int node : List.of(sender, receiver)) {
+      suspect(node);
+      slowLinks.put(node, new SlowLinks(recentSlowLinks(node) + 1, clock.getAsLong()));
+    }
+  }
+
+  /** The node at fault is at one end of every such message, so it soon has the most. */
+  public int recentSlowLinks(int node) {
+    SlowLinks known = slowLinks.get(node);
+    return known != null && clock.getAsLong() - known.lastMillis() < SLOW_LINK_MILLIS
+        ? known.count()
+        : 0;
   }
 
   public boolean isSuspect(int node) {

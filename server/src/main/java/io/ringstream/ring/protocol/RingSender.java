@@ -2,6 +2,7 @@ package io.ringstream.ring.protocol;
 
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 
 /**
@@ -23,21 +24,29 @@ public final class RingSender {
   }
 
   public void send(int node, RpcRequest<RpcRequest.Done> message) {
+    long sentMillis = context.loop().nowMillis();
     context
         .endpoint()
         .peers()
         .call(node, message, TIMEOUT_MILLIS)
         .exceptionally(
             _ -> {
-              context.loop().execute(() -> reportFailure(node));
+              // A connection that falls silent fails its calls much sooner.
+              boolean wasSlow = context.loop().nowMillis() - sentMillis >= TIMEOUT_MILLIS;
+              int slowSender = wasSlow ? context.endpoint().self() : RpcException.NOBODY;
+              context.loop().execute(() -> report(node, slowSender));
               return RpcRequest.Done.DONE;
             });
   }
 
   public void reportFailure(int suspect) {
+    report(suspect, RpcException.NOBODY);
+  }
+
+  private void report(int suspect, int slowSender) {
     if (!failed) {
       failed = true;
-      context.retry(new ReportRingFailure(ringEpoch, suspect), () -> !closed, _ -> {});
+      context.retry(new ReportRingFailure(ringEpoch, suspect, slowSender), () -> !closed, _ -> {});
     }
   }
 
