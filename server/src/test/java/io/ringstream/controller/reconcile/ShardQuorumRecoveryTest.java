@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 is on nodes 0, 1 and 2, of which node 0 is down. */
 class ShardQuorumRecoveryTest {
@@ -68,6 +69,19 @@ class ShardQuorumRecoveryTest {
     report(ACKNOWLEDGED, 100);
     assertThat(pendingState.isChanged()).isTrue();
     assertThat(epochAfter(ACKNOWLEDGED, ACKNOWLEDGED).floor()).isEqualTo(ACKNOWLEDGED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a node that is lost in the upgrade from 0.1 leaves its shards waiting for trust-disk")
+  void aShardGoesOnWithoutANodeThatWasLostInTheUpgrade() {
+    long[] positions = {100, 0, 0, 0, 0};
+    pendingState =
+        pendingState(
+            new ControllerState.Ledger(
+                9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of()));
+
+    assertThat(epochAfter(ACKNOWLEDGED, ACKNOWLEDGED).number()).isEqualTo(1);
   }
 
   @Test
