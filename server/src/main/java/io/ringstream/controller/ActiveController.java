@@ -232,7 +232,7 @@ final class ActiveController implements CommitBatcher.Listener {
               state.ledger().stamps().get(shard),
               credit,
               room.isFull(shard),
-              room.credit(shard),
+              liveness.largeBatches().credit(room, shard, report.end(), report.demand()),
               room.greatestCredit(shard));
         });
   }

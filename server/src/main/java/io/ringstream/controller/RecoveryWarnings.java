@@ -42,6 +42,14 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
       whatDoesNotCatchUp(node).ifPresent(warnings::add);
     }
     purgeWarning().ifPresent(warnings::add);
+    liveness
+        .largeBatches()
+        .latelyRefused()
+        .ifPresent(
+            links ->
+                warnings.add(
+                    "A batch of %d links is refused, because the disks might have no room for it and its forest: send smaller batches, order a cut or free some space."
+                        .formatted(links)));
     return warnings;
   }
 

@@ -12,6 +12,7 @@ import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -201,7 +202,8 @@ class ActiveControllerTest {
 
   private CompletableFuture<ShardProgressResponse> report(int shard, long end) {
     return controller.reached(
-        new ReportShardProgress(shard, shard, end, 0, new LogEntryId(1, end), 0, 0));
+        new ReportShardProgress(
+            shard, shard, end, 0, new LogEntryId(1, end), 0, 0, DiskDemand.NONE));
   }
 
   private void commit() {

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.DiskCredit;
+import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.reconcile.ReplicaReconciler;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.LargeBatches;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
@@ -56,22 +59,22 @@ class DiskRoomTest {
   @Test
   void aCopyUnderWayLeavesOnlyTheRestOfTheDiskToBatches() {
     beat(1_200 * MB, 0, 1, 2, 3);
-    assertThat(room().credit(0).covers(100 * MB, 0)).isTrue();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(100 * MB, 0)).isTrue();
 
     loseNode3(1_200 * MB);
 
-    assertThat(room().credit(0).covers(100 * MB, 0)).isFalse();
-    assertThat(room().credit(0).covers(MB, 0)).isTrue();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(100 * MB, 0)).isFalse();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(MB, 0)).isTrue();
   }
 
   @Test
   void bytesThatALeaderHasStoredCountBeforeAnyDiskIsMeasuredAgain() {
     beat(200 * MB, 0, 1, 2, 3);
-    assertThat(room().credit(1).covers(MB, 0)).isTrue();
+    assertThat(room().credit(1, DiskCredit.NONE).covers(MB, 0)).isTrue();
 
     liveness.noteSize(new NodeReport.ShardSize(0, POSITIONS + 1, 1_140 * MB, 0));
 
-    assertThat(room().credit(1).covers(MB, 0)).isFalse();
+    assertThat(room().credit(1, DiskCredit.NONE).covers(MB, 0)).isFalse();
     assertThat(room().greatestCredit(1).covers(MB, 0)).isTrue();
   }
 
@@ -81,13 +84,32 @@ class DiskRoomTest {
         metadata.with(
             metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1, 2)), 0, 0)));
     beat(200 * MB, 0, 1, 2, 3);
-    assertThat(room().credit(0).covers(0, 50_000)).isTrue();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(0, 50_000)).isTrue();
     assertThat(room().greatestCredit(0).covers(0, 2_400_000)).isFalse();
 
     savedLinks = 500_000;
 
-    assertThat(room().credit(0).covers(0, 1)).isFalse();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(0, 1)).isFalse();
     assertThat(warnings()).anyMatch(it -> it.contains("so batches wait"));
+  }
+
+  @Test
+  void aBatchBeyondItsShardsShareGetsRoomOneAtATimeAndARefusalIsShown() {
+    metadata =
+        metadata.with(
+            metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1, 2)), 0, 0)));
+    beat(200 * MB, 0, 1, 2, 3);
+    var demand = new DiskDemand(MB, 300_000, 0);
+    LargeBatches large = liveness.largeBatches();
+    assertThat(room().greatestCredit(0).covers(MB, 300_000)).isTrue();
+
+    assertThat(large.credit(room(), 0, 0, demand).covers(MB, 300_000)).isTrue();
+    assertThat(large.credit(room(), 1, 0, demand).covers(MB, 300_000)).isFalse();
+    large.credit(room(), 0, 1, DiskDemand.NONE);
+    assertThat(large.credit(room(), 1, 0, demand).covers(MB, 300_000)).isTrue();
+
+    large.credit(room(), 2, 0, new DiskDemand(0, 0, 900_000));
+    assertThat(warnings()).anyMatch(it -> it.startsWith("A batch of 900000 links is refused"));
   }
 
   @Test

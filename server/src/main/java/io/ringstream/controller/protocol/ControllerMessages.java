@@ -98,7 +98,8 @@ public final class ControllerMessages {
       long stampedThrough,
       LogEntryId entry,
       long waitingLinks,
-      long storedBytes)
+      long storedBytes,
+      DiskDemand demand)
       implements RpcRequest<ShardProgressResponse> {}
 
   /**

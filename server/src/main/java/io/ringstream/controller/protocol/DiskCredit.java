@@ -5,14 +5,19 @@ package io.ringstream.controller.protocol;
  * links, or a share of each.
  */
 public record DiskCredit(long bytes, long links) {
+  public static final DiskCredit NONE = new DiskCredit(0, 0);
   public static final DiskCredit UNLIMITED = new DiskCredit(Long.MAX_VALUE, Long.MAX_VALUE);
 
   /** So little that the disks' margin holds it even if every shard takes it at once. */
   public static final DiskCredit SMALL = new DiskCredit(2 << 20, 16_384);
 
   public boolean covers(long batchBytes, long batchLinks) {
-    return batchBytes / Math.max(0.5, (double) bytes) + batchLinks / Math.max(0.5, (double) links)
-        <= 1;
+    return partFor(batchBytes, batchLinks) <= 1;
+  }
+
+  /** The part of this credit that a batch uses up. */
+  public double partFor(long batchBytes, long batchLinks) {
+    return batchBytes / Math.max(0.5, (double) bytes) + batchLinks / Math.max(0.5, (double) links);
   }
 
   /** Other shards fill the same disks meanwhile, so a large credit halves every second. */

@@ -38,6 +38,12 @@ public final class DiskRoom {
   private final Map<Integer, Account> accounts = new HashMap<>();
   private final ShardSize[] shardSizes;
 
+  private enum Extent {
+    SHARE,
+    WHOLE,
+    GREATEST
+  }
+
   private static final class Account {
     final NodeReport.Disk disk;
     long promisedBytes;
@@ -86,14 +92,18 @@ public final class DiskRoom {
     return accountsOf(shard).stream().anyMatch(account -> account.disk.full());
   }
 
-  /** What the shard may take before it reports again. */
-  public DiskCredit credit(int shard) {
-    return credit(shard, true);
+  /** The shard's even share of the room, of which other shards have {@code reserved} some. */
+  public DiskCredit credit(int shard, DiskCredit reserved) {
+    return credit(shard, Extent.SHARE, reserved);
   }
 
-  /** What it could take if all writes under way turned out to need no room. */
+  DiskCredit wholeCredit(int shard, DiskCredit reserved) {
+    return credit(shard, Extent.WHOLE, reserved);
+  }
+
+  /** What it could take alone, if all writes under way turned out to need no room. */
   public DiskCredit greatestCredit(int shard) {
-    return credit(shard, false);
+    return credit(shard, Extent.GREATEST, DiskCredit.NONE);
   }
 
   /** Whether the node could take a replica of that shard, and then still take links. */
@@ -155,7 +165,9 @@ public final class DiskRoom {
                 <= account.disk.freeBytes() - account.disk.marginBytes());
   }
 
-  private DiskCredit credit(int shard, boolean lessPromised) {
+  private DiskCredit credit(int shard, Extent extent, DiskCredit reserved) {
+    boolean lessPromised = extent != Extent.GREATEST;
+    boolean shared = extent == Extent.SHARE;
     List<Account> holders = accountsOf(shard);
     if (holders.isEmpty()) {
       // A new active controller has yet to hear of these disks.
@@ -165,7 +177,13 @@ public final class DiskRoom {
     for (Account account : holders) {
       long room = account.disk.usableBytes() - (lessPromised ? account.promisedBytes : 0);
       // Each byte is written to the log and to a segment.
-      bytes = Math.min(bytes, share(room / 2, account.shards, DiskCredit.SMALL.bytes()));
+      bytes =
+          Math.min(
+              bytes,
+              share(
+                  room / 2 - reserved.bytes(),
+                  shared ? account.shards : 1,
+                  DiskCredit.SMALL.bytes()));
     }
     long links = Long.MAX_VALUE;
     for (Account account : accounts.values()) {
@@ -173,7 +191,13 @@ public final class DiskRoom {
       if (account.forestShare > 0 && !account.disk.full()) {
         long room = account.disk.freeBytes() - (lessPromised ? account.promisedBytes : 0);
         long all = (long) (room / (LINK_BYTES * account.forestShare));
-        links = Math.min(links, share(all, shardSizes.length, DiskCredit.SMALL.links()));
+        links =
+            Math.min(
+                links,
+                share(
+                    all - reserved.links(),
+                    shared ? shardSizes.length : 1,
+                    DiskCredit.SMALL.links()));
       }
     }
     return new DiskCredit(bytes, links);

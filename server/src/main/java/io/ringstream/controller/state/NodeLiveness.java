@@ -58,6 +58,7 @@ public final class NodeLiveness {
   private final Map<Integer, NodeReport.ShardSize> shardSizes = new HashMap<>();
   private final StallTracker stalls = new StallTracker();
   private final ArchiveCopies archives = new ArchiveCopies();
+  private final LargeBatches largeBatches;
 
   /** When a shard's leader first and last reported less than was acknowledged. */
   private record ShortReports(long firstMillis, long lastMillis) {}
@@ -82,6 +83,7 @@ public final class NodeLiveness {
   /** {@code startedMillis} is when this node's process started. */
   public NodeLiveness(LongSupplier clock, long startedMillis) {
     this.clock = clock;
+    this.largeBatches = new LargeBatches(clock);
     this.startUpEndsMillis = startedMillis + START_UP_MILLIS;
     this.sinceMillis = clock.getAsLong();
   }
@@ -181,6 +183,10 @@ public final class NodeLiveness {
 
   public ArchiveCopies archives() {
     return archives;
+  }
+
+  public LargeBatches largeBatches() {
+    return largeBatches;
   }
 
   public boolean hasShortShard() {

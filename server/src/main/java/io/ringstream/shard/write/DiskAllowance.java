@@ -1,6 +1,7 @@
 package io.ringstream.shard.write;
 
 import io.ringstream.controller.protocol.DiskCredit;
+import io.ringstream.controller.protocol.DiskDemand;
 
 /**
  * Counts a leader's batches against its {@link DiskCredit}, from when they are taken for the log
@@ -12,6 +13,8 @@ final class DiskAllowance {
   private Total taken = Total.NONE;
   private Total stored = Total.NONE;
   private Total reported = Total.NONE;
+  private Total largestWaiting = Total.NONE;
+  private long refusedLinks;
 
   /** A running total, since this leader began. */
   record Total(long bytes, long links) {
@@ -30,6 +33,7 @@ final class DiskAllowance {
   void grant(DiskCredit granted, Total included, long nowMillis) {
     credit = granted;
     reported = included;
+    largestWaiting = Total.NONE;
     grantedMillis = nowMillis;
   }
 
@@ -40,6 +44,34 @@ final class DiskAllowance {
 
   boolean covers(PendingBatch batch, long nowMillis) {
     return covers(taken.plus(batch.bytes(), batch.links()), nowMillis);
+  }
+
+  /** Notes a batch that the last credit did not cover. */
+  void noteWaiting(PendingBatch batch) {
+    largestWaiting =
+        new Total(
+            Math.max(largestWaiting.bytes(), batch.bytes()),
+            Math.max(largestWaiting.links(), batch.links()));
+  }
+
+  /**
+   * Whether even the greatest credit is too little for the batch, which the next report then says.
+   */
+  boolean refuses(PendingBatch batch, DiskCredit greatest) {
+    boolean refuses = !greatest.covers(batch.bytes(), batch.links());
+    refusedLinks = refuses ? Math.max(1, batch.links()) : refusedLinks;
+    return refuses;
+  }
+
+  /** What the next progress report asks for. */
+  DiskDemand takeDemand() {
+    var demand =
+        new DiskDemand(
+            taken.bytes() - stored.bytes() + largestWaiting.bytes(),
+            taken.links() - stored.links() + largestWaiting.links(),
+            refusedLinks);
+    refusedLinks = 0;
+    return demand;
   }
 
   void noteTaken(PendingBatch batch) {

@@ -338,7 +338,8 @@ public final class ShardLeader {
             stampedThrough,
             entry,
             appendQueue.links(),
-            machine.store().bytes());
+            machine.store().bytes(),
+            disk.takeDemand());
     loop.when(
         controller.call(report, REPORT_TIMEOUT_MILLIS),
         covered -> {
@@ -376,8 +377,7 @@ public final class ShardLeader {
     unacknowledged.removeIf(this::acknowledge);
     if (!diskFull && !mayTakeMore()) {
       appendQueue.refuseAll(
-          batch -> !covered.greatestRoom().covers(batch.bytes(), batch.links()),
-          ShardLeader::tooLargeForTheDisks);
+          batch -> disk.refuses(batch, covered.greatestRoom()), ShardLeader::tooLargeForTheDisks);
       appendQueue.takeWhile(this::enqueueIfItFits);
     }
     proceed();
@@ -387,9 +387,11 @@ public final class ShardLeader {
   private boolean enqueueIfItFits(PendingBatch batch) {
     long takenLinks =
         linksSinceReport + toAppend.stream().mapToLong(next -> next.fragment().links()).sum();
-    boolean fits =
-        disk.covers(batch, loop.nowMillis())
-            && (creditLinks > takenLinks || allowance.spend(batch.links()));
+    if (!disk.covers(batch, loop.nowMillis())) {
+      disk.noteWaiting(batch);
+      return false;
+    }
+    boolean fits = creditLinks > takenLinks || allowance.spend(batch.links());
     if (fits) {
       enqueue(batch);
     }

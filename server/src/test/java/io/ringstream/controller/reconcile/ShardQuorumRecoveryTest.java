@@ -79,7 +79,7 @@ class ShardQuorumRecoveryTest {
     pendingState =
         pendingState(
             new ControllerState.Ledger(
-                9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of()));
+                9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of(), null));
 
     assertThat(epochAfter(ACKNOWLEDGED, ACKNOWLEDGED).number()).isEqualTo(1);
   }
