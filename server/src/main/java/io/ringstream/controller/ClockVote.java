@@ -84,6 +84,6 @@ final class ClockVote {
             aheadMillis > 0 ? "ahead of" : "behind",
             isAgreed
                 ? "most others: set it right. The node goes by their time meanwhile."
-                : "another, and no majority agrees on the time: set the clocks right. Nodes that have started since refuse jobs that use now, and run no policy.");
+                : "another, and no majority agrees on the time: set the clocks right. Nodes that have started since refuse predicates that use now, and run no policy.");
   }
 }

@@ -59,7 +59,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +67,6 @@ public final class JobService implements ClusterApi.Jobs {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long COUNT_MATCHES_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 300;
-  private static final Pattern NOW = Pattern.compile("\\bnow\\b");
 
   private final LoopRpc endpoint;
   private final EventLoop compiler;
@@ -394,9 +392,7 @@ public final class JobService implements ClusterApi.Jobs {
         .compile(predicate, nowMillis, token)
         .thenApply(
             formula -> {
-              if (NOW.matcher(predicate).find()) {
-                calendar.requireAgreed(nowMillis);
-              }
+              calendar.requireAgreedFor(predicate, nowMillis);
               return formula;
             });
   }

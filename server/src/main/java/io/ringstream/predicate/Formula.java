@@ -42,15 +42,17 @@ public sealed interface Formula extends FormulaNode {
    *
    * @param classes the characters of its Unicode classes, by name. Any other has those of RE2/J
    *     1.8.
+   * @param separated it runs with an empty group in front of each alternative
    */
-  record Matches(StringExpr text, String regex, Map<String, List<Integer>> classes)
+  record Matches(
+      StringExpr text, String regex, Map<String, List<Integer>> classes, boolean separated)
       implements Formula {
     public Matches {
       classes = Objects.requireNonNullElse(classes, Map.of());
     }
 
     public Matches(StringExpr text, String regex) {
-      this(text, regex, Map.of());
+      this(text, regex, Map.of(), false);
     }
   }
 

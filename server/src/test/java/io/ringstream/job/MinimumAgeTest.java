@@ -49,6 +49,7 @@ class MinimumAgeTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
   private final List<Link> stored = new ArrayList<>();
+  private double thinning = 1;
   @TempDir private Path data;
 
   @Test
@@ -86,6 +87,16 @@ class MinimumAgeTest {
 
     assertThat(peers.waiting(SubmitJob.class)).isEmpty();
     assertThat(runner.warnings()).singleElement().asString().contains("look for a flood");
+  }
+
+  @Test
+  void aStreamThatARegularCutThinsAfterAWeekIsNoFlood() {
+    IntStream.range(0, 30).forEach(day -> store(day < 7 ? 25 : 5, "history", day, day));
+    thinning = 5;
+
+    run();
+
+    assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
   }
 
   @Test
@@ -153,7 +164,8 @@ class MinimumAgeTest {
     peers.reply(
         CountMatches.class,
         _ -> true,
-        new CountedMatches(times.length, stored.size() - times.length, true, times));
+        new CountedMatches(
+            times.length, stored.size() - times.length, 0, true, times, 1, thinning));
     loop.runFor(0);
     return runner;
   }

@@ -44,15 +44,15 @@ final class HoldSetter {
 
   /** Says whether no hold is left. */
   void liftAll(Consumer<Boolean> verdict) {
-    lift(IDS.getFirst(), first -> lift(IDS.getLast(), last -> verdict.accept(first && last)));
+    lift(IDS.getFirst(), _ -> lift(IDS.getLast(), verdict));
   }
 
-  private void lift(String id, Consumer<Boolean> succeeded) {
+  private void lift(String id, Consumer<Boolean> isNoneLeft) {
     changes.change(
         id,
         (node, author) -> node.jobs().liftHold(id, author),
-        _ -> succeeded.accept(true),
-        _ -> succeeded.accept(false));
+        left -> isNoneLeft.accept(left.holds().isEmpty()),
+        _ -> isNoneLeft.accept(false));
   }
 
   /** Says whether it has come to the end of the audit log. */

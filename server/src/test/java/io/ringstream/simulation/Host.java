@@ -96,7 +96,7 @@ final class Host implements ReplicatedLog.Factory {
     fleet.network().plugIn(port);
     int wrongSeconds = world.between(-20_000, 20_000);
     Instant wrongStart =
-        START.plusSeconds(fleet.shape().hasPolicy() && id() != 2 ? 0 : wrongSeconds);
+        START.plusSeconds(world.hasMostClocksRight() && id() != 2 ? 0 : wrongSeconds);
     node =
         new Node(
             config,

@@ -35,7 +35,8 @@ final class PolicySetter {
   }
 
   void start() {
-    if (fleet.shape().hasPolicy()) {
+    // A policy needs a majority of clocks that agree.
+    if (fleet.shape().nodes() == 1 || world.hasMostClocksRight()) {
       world.repeat(4 * SECOND, fleet::isStormy, this::change);
     }
   }
@@ -80,14 +81,14 @@ final class PolicySetter {
     set(world.chance(0.3) ? null : schedule, _ -> {});
   }
 
-  private void set(Policy policy, Consumer<Boolean> succeeded) {
+  private void set(Policy policy, Consumer<Boolean> isNoneLeft) {
     changes.change(
         ID,
         (node, author) -> node.jobs().setPolicy(ID, policy, author),
-        _ -> succeeded.accept(true),
+        left -> isNoneLeft.accept(left.isEmpty()),
         refusal -> {
           assertThat(refusal.code().isTemporary()).as("%s", refusal).isTrue();
-          succeeded.accept(false);
+          isNoneLeft.accept(false);
         });
   }
 }

@@ -23,11 +23,6 @@ record Shape(
     long meanLatenessMicros,
     double stallChance) {
 
-  /** Whether an admin sets schedules, which takes a majority of right clocks. One run in four. */
-  boolean hasPolicy() {
-    return stageCapacity % 4 == 0;
-  }
-
   static Shape draw(World world) {
     int nodes = world.oneOf(List.of(1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7));
     int capacity = world.between(4, world.oneOf(List.of(8, 30, 30, 100, 300)));

@@ -12,6 +12,12 @@ final class World {
   static final long MILLI = 1_000;
   static final long SECOND = 1_000 * MILLI;
 
+  /**
+   * From this seed on, all clocks but one are right, so that a cluster of several can run policies.
+   */
+  private static final long FIRST_SEED_WITH_RIGHT_CLOCKS = 1_000_001;
+
+  private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -33,8 +39,13 @@ final class World {
 
   /** {@code narrator} is null if nobody listens. */
   World(long seed, Consumer<String> narrator) {
+    this.seed = seed;
     this.random = new SplittableRandom(seed);
     this.narrator = narrator;
+  }
+
+  boolean hasMostClocksRight() {
+    return seed >= FIRST_SEED_WITH_RIGHT_CLOCKS;
   }
 
   long nowMicros() {

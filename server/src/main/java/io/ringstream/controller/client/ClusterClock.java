@@ -5,6 +5,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClock implements InstantSource {
   private static final long CLOSE_MILLIS = 60_000;
+  private static final Pattern NOW = Pattern.compile("\\bnow\\b");
 
   /** The node's own clock is the more exact, as long as it is within a heartbeat's delays. */
   private static final long OWN_WITHIN_MILLIS = 3_000;
@@ -60,6 +62,15 @@ public final class ClusterClock implements InstantSource {
     if (!isAgreed() || !areClose(millis, millis())) {
       throw Refusal.unavailable(
           "This depends on the time, and most nodes' clocks do not agree on it. The status names those that differ.");
+    }
+  }
+
+  /**
+   * The same, for a predicate that is compiled as of that time. Only one with {@code now} needs it.
+   */
+  public void requireAgreedFor(String predicate, long millis) {
+    if (NOW.matcher(predicate).find()) {
+      requireAgreed(millis);
     }
   }
 

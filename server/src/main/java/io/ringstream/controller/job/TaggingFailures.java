@@ -43,12 +43,14 @@ final class TaggingFailures {
   /** Throws the refusal, if that job may not be ordered while the failures stand. */
   static void admit(ClusterMetadata metadata, JobSpec spec) {
     List<JobRecord> failed = failed(metadata);
-    if (failed.stream().anyMatch(tagging -> repeats(spec, tagging))) {
-      return;
-    }
+    boolean isRepeat = failed.stream().anyMatch(tagging -> repeats(spec, tagging));
     for (JobRecord tagging : failed) {
+      // A tagging that is ordered again still needs those that came before it.
+      if (repeats(spec, tagging)) {
+        return;
+      }
       if (needs(spec, tagging)
-          || (spec.kind() == Job.Kind.TAGGING && failed.size() >= MAX_UNDISMISSED)) {
+          || (spec.kind() == Job.Kind.TAGGING && !isRepeat && failed.size() >= MAX_UNDISMISSED)) {
         throw new Refusal(
             Code.CONFLICT,
             "The tagging %s has failed, so its links lack the tag %s. Order it again under a new id, or dismiss it with \"ringstream tag cancel %1$s\"."

@@ -6,8 +6,8 @@ import java.util.stream.Collectors;
 /**
  * Works around a bug of RE2/J 1.8. When it factors a common first letter out of neighbouring
  * alternatives, it takes {@code W} and {@code [Ww]} for the same. An empty group in front of an
- * alternative prevents that. The pattern is rewritten when it is compiled, and not when it is run,
- * so that a job that is already stored keeps its meaning.
+ * alternative prevents that. A formula says whether it needs this, so that a job that is already
+ * stored keeps its meaning.
  */
 final class AlternativeSeparator {
   /** The bug needs a capital letter, which may be written as an escape. */
@@ -15,11 +15,13 @@ final class AlternativeSeparator {
 
   private AlternativeSeparator() {}
 
+  /** A letter in both cases takes a class, a flag or a group that does not capture. */
+  static boolean isNeeded(String regex) {
+    return CAPITAL.matcher(regex).find() && (regex.contains("[") || regex.contains("(?"));
+  }
+
   /** A pattern with the same meaning as {@code regex}, which must be valid. */
   static String separated(String regex) {
-    if (!CAPITAL.matcher(regex).find()) {
-      return regex;
-    }
     return RegexTokens.of(regex).stream()
         .map(token -> token.equals("|") ? "|()" : token)
         .collect(Collectors.joining());

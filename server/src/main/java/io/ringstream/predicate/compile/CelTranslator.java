@@ -150,7 +150,7 @@ final class CelTranslator {
             List.of(
                 text,
                 new Known(
-                    UnicodeClasses.expanded(
+                    RegexValidator.runnable(
                         FunctionTranslator.matches(new StringExpr.Literal(""), regex)))));
       }
     }

@@ -60,7 +60,8 @@ final class FunctionTranslator {
   }
 
   static Formula.Matches matches(StringExpr text, String regex) {
-    return new Formula.Matches(text, regex, UnicodeClasses.in(regex));
+    return new Formula.Matches(
+        text, regex, UnicodeClasses.in(regex), AlternativeSeparator.isNeeded(regex));
   }
 
   private static String advice(String function) {

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
 import java.util.regex.Matcher;
 
@@ -40,7 +41,6 @@ public final class RegexValidator {
 
   private RegexValidator() {}
 
-  /** The pattern to store and to run in place of the one that was written. */
   static String checked(SymbolicValue value) {
     if (!(value.text() instanceof StringExpr.Literal(String regex))) {
       throw new UnsupportedExpression(
@@ -64,7 +64,7 @@ public final class RegexValidator {
           "This regular expression is too large. Write + or * for counted repetitions, or test"
               + " against a list with in.");
     }
-    return AlternativeSeparator.separated(regex);
+    return regex;
   }
 
   static boolean mayIgnoreCase(String regex) {
@@ -75,7 +75,17 @@ public final class RegexValidator {
     return compiled(regex).programSize();
   }
 
-  public static Pattern compiled(String regex) {
+  /** The text that RE2/J is given for an accepted pattern. Its cost is that of the written one. */
+  static String runnable(Formula.Matches matches) {
+    String regex = UnicodeClasses.expanded(matches);
+    return matches.separated() ? AlternativeSeparator.separated(regex) : regex;
+  }
+
+  public static Pattern compiled(Formula.Matches matches) {
+    return COMPILED.asMap().computeIfAbsent(runnable(matches), Pattern::compile);
+  }
+
+  static Pattern compiled(String regex) {
     try {
       Pattern pattern = COMPILED.getIfPresent(regex);
       if (pattern == null) {

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  * <p>A class is stored as the lengths of the runs of code points that are out of it and in it, in
  * turn.
  */
-public final class UnicodeClasses {
+final class UnicodeClasses {
   /** Any escape, so that a {@code p} after an escaped backslash is not taken for a class. */
   private static final Pattern ESCAPE =
       Pattern.compile(
@@ -57,7 +57,7 @@ public final class UnicodeClasses {
   }
 
   /** The pattern to run: the stored one, with each of its stored classes written out as ranges. */
-  public static String expanded(Formula.Matches matches) {
+  static String expanded(Formula.Matches matches) {
     return matches.classes().isEmpty()
         ? matches.regex()
         : RegexTokens.of(matches.regex()).stream()

@@ -10,7 +10,6 @@ import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.Utf8Slice;
 import io.ringstream.predicate.ZoneOffsets;
 import io.ringstream.predicate.compile.RegexValidator;
-import io.ringstream.predicate.compile.UnicodeClasses;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -94,7 +93,7 @@ final class RowEvaluator {
 
   private static Predicate<RowCursor> matches(
       Function<RowCursor, Utf8Slice> text, Formula.Matches matches) {
-    Pattern pattern = RegexValidator.compiled(UnicodeClasses.expanded(matches));
+    Pattern pattern = RegexValidator.compiled(matches);
     Utf8Slice required = Utf8Slice.of(RegexPrefilter.of(matches.regex()));
     return row -> {
       Utf8Slice subject = text.apply(row);

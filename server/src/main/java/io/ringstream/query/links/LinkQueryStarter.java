@@ -7,6 +7,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.job.PredicateCompileQueue;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
@@ -19,8 +20,8 @@ import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import io.ringstream.shard.read.WatermarkLinkReader;
-import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -44,7 +45,7 @@ public final class LinkQueryStarter {
   private final PredicateCompileQueue predicates;
   private final MetadataCache metadataCache;
   private final GroupQueryService forest;
-  private final InstantSource calendar;
+  private final ClusterClock calendar;
   private final long bytesPerQuestion;
 
   /**
@@ -65,7 +66,7 @@ public final class LinkQueryStarter {
       EventLoop compiler,
       MetadataCache metadataCache,
       GroupQueryService forest,
-      InstantSource calendar,
+      ClusterClock calendar,
       long bytes) {
     this.endpoint = endpoint;
     this.loop = endpoint.loop();
@@ -148,6 +149,12 @@ public final class LinkQueryStarter {
       Function<LinkQueryContext, CompletableFuture<T>> work) {
     long startMillis = loop.nowMillis();
     return compile(options, nowMillis)
+        .thenApply(
+            formula -> {
+              calendar.requireAgreedFor(
+                  Objects.requireNonNullElse(options.filter().where(), ""), nowMillis);
+              return formula;
+            })
         .thenCompose(
             where ->
                 retry(

@@ -59,6 +59,19 @@ class TaggingFailuresTest extends JobQueueFixture {
   }
 
   @Test
+  void aTaggingThatFailedWithItCanBeOrderedAgainOnlyAfterIt() {
+    place(tagging("derived", "legal", "'case' in tags"));
+    end("evidence", NO_ROOM);
+    JobSpec again = tagging("derived-again", "legal", "'case' in tags");
+
+    assertThatThrownBy(() -> place(again)).hasMessageContaining("tagging evidence");
+
+    place(tagging("evidence-again", "case", "src == 'a'"));
+    place(again);
+    assertThat(state().metadata().failedTaggings()).isEmpty();
+  }
+
+  @Test
   void aFailureCanBeDismissed() {
     end("evidence", NO_ROOM);
 

@@ -88,6 +88,17 @@ class PatternMeaningTest {
         .isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"^host:(%s)$", "^[Hh]ost:(?:%s)$"})
+  void aListOfNamesInCapitalsCostsNoMoreThanItDid(String form) {
+    String names = IntStream.range(100, 150).mapToObj(i -> "WS-FINANCE-" + i).collect(joining("|"));
+
+    LinkPredicate hold = LinkPredicate.of(compile(form.formatted(names)));
+
+    assertThat(hold.matches(linksFrom(List.of("host:WS-FINANCE-149", "host:x"))).stream())
+        .containsExactly(0);
+  }
+
   @Test
   void constantsAreMatchedLikeLinks() {
     assertThat(PredicateCompiler.compile("'ab'.matches('^(A|[aA]b)$')", Instant.EPOCH))
