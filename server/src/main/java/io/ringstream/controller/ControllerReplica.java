@@ -290,7 +290,8 @@ public final class ControllerReplica {
         metadata != null && metadata.version() > ask.knownVersion()
             ? MetadataUpdate.page(metadata, ask.endedJobs())
             : null,
-        configured());
+        configured(),
+        client.isControllerReachable());
   }
 
   private Set<Integer> configured() {
@@ -322,22 +323,7 @@ public final class ControllerReplica {
     }
     asking = true;
     List<CompletableFuture<MetadataResponse>> replies =
-        config.members().stream()
-            .map(
-                member ->
-                    endpoint.call(
-                        member.id(), new GetMetadata(0, metadataCache.endedJobs()), 2_000))
-            .toList();
-    replies.forEach(
-        reply ->
-            endpoint
-                .loop()
-                .when(
-                    reply,
-                    heartbeatResponse ->
-                        Optional.ofNullable(heartbeatResponse.revision())
-                            .ifPresent(metadataCache::adopt),
-                    _ -> {}));
+        config.members().stream().map(member -> client.askForMetadata(member.id(), 2_000)).toList();
     endpoint
         .loop()
         .when(

@@ -37,7 +37,7 @@ class SoleMemberGuardTest {
     loop.runFor(0);
     assertThat(guard.passes(cache.metadata())).isFalse();
 
-    peers.reply(GetMetadata.class, _ -> true, new MetadataResponse(null, Set.of()));
+    peers.reply(GetMetadata.class, _ -> true, new MetadataResponse(null, Set.of(), false));
     loop.runFor(0);
     assertThat(guard.passes(cache.metadata())).isTrue();
   }

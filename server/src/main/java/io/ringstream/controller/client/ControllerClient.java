@@ -3,6 +3,7 @@ package io.ringstream.controller.client;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
@@ -12,6 +13,7 @@ import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.LeaderClient;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,7 @@ public final class ControllerClient {
   private final MetadataCache metadataCache;
   private final LeaderClient search;
   private final PeerAddresses addresses;
+  private final MetadataOffers offers;
   private final long sinceMillis;
   private long confirmedVersion = UNCONFIRMED;
   private boolean confirming;
@@ -51,6 +54,7 @@ public final class ControllerClient {
     this.config = config;
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
+    this.offers = new MetadataOffers(config.members().size() - 1);
     this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderClient(endpoint, this::candidates);
     this.addresses = new PeerAddresses(endpoint.peers());
@@ -111,6 +115,26 @@ public final class ControllerClient {
   /** Notes a peer that calls this node, and that this node cannot call. Any thread may call. */
   public void cannotCall(NodeAddress caller) {
     endpoint.loop().execute(() -> addresses.cannotCall(caller, controllerReachable));
+  }
+
+  /** Asks a member for newer metadata, and adopts that. Only the main loop may call. */
+  public CompletableFuture<MetadataResponse> askForMetadata(int member, long timeoutMillis) {
+    ClusterMetadata known = metadataCache.latest();
+    var ask = new GetMetadata(known == null ? 0 : known.version(), metadataCache.endedJobs());
+    CompletableFuture<MetadataResponse> reply = endpoint.call(member, ask, timeoutMillis);
+    endpoint
+        .loop()
+        .when(
+            reply,
+            response -> {
+              if (metadataCache.clusterId() != Rpc.NO_CLUSTER
+                  || (member != config.id()
+                      && offers.accepts(member, response, endpoint.loop().nowMillis()))) {
+                Optional.ofNullable(response.revision()).ifPresent(metadataCache::adopt);
+              }
+            },
+            _ -> {});
+    return reply;
   }
 
   public int leader() {
@@ -179,15 +203,7 @@ public final class ControllerClient {
             .toList();
     if (!known.isEmpty()) {
       int member = known.get(Math.floorMod(nextMetadataSource++, known.size())).id();
-      var ask =
-          new GetMetadata(metadata == null ? 0 : metadata.version(), metadataCache.endedJobs());
-      endpoint
-          .loop()
-          .when(
-              endpoint.call(member, ask, HEARTBEAT_TIMEOUT_MILLIS),
-              metadataResponse ->
-                  Optional.ofNullable(metadataResponse.revision()).ifPresent(metadataCache::adopt),
-              _ -> {});
+      askForMetadata(member, HEARTBEAT_TIMEOUT_MILLIS);
     }
   }
 

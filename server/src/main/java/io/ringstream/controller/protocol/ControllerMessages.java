@@ -75,7 +75,8 @@ public final class ControllerMessages {
       implements RpcRequest<MetadataResponse> {}
 
   /** {@code configured} are the members in the settings of the node that was asked. */
-  public record MetadataResponse(@Nullable MetadataUpdate revision, Set<Integer> configured) {}
+  public record MetadataResponse(
+      @Nullable MetadataUpdate revision, Set<Integer> configured, boolean reachesController) {}
 
   /** Makes a node a working member, at the address in its heartbeats. */
   public record AddNode(int node, Author author) implements Change<Roll> {}
