@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three members, of which node 2 has a wrong clock. */
 class ClockVoteTest {
@@ -70,6 +71,18 @@ class ClockVoteTest {
     MEMBERS.forEach(node -> vote.heard(node, sentMillis));
 
     assertThat(vote.time(MEMBERS)).hasValue(new ClusterTime(now(), true));
+  }
+
+  @Test
+  @ExpectedToFail("In a cluster of one, now follows a clock that jumps, and so do cuts by age")
+  void theOnlyClockIsNotTrustedAfterAJump() {
+    vote.heard(0, now());
+    elapsedMillis += 200;
+
+    vote.heard(0, now() + Duration.ofDays(40).toMillis());
+
+    assertThat(vote.time(List.of(0)).filter(ClusterTime::agreed).stream())
+        .allMatch(time -> time.millis() == now());
   }
 
   private void beat(int... nodes) {

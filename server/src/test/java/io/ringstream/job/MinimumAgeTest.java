@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A disk that is too full, under an aging policy that keeps half and has the default minimum age.
@@ -106,6 +107,33 @@ class MinimumAgeTest {
     run();
 
     assertThat(matching(peers.waiting(SubmitJob.class).getFirst().spec().formula())).hasSize(75);
+  }
+
+  @Test
+  @ExpectedToFail("Once a flood is past the minimum age, aging deletes the history before it")
+  void aFloodThatIsPastTheMinimumAgeCostsNoneOfTheHistoryEither() {
+    IntStream.range(9, 34).forEach(day -> store(5, "history", day, day));
+    store(1_200, "flood", 8, 8);
+
+    run();
+
+    assertThat(peers.waiting(SubmitJob.class))
+        .flatMap(cut -> matching(cut.spec().formula()))
+        .filteredOn(link -> link.sensor().equals("history"))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Aging cannot thin links that share one time, so the disk fills")
+  void linksThatShareOneTimeAreThinned() {
+    Instant time = NOW.minus(Duration.ofDays(30));
+    for (int i = 0; i < 1_000; i++) {
+      stored.add(new Link("a", "b" + i, time, "import", List.of(), "", "token", time));
+    }
+
+    PolicyRunner runner = run();
+
+    assertThat(peers.waiting(SubmitJob.class)).as("cuts, beside %s", runner.warnings()).hasSize(1);
   }
 
   @Test

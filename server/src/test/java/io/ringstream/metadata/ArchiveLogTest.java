@@ -3,15 +3,18 @@ package io.ringstream.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.ringstream.metadata.ArchiveLog.Entry;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ten of these records fill a file. */
 class ArchiveLogTest {
@@ -50,6 +53,22 @@ class ArchiveLogTest {
     new ArchiveLog(folder).append(0, entries(501, 520));
 
     assertThat(new ArchiveLog(folder).last()).isEqualTo(520);
+  }
+
+  /** Every record that is read is copied to the heap, so the allocation shows how much was. */
+  @Test
+  @ExpectedToFail("The history of jobs is read whole at each start")
+  void openingALongLogDoesNotReadAllOfIt() {
+    List<Entry> history = entries(1, 200);
+    new ArchiveLog(folder).append(0, history);
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    var reopened = new ArchiveLog(folder);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isLessThan(history.stream().mapToLong(entry -> entry.bytes().length).sum());
+    assertThat(reopened.last()).isEqualTo(200);
   }
 
   private static List<Entry> entries(long first, long last) {

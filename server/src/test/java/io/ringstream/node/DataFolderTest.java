@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.MemoryBudget;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.Syncs;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataFolderTest {
   @Test
@@ -52,6 +56,28 @@ class DataFolderTest {
     assertThat(DataFolder.measure(new HalfFull(failing), config))
         .extracting(NodeReport.Disk::fill, NodeReport.Disk::full, NodeReport.Disk::freeBytes)
         .containsExactly(0.5, false, HalfFull.SIZE / 2);
+  }
+
+  /** A stage's journal and export take three times its memory, and nothing counts them ahead. */
+  @Test
+  @ExpectedToFail("On a small disk, the margin does not hold the stages that are in the ring")
+  void theMarginOfASmallDiskHoldsTheStagesOfItsNode(@TempDir Path data) {
+    var config =
+        new NodeConfig(
+            "c",
+            0,
+            TestMetadata.members(1),
+            "127.0.0.1",
+            data,
+            MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE),
+            Duration.ZERO,
+            Duration.ZERO,
+            1024 * MemoryBudget.MIB,
+            false,
+            new SecurityConfig(null, null, false));
+
+    assertThat(DataFolder.measure(new HalfFull(-1), config).marginBytes())
+        .isGreaterThanOrEqualTo(3 * MemoryBudget.STAGES_PER_NODE * config.budget().stageBytes());
   }
 
   @SuppressWarnings("serial")

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A poll without a read is what happens while the cluster is down. */
 @Timeout(60)
@@ -190,6 +191,40 @@ class LogReaderTest {
     log.poll();
 
     assertThat(read()).containsExactly("c d", "e f");
+  }
+
+  @Test
+  @ExpectedToFail("Lines written between a log's copy and its truncation are lost in silence")
+  void lineBetweenTheCopyAndTheTruncationIsSentOrReported() throws IOException {
+    write("a b\n");
+    read();
+    stamp(Files.copy(path, dir.resolve("log.1")));
+    write("c d\n");
+    stamp(Files.writeString(path, ""));
+    write("e f\n");
+
+    List<String> lines = read();
+
+    if (losses.isEmpty()) {
+      assertThat(lines).containsExactly("c d", "e f");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "send --follow misses files that were rotated into another folder while it was down")
+  void restartReadsWhatWasRotatedIntoAnotherFolderMeanwhile() throws IOException {
+    write("a b\n");
+    read();
+    Files.createDirectory(dir.resolve("old"));
+    rename("old/log.2");
+    write("c d\n");
+    rename("old/log.1");
+    write("e f\n");
+
+    restart();
+
+    assertThat(read()).contains("c d");
   }
 
   private void open() {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job is accepted whenever it can be carried out, and only then. */
 class AcceptedJobsTest extends JobQueueFixture {
@@ -66,5 +67,18 @@ class AcceptedJobsTest extends JobQueueFixture {
     assertThat(state().metadata().jobs())
         .filteredOn(JobRecord::awaitsPurge)
         .containsExactly(job("c60"));
+  }
+
+  @Test
+  @ExpectedToFail("With a member away, cuts are refused once their copies of the holds take 8 MiB")
+  void cutsUnderLongHoldsGoOnHoweverLongAMemberIsAway() {
+    var holds =
+        new Formula.OneOf(new StringExpr.Field(StringExpr.Name.SRC), List.of("x".repeat(100_000)));
+    for (int number = 1; number <= 100; number++) {
+      place(cut("c" + number, "true").sparing(holds));
+      end("c" + number, DONE);
+    }
+
+    assertThat(job("c100").state()).isEqualTo(DONE);
   }
 }

@@ -12,8 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import com.google.common.primitives.Bytes;
 import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Inputs that once gave links with names or times that nobody wrote, or lost some in silence. */
 class NoWrongLinksTest {
@@ -57,6 +59,22 @@ class NoWrongLinksTest {
   void csvWithUnknownTitlesIsNotReadByTheDefaultColumns() {
     assertThat(refusal(as(BodyFormat.CSV), "user,machine,port\nann,pc,443\n"))
         .hasMessageContaining("which columns are src and dst");
+  }
+
+  @Test
+  @ExpectedToFail("A CSV header of two unknown titles is saved as a link")
+  void csvHeaderOfTwoUnknownTitlesIsNoLink() {
+    try {
+      assertThat(csv("user,machine\nann,pc\n")).doesNotContain("user machine");
+    } catch (Refusal refusal) {
+      assertThat(refusal).hasMessageContaining("which columns are src and dst");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A CSV row whose names are all known titles is taken for a header")
+  void csvRowOfNamesThatAreAlsoTitlesIsALink() {
+    assertThat(csv("src,dst\nclient,server\na,b\n")).containsExactly("client server", "a b");
   }
 
   @Test

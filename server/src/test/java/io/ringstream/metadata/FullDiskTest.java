@@ -1,0 +1,32 @@
+package io.ringstream.metadata;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.ringstream.platform.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class FullDiskTest {
+  /** Every write to it fails as on a disk without a free byte. */
+  private static final Path FULL = Path.of("/dev/full");
+
+  /** New metadata is adopted on an event loop, where any exception stops the node. */
+  @Test
+  @ExpectedToFail("A disk that something else fills to the last byte stops its node")
+  void aNodeOutlivesMetadataThatItHasNoRoomFor(@TempDir Path data) throws IOException {
+    assumeTrue(Files.isWritable(FULL));
+    var cache = new MetadataCache(data.resolve("plan"));
+    ClusterMetadata first = TestMetadata.founding(1);
+    cache.adopt(MetadataUpdate.of(first, 0));
+    Files.createSymbolicLink(data.resolve("plan" + DurableFiles.TEMPORARY_SUFFIX), FULL);
+
+    MetadataUpdate next = MetadataUpdate.of(first.withVersion(first.version() + 1), 0);
+
+    assertThatNoException().isThrownBy(() -> cache.adopt(next));
+  }
+}

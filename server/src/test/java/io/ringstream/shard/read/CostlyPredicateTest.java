@@ -1,0 +1,102 @@
+package io.ringstream.shard.read;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Link;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.Chunks;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * One full chunk, and a predicate that may cost far more for it than a question's may in one turn.
+ * The time is up from the start, so a reader that gives way does not get to the chunk's end.
+ */
+class CostlyPredicateTest {
+  private static final long LINKS = Chunk.MAX_LINKS;
+  private static final String CEL =
+      IntStream.range(0, 100)
+          .mapToObj("src.contains('word-%d.')"::formatted)
+          .collect(joining(" || "));
+
+  private final Formula costly = PredicateCompiler.compile(CEL, Instant.EPOCH);
+  private final ClusterMetadata founding = TestMetadata.founding(1);
+  @TempDir private Path folder;
+  private ShardStateMachine replica;
+
+  @BeforeEach
+  void storeTheChunk() {
+    replica = new ShardStateMachine(folder, 1);
+    replica.open(null);
+    List<Link> links =
+        IntStream.range(0, Chunk.MAX_LINKS)
+            .mapToObj(number -> new Link("host:" + number, "hub", Instant.EPOCH, "s", List.of()))
+            .toList();
+    replica.store().append(Chunks.pack(links));
+    replica.store().commit();
+  }
+
+  @AfterEach
+  void close() {
+    replica.close();
+  }
+
+  @Test
+  @ExpectedToFail("A costly cut holds a node's loop for a whole chunk")
+  void aCutGivesWayWithinAChunk() {
+    assertThat(reachedInOneTurn(Job.Kind.CUT)).isLessThan(LINKS);
+  }
+
+  @Test
+  @ExpectedToFail("A costly mute holds a node's loop for a whole chunk")
+  void aMuteGivesWayWithinAChunk() {
+    assertThat(reachedInOneTurn(Job.Kind.MUTE)).isLessThan(LINKS);
+  }
+
+  @Test
+  @ExpectedToFail("A costly dry run holds a node's loop for a whole chunk")
+  void aDryRunGivesWayWithinAChunk() {
+    var loop = new ManualEventLoop();
+    var counter = new MatchCounter(new CountMatches(0, LINKS, 1, 1, costly, null, 0, 0));
+
+    var seen =
+        new LinkSampler(loop, replica.store(), filter(founding), LINKS, 0, 0).feed(counter::count);
+    loop.runFor(0);
+
+    assertThat(seen.resultNow().positionsSeen()).isLessThan(LINKS);
+  }
+
+  private long reachedInOneTurn(Job.Kind kind) {
+    var spec = new JobSpec(kind, "costly", CEL, costly, null, "root", 0);
+    var job = new JobRecord(1, spec, 2, new long[] {LINKS}, new JobRecord.Running());
+    var all = new PositionRange(0, LINKS);
+    List<StoredChunk> chunks = ShardReadService.read(replica.store(), all, Chunk.MAX_LINKS);
+    return filter(founding.with(job)).applyFilterUntil(() -> true, chunks, all, _ -> {});
+  }
+
+  private ReadFilter filter(ClusterMetadata metadata) {
+    var archive = new JobAndAuditArchive(folder.resolve("history"));
+    return new ReadFilter(metadata, archive, 0, metadata.placedJobs(), 0);
+  }
+}
