@@ -221,7 +221,8 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
     double halfSpanSeconds = (ageLimit().toEpochMilli() - median(shards, droppable)) / 1000.0;
     double arrived =
         Math.max(
-            old, shards.stream().mapToDouble(shard -> shard.matching() * shard.thinning()).sum());
+            (double) old,
+            shards.stream().mapToDouble(shard -> shard.matching() * shard.thinning()).sum());
     double usual = arrived / 2 * aging.minAgeSeconds() / Math.max(1, halfSpanSeconds);
     return aging.minAgeSeconds() == 0 ? 0 : Math.max(0, young - USUAL_RATE_FACTOR * usual);
   }
