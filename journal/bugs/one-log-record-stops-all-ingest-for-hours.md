@@ -9,7 +9,8 @@ each node's parser for many minutes. So did a CSV body of wide rows that held th
 was checked. The search for a CSV header was quadratic in the columns. Nothing ended a parse once it had begun.
 
 **Fix:** Both steps are linear now. The parser also looks at its deadline before every 64 KiB (`ParseTimer`). An overdue
-body gets 413 if the parser's own CPU time was nearly the whole deadline, and otherwise 429, so a busy node never
+body gets 413 if the parser's own CPU time was nearly the whole deadline
+for the second time on that node, and otherwise 429, so a busy node never
 refuses a batch for good. After a long parse, everything that other tokens have waiting goes first.
 
 **Test:** `SlowInputTest` and `ParseTimerTest`.

@@ -2,6 +2,7 @@ package io.ringstream.gateway.endpoints;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.EvictingQueue;
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
@@ -26,6 +27,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -71,6 +73,10 @@ public final class IngestEndpoint implements AutoCloseable {
           ThreadPriorities.low(Thread.ofPlatform().name("parser").daemon()));
 
   private final AtomicBoolean called = new AtomicBoolean();
+
+  /** The last bodies that took too long, by token and size. Only the parser touches it. */
+  private final Queue<String> tooSlow = EvictingQueue.create(256);
+
   private boolean reviewing;
   private long expiredNanos = System.nanoTime();
 
@@ -240,8 +246,17 @@ public final class IngestEndpoint implements AutoCloseable {
       }
     }
 
+    private boolean wasTooSlowBefore() {
+      String body = sender.token() + " " + rawBytes;
+      boolean known = tooSlow.contains(body);
+      tooSlow.add(body);
+      return known;
+    }
+
     private ParsedBody parse() {
-      var timer = new ParseTimer(deadline::leftMillis, GatewayLimits.USUAL_REPLY_MILLIS);
+      var timer =
+          new ParseTimer(
+              deadline::leftMillis, GatewayLimits.USUAL_REPLY_MILLIS, this::wasTooSlowBefore);
       try (raw) {
         return reader.read(raw, encoding, reading, this::countPacked, timer::requireTimeLeft);
       } finally {

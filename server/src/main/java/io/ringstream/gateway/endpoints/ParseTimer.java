@@ -6,6 +6,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Ends a parse that is overdue, so that a slow body costs one request and not the parser. */
@@ -20,12 +21,19 @@ final class ParseTimer {
   private final LongSupplier cpuNanos;
   private final long startNanos;
 
+  /**
+   * Notes that this body was too slow, and says whether it was before. A first try may run cold.
+   */
+  private final BooleanSupplier isRepeat;
+
   /** Starts timing the current thread. {@code wholeMillis} is what a parse gets on an idle node. */
-  ParseTimer(LongSupplier leftMillis, long wholeMillis) {
-    this(leftMillis, wholeMillis, THREADS::getCurrentThreadCpuTime);
+  ParseTimer(LongSupplier leftMillis, long wholeMillis, BooleanSupplier isRepeat) {
+    this(leftMillis, wholeMillis, isRepeat, THREADS::getCurrentThreadCpuTime);
   }
 
-  ParseTimer(LongSupplier leftMillis, long wholeMillis, LongSupplier cpuNanos) {
+  ParseTimer(
+      LongSupplier leftMillis, long wholeMillis, BooleanSupplier isRepeat, LongSupplier cpuNanos) {
+    this.isRepeat = isRepeat;
     this.leftMillis = leftMillis;
     this.wholeMillis = wholeMillis;
     this.cpuNanos = cpuNanos;
@@ -41,7 +49,7 @@ final class ParseTimer {
     if (leftMillis.getAsLong() > 0) {
       return;
     }
-    throw cpuMillis() >= HOPELESS_SHARE * wholeMillis
+    throw cpuMillis() >= HOPELESS_SHARE * wholeMillis && isRepeat.getAsBoolean()
         ? new Refusal(Code.TOO_LARGE, "This body takes too long to read. Send smaller batches.")
         : new Refusal(
             Code.BACKPRESSURE, "This node could not read the body in time. Send it again.");

@@ -18,12 +18,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ParseTimerTest {
   private long leftMillis = 4_500;
   private long cpuMillis;
+  private boolean isRepeat;
   private final ParseTimer timer =
-      new ParseTimer(() -> leftMillis, 4_500, () -> cpuMillis * 1_000_000);
+      new ParseTimer(() -> leftMillis, 4_500, () -> isRepeat, () -> cpuMillis * 1_000_000);
 
   @ParameterizedTest
-  @CsvSource({"4400, TOO_LARGE", "1000, BACKPRESSURE"})
-  void anOverdueParseEndsAndIsRefusedForGoodOnlyIfItUsedTheTimeItself(long usedMillis, Code code) {
+  @CsvSource({"4400, true, TOO_LARGE", "4400, false, BACKPRESSURE", "1000, true, BACKPRESSURE"})
+  void anOverdueParseEndsAndIsRefusedForGoodOnlyIfItUsedTheTimeItself(
+      long usedMillis, boolean again, Code code) {
+    isRepeat = again;
     var body = new ByteArrayInputStream("a b\n".repeat(1_000_000).getBytes(UTF_8));
     var options = new ParseOptions(BodyFormat.EDGES, false, "", null, List.of(), Set.of(), 0);
 
