@@ -118,6 +118,19 @@ class BackupIT {
   }
 
   @Test
+  void aRestoreRefusesAClusterWithOtherMutes() {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    order(old.client(), "/v1/mutes/dns", Map.of("where", "src == 'dns'"));
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+
+    order(fresh.client(), "/v1/mutes/dns", Map.of("where", "src == 'other'"));
+    assertThat(restore(fresh).output()).contains("The mute dns cannot be restored");
+    order(fresh.client(), "/v1/mutes/more", Map.of("where", "src == 'more'"));
+    assertThat(restore(fresh).output()).contains("the mute more, which the backup lacks");
+  }
+
+  @Test
   void costlyMutesAndAHoldThatNoLongerCompilesDoNotSpoilARestore() {
     LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
     Client client = old.client();

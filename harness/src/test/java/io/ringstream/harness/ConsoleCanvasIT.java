@@ -175,7 +175,8 @@ class ConsoleCanvasIT extends ConsoleFixture {
   void quotesColumnsAndALogsOwnSpellingsAreNoAllClear() {
     client.save(
         line("host:2001:db8::bad", "account:o'neil@corp", Instant.EPOCH, "")
-            + line("account:bo b@corp", "host:10.7.7.7", Instant.EPOCH, ""));
+            + line("account:bo b@corp", "host:10.7.7.7", Instant.EPOCH, "")
+            + line("account:system@nt authority", "host:10.7.7.7", Instant.EPOCH, ""));
 
     paste(
         """
@@ -186,10 +187,12 @@ class ConsoleCanvasIT extends ConsoleFixture {
         2001:0DB8:0000:0000:0000:0000:0000:0bad
         ::ffff:a07:707
         o'neil@corp.example.com
+        account:system@nt authority
+        account:o'neil@corp was phished
         CORP\\O'Neil
         """);
 
-    browser.await("h2", "10 of 10 indicators known");
+    browser.await("h2", "12 of 12 indicators known");
   }
 
   @Test

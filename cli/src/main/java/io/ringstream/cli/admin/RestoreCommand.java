@@ -70,6 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
       begin(cluster, contents.id());
+      requireNoOtherMutes(cluster, contents.point());
       if (!contents.hasWatches()) {
         terminal.note(
             "The command of version 0.1 made this backup, so it has no holds or watches.");
@@ -111,6 +112,17 @@ public final class RestoreCommand implements Callable<Integer> {
         throw new Failure("The restore of this backup began over a week ago: use a new cluster.");
       } else if (!resume) {
         throw new Failure("This cluster has links of this backup already: add --resume to go on.");
+      }
+    }
+  }
+
+  /** A restore of another backup may have broken off before its first link, and left its mutes. */
+  private static void requireNoOtherMutes(Ringstream cluster, Backup point) {
+    List<String> own = point.mutes().stream().map(Backup.Mute::id).toList();
+    for (Backup.Mute mute : cluster.backups().begin().mutes()) {
+      if (!own.contains(mute.id())) {
+        throw new Failure(
+            "This cluster has the mute " + mute.id() + ", which the backup lacks: lift it first.");
       }
     }
   }
@@ -168,15 +180,21 @@ public final class RestoreCommand implements Callable<Integer> {
     try {
       cluster.backups().restore(mute);
     } catch (Refusal refusal) {
-      if (refusal.code() != Code.INVALID_PREDICATE && refusal.code() != Code.CONFLICT) {
+      if (refusal.code() == Code.CONFLICT) {
+        throw new Failure(
+            "The mute %s cannot be restored, so use a new cluster. %s"
+                .formatted(mute.id(), refusal.detail()));
+      } else if (refusal.code() != Code.INVALID_PREDICATE) {
         throw refusal;
       }
       boolean isReplaced = cluster.summary().mutes().contains(mute.id());
-      if (!isReplaced) {
-        terminal.note(
-            "The mute %s is left out. It was %s. %s"
-                .formatted(mute.id(), mute.where(), refusal.detail()));
-      }
+      terminal.note(
+          "The mute %s is %s. It was %s. %s"
+              .formatted(
+                  mute.id(),
+                  isReplaced ? "the one that you ordered in its place" : "left out",
+                  mute.where(),
+                  refusal.detail()));
       return isReplaced;
     }
     if (cluster.mutes().await(mute.id(), _ -> {}).state() != Job.State.DONE) {

@@ -59,11 +59,15 @@ function cellsOf(line) {
     .filter(Boolean);
 }
 
-/** A name with a prefix runs to the end of its cell, unless a whole address or account ends sooner. */
+/**
+ * A name with a prefix runs to the end of its cell, unless an address ends sooner or another field
+ * follows. A space does not end an account, as in account:system@nt authority.
+ */
 function isOneName(cell, cells) {
   const [first, ...others] = cell.split(/[\s,;]+/);
-  const rest = first.replace(PREFIXED, "");
-  const endsSooner = others.length > 0 && (hostIn(rest) || ACCOUNT.test(rest));
+  const endsSooner =
+    (others.length > 0 && hostIn(first.replace(PREFIXED, ""))) ||
+    others.some((word) => PREFIXED.test(word) || ADDRESS.test(word));
   return PREFIXED.test(cell) && (cells.length > 1 || !endsSooner);
 }
 
@@ -83,7 +87,9 @@ export function spellings(indicator) {
   let names;
   if (kind) {
     const logged = { host: asLoggedHost, account: asLoggedAccount }[kind]?.(rest);
-    names = [text, lower, logged ?? lower];
+    // What follows a whole account may be the rest of its realm, or a remark.
+    const [first] = text.split(/[\s,;]/);
+    names = [text, first !== text && ACCOUNT.test(first) ? first : lower, logged ?? lower];
   } else if (ADDRESS.test(host ?? "")) {
     names = [asLoggedHost(host), plain("host"), plain("domain")];
   } else if (!host && /[@\\]/.test(text)) {
