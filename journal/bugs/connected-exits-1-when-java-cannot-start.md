@@ -6,8 +6,9 @@
 
 **Cause:** The JVM exits with 1 if it cannot start or dies of an error, and the launcher passed that on.
 
-**Fix:** For the questions and `check`, Java says "no" with 101. The launcher turns that into 1, and a plain 1 into 70.
+**Fix:** The launcher first tries whether a JVM starts, and exits with 70 if not. An error in the command gives 70 too. A JVM that passes the trial
+and fails to start a moment later still gives 1.
 
 **Test:** `PlainSentencesIT.aJvmThatCannotStartDoesNotSayNotConnected`.
 
-**Cost:** The launcher stays as the parent of those commands, so a signal must go to their process group, as Ctrl-C does.
+**Cost:** One more start of a bare JVM for each question.

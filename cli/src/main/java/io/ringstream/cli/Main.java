@@ -123,6 +123,7 @@ public final class Main {
 
   private Main() {}
 
+  @SuppressWarnings("CatchAndPrintStackTrace")
   public static void main(String[] arguments) {
     // Unlike System.out, this stream tells when its reader has gone.
     var out =
@@ -130,9 +131,15 @@ public final class Main {
             new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
             true,
             UTF_8);
-    int code = commands().setOut(out).execute(arguments);
-    // The launcher must be able to tell a "no" from the JVM's own failure, which has the same code.
-    System.exit(code == Exit.NO ? Integer.getInteger("ringstream.exit.no", code) : code);
+    int code = Exit.BUG;
+    try {
+      code = commands().setOut(out).execute(arguments);
+    } catch (Error fatal) {
+      fatal.printStackTrace();
+    } finally {
+      // Left to itself, the JVM would exit with 1, which means "no".
+      System.exit(code);
+    }
   }
 
   public static CommandLine commands() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.PortBlock;
+import io.ringstream.harness.http.Await;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -68,6 +69,20 @@ class PlainSentencesIT {
   void aJvmThatCannotStartDoesNotSayNotConnected() {
     assertThat(Script.shell("JAVA_TOOL_OPTIONS=-Xmx1k ringstream connected a b").exitCode())
         .isEqualTo(70);
+  }
+
+  @Test
+  void aQuestionBecomesItsJvmSoThatASignalEndsIt() throws IOException {
+    String nobody = "http://127.0.0.1:" + ports.first();
+    Process question = Script.start(dir.resolve("output"), "export", "a", "--url", nobody);
+    try {
+      Await.until(
+          "the launcher to become Java",
+          () -> question.info().command().orElse(""),
+          command -> command.endsWith("/java"));
+    } finally {
+      question.destroyForcibly();
+    }
   }
 
   private Path config(String more) throws IOException {

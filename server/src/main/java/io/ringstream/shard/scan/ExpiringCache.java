@@ -25,7 +25,7 @@ final class ExpiringCache<K, V> {
   private final LongSupplier clock;
   private final SequencedMap<K, Entry<V>> entries = new LinkedHashMap<>();
 
-  private record Entry<V>(V value, long putMillis, long keepMillis) {}
+  private record Entry<V>(V value, long putMillis, long keepMillis, boolean isNeeded) {}
 
   ExpiringCache(
       int maxEntries,
@@ -47,11 +47,19 @@ final class ExpiringCache<K, V> {
 
   /** Returns false if the new value itself had to make room. One that is alone always stays. */
   boolean put(K key, V value, long keepMillis) {
-    entries.putLast(key, new Entry<>(value, clock.getAsLong(), keepMillis));
+    return put(key, value, keepMillis, true);
+  }
+
+  /** A value that is not needed for its user's next step never counts as in use. */
+  boolean put(K key, V value, long keepMillis, boolean isNeeded) {
+    entries.putLast(key, new Entry<>(value, clock.getAsLong(), keepMillis, isNeeded));
     while (entries.size() > maxEntries || (entries.size() > 1 && bytes() > maxBytes)) {
-      Map.Entry<K, Entry<V>> oldest = entries.firstEntry();
-      boolean isIdle = clock.getAsLong() - oldest.getValue().putMillis() >= IN_USE_MILLIS;
-      entries.remove(isIdle ? oldest.getKey() : Collections.max(entries.keySet(), seniorFirst));
+      entries.remove(
+          entries.entrySet().stream()
+              .filter(entry -> !isInUse(entry.getValue()))
+              .map(Map.Entry::getKey)
+              .findFirst()
+              .orElseGet(() -> Collections.max(entries.keySet(), seniorFirst)));
     }
     return entries.containsKey(key);
   }
@@ -63,6 +71,10 @@ final class ExpiringCache<K, V> {
   void removeExpired() {
     long nowMillis = clock.getAsLong();
     entries.values().removeIf(entry -> nowMillis - entry.putMillis() >= entry.keepMillis());
+  }
+
+  private boolean isInUse(Entry<V> entry) {
+    return entry.isNeeded() && clock.getAsLong() - entry.putMillis() < IN_USE_MILLIS;
   }
 
   private long bytes() {

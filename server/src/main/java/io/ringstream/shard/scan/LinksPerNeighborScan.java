@@ -69,6 +69,10 @@ final class LinksPerNeighborScan {
     return bytes;
   }
 
+  boolean beginsAfter(String name) {
+    return name.equals(after);
+  }
+
   /** Whether it has, or is on its way to, the neighbours that come right after that name. */
   boolean serves(String name) {
     return name.equals(after)

@@ -78,12 +78,14 @@ final class LinksPerNeighborService {
         if (!count.isDone()) {
           count.markInterrupted();
         }
+        // A listing that has had a page from its count gives way to those that have had none.
+        boolean isNeeded = count.beginsAfter(request.after());
         if (count.wasInterrupted()) {
-          if (!kept.put(key, count, Long.MAX_VALUE) && !count.isDone()) {
+          if (!kept.put(key, count, Long.MAX_VALUE, isNeeded) && !count.isDone()) {
             return CountedNeighbors.NO_ROOM;
           }
         } else if (count.steps() >= WORTH_KEEPING_STEPS) {
-          kept.put(key, count, KEEP_MILLIS);
+          kept.put(key, count, KEEP_MILLIS, isNeeded);
         }
         return count.page(request);
       }

@@ -34,6 +34,17 @@ class ExpiringCacheTest {
   }
 
   @Test
+  void aNewcomerDisplacesASeniorValueOnlyIfThatIsNotNeeded() {
+    var bySeniority =
+        new ExpiringCache<String, String>(1, 10, String::length, String::compareTo, () -> 0);
+
+    bySeniority.put("a", "1", 1_000, true);
+    assertThat(bySeniority.put("b", "1", 1_000)).isFalse();
+    bySeniority.put("a", "1", 1_000, false);
+    assertThat(bySeniority.put("b", "1", 1_000)).isTrue();
+  }
+
+  @Test
   void aValueThatIsTooLargeStaysAlone() {
     cache.put("a", "1", 1_000);
     cache.put("b", "12345678901", 1_000);
