@@ -6,8 +6,9 @@
 
 **Cause:** The header was one unreadable row, after which the file counted as having none.
 
-**Fix:** A first line of three or more plain words is a header. If it names no `src` and `dst`, the rows under it
-are unreadable, and the reply says why. A header of two unknown titles cannot be told from a link, and is still
-saved as one.
+**Fix:** After a first line of three or more titles that names no `src` and `dst`, a row is unreadable if its third
+column is not a time since 1973. A first version missed titles with dots or digits, and refused every row after a
+bad first one such as `alice,bob,NULL`; an independent test found both. A header of two unknown titles cannot be
+told from a link.
 
-**Test:** `NoWrongLinksTest.csvWithUnknownTitlesIsNotReadByTheDefaultColumns`.
+**Test:** `NoWrongLinksTest.csvWithUnknownTitlesIsNotReadByTheDefaultColumns` and `oneBadFirstRowCostsNoOther`.

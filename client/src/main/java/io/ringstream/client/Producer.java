@@ -93,6 +93,7 @@ public final class Producer implements AutoCloseable {
    */
   public synchronized CompletableFuture<Receipt> send(byte[] body, BodyOptions options) {
     requireOpen();
+    transport.busyProducers().add(this);
     return dispatch(body, options, List.of());
   }
 
@@ -127,7 +128,7 @@ public final class Producer implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    transport.gathering().remove(this);
+    transport.busyProducers().remove(this);
     boolean wasInterrupted = Thread.interrupted();
     try {
       awaitOutcomes();
@@ -153,12 +154,14 @@ public final class Producer implements AutoCloseable {
     if (gathered.size() >= BATCH_BYTES) {
       dispatchGathered();
     }
+    if (gatheredLinks.isEmpty()) {
+      transport.busyProducers().add(this);
+    }
     gathered.writeBytes(line);
     gathered.write('\n');
     gatheredLinks.add(link);
     if (!lingering) {
       lingering = true;
-      transport.gathering().add(this);
       Thread.startVirtualThread(this::linger);
     }
   }
@@ -222,6 +225,11 @@ public final class Producer implements AutoCloseable {
       ScopedValue.where(REPORTING, true).run(() -> outcome.accept(future));
     } finally {
       window.reported(sequence);
+    }
+    synchronized (this) {
+      if (window.isEmpty() && gatheredLinks.isEmpty() && unsaved.isEmpty()) {
+        transport.busyProducers().remove(this);
+      }
     }
   }
 

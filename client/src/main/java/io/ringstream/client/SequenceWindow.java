@@ -33,6 +33,10 @@ final class SequenceWindow {
     notifyAll();
   }
 
+  synchronized boolean isEmpty() {
+    return unreported.isEmpty();
+  }
+
   /** The code that was chained to the batch's future has run. */
   synchronized void reported(long sequence) {
     unreported.remove(sequence);

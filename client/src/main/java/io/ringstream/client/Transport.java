@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -42,7 +43,7 @@ final class Transport implements AutoCloseable {
   private final Duration replyLimit;
   private final Consumer<Refusal> onRetry;
   private final UploadWindow uploads;
-  private final Set<Producer> gathering = ConcurrentHashMap.newKeySet();
+  private final Set<Producer> busyProducers = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
   private final AtomicLong watermark = new AtomicLong();
 
@@ -135,9 +136,9 @@ final class Transport implements AutoCloseable {
     watermark.accumulateAndGet(seen, Math::max);
   }
 
-  /** The producers that have gathered links, which must be sent before this closes. */
-  Set<Producer> gathering() {
-    return gathering;
+  /** The producers that have batches to finish, or a failure to report, before this closes. */
+  Set<Producer> busyProducers() {
+    return busyProducers;
   }
 
   void requireOpen() {
@@ -148,11 +149,18 @@ final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      gathering.forEach(Producer::closeWithClient);
-    } finally {
-      closed = true;
-      http.shutdownNow();
+    var failures = new ArrayList<RuntimeException>();
+    for (Producer producer : busyProducers) {
+      try {
+        producer.closeWithClient();
+      } catch (RuntimeException failure) {
+        failures.add(failure);
+      }
+    }
+    closed = true;
+    http.shutdownNow();
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
     }
   }
 

@@ -135,6 +135,24 @@ class ProducerKeepsLinksTest {
   }
 
   @Test
+  void closingTheClientWaitsForEveryProducerThoughOthersHaveFailed() throws Exception {
+    FakeNode.Script slowForBodies =
+        batch -> {
+          Thread.sleep(batch.body().equals("body") ? 500 : 0);
+          return batch.body().equals("body") ? SAVED : Reply.problem(403, "{}");
+        };
+    try (var node = new FakeNode(slowForBodies)) {
+      var cluster = Ringstream.connect(List.of(node.url()));
+      Stream.generate(cluster::producer).limit(7).forEach(producer -> producer.send(LINK));
+      var receipt = cluster.producer().send(new byte[] {'b', 'o', 'd', 'y'}, BodyOptions.LINKS);
+
+      assertThatThrownBy(cluster::close).isInstanceOf(Refusal.class);
+
+      assertThat(receipt).isCompleted();
+    }
+  }
+
+  @Test
   void refusalLeavesATryBlockAsItself() throws Exception {
     try (var node = new FakeNode(_ -> Reply.problem(403, "{}"));
         var cluster = Ringstream.connect(List.of(node.url()))) {

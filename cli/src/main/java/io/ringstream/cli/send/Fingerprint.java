@@ -1,7 +1,9 @@
 package io.ringstream.cli.send;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
@@ -11,15 +13,17 @@ import java.util.Arrays;
  * offset in it. A name or an inode would not do, as both outlive a truncation.
  *
  * <pre>
- * | head |  …  | tail | offset
+ * | zeros | head |  …  | tail | offset
  * </pre>
+ *
+ * The zeros are the hole that a writer leaves in an emptied file if it does not append.
  */
-record Fingerprint(int headBytes, String headHash, long offset, String tailHash) {
+record Fingerprint(long headOffset, int headBytes, String headHash, long offset, String tailHash) {
   static final int HEAD_BYTES = 4096;
   static final int TAIL_BYTES = 1024;
 
-  static Fingerprint of(byte[] head, long offset, byte[] tail) {
-    return new Fingerprint(head.length, hash(head), offset, hash(tail));
+  static Fingerprint of(long headOffset, byte[] head, long offset, byte[] tail) {
+    return new Fingerprint(headOffset, head.length, hash(head), offset, hash(tail));
   }
 
   static String hash(byte[] bytes) {
@@ -36,6 +40,23 @@ record Fingerprint(int headBytes, String headHash, long offset, String tailHash)
     return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
+  static int leadingZeros(byte[] bytes) {
+    int zeros = 0;
+    while (zeros < bytes.length && bytes[zeros] == 0) {
+      zeros++;
+    }
+    return zeros;
+  }
+
+  /** The first bytes after any zeros. */
+  static byte[] readHead(InputStream in) throws IOException {
+    byte[] head = in.readNBytes(HEAD_BYTES);
+    for (int zeros = leadingZeros(head); zeros > 0; zeros = leadingZeros(head)) {
+      head = Bytes.concat(Arrays.copyOfRange(head, zeros, head.length), in.readNBytes(zeros));
+    }
+    return head;
+  }
+
   static long tailStart(long offset) {
     return Math.max(0, offset - TAIL_BYTES);
   }
@@ -45,7 +66,7 @@ record Fingerprint(int headBytes, String headHash, long offset, String tailHash)
   }
 
   boolean matches(FileChannel file) throws IOException {
-    return matchesHead(read(file, 0, headBytes))
+    return matchesHead(read(file, headOffset, headOffset + headBytes))
         && hash(read(file, tailStart(offset), offset)).equals(tailHash);
   }
 }

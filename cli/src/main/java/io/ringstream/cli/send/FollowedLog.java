@@ -31,6 +31,7 @@ final class FollowedLog implements AutoCloseable {
   private final long quietNanos;
   private final Consumer<String> onLoss;
   private final Deque<LogFile> files = new ArrayDeque<>();
+  private final FinishedFiles left = new FinishedFiles();
   private final List<String> finishedHeads = new ArrayList<>();
   private final Set<String> unreadable = new HashSet<>();
 
@@ -99,6 +100,7 @@ final class FollowedLog implements AutoCloseable {
           rescue(file);
         }
       }
+      left.reportGrowth(onLoss).forEach(this::remember);
       addLaterFiles();
     } catch (RotatingException _) {
       // The next poll looks again.
@@ -127,6 +129,9 @@ final class FollowedLog implements AutoCloseable {
       return false;
     }
     List<Sibling> siblings = folder.modifiedSince(newestBornMillis);
+    siblings.stream()
+        .filter(it -> newest != null && it.key().equals(newest.key()))
+        .forEach(it -> folder.learnRotation(it.path()));
     if (newest != null
         && named != null
         && siblings.stream()
@@ -155,9 +160,14 @@ final class FollowedLog implements AutoCloseable {
   }
 
   void advance() throws IOException {
-    try (LogFile finished = files.removeFirst()) {
-      remember(finished.headHash());
-    }
+    LogFile finished = files.removeFirst();
+    remember(finished.headHash());
+    left.keep(finished);
+  }
+
+  /** Whether the log's name still has that place's inode, as it has after a truncation. */
+  boolean isNamedAsAt(Place place) throws IOException {
+    return folder.isNamed(place.key());
   }
 
   /** A place in the current file. */
@@ -168,6 +178,7 @@ final class FollowedLog implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    left.close();
     for (LogFile file : files) {
       file.close();
     }
@@ -252,6 +263,9 @@ final class FollowedLog implements AutoCloseable {
         LogFile copy = openIfReadable(sibling).orElse(null);
         boolean isBetter =
             copy != null && copy.has(place) && (longest == null || longest.isContinuedBy(copy));
+        if (isBetter) {
+          folder.learnRotation(sibling.path());
+        }
         LogFile spare = isBetter ? longest : copy;
         longest = isBetter ? copy : longest;
         if (spare != null) {

@@ -32,7 +32,7 @@ final class Header {
       }
       lastKind = csv.next(line);
       if (lastKind == CsvLines.Kind.ROW && csv.hasBegun()) {
-        lines.putIfAbsent("columns", CsvLines.NO_HEADER);
+        lines.putIfAbsent("columns", csv.marker());
       }
       return lastKind != CsvLines.Kind.ROW;
     }

@@ -19,22 +19,26 @@ final class LogFile implements AutoCloseable {
   private long bornMillis;
   private FileChannel channel;
   private String key;
+  private long headOffset;
   private byte[] head = NOTHING;
-  private Fingerprint seen = Fingerprint.of(NOTHING, 0, NOTHING);
+  private Fingerprint seen = Fingerprint.of(0, NOTHING, 0, NOTHING);
   private Fingerprint taken = seen;
   private boolean endsMidLine;
   private boolean isDestroyed;
   private long changedNanos = System.nanoTime();
 
   /** Bytes of the file from {@code offset} on, after those that a fingerprint there would need. */
-  record Slice(byte[] head, byte[] withTail, long offset) {
+  record Slice(long headOffset, byte[] head, byte[] withTail, long offset) {
     byte[] bytes() {
       return Arrays.copyOfRange(withTail, index(offset), withTail.length);
     }
 
     Fingerprint at(long end) {
       return Fingerprint.of(
-          head, end, Arrays.copyOfRange(withTail, index(Fingerprint.tailStart(end)), index(end)));
+          headOffset,
+          head,
+          end,
+          Arrays.copyOfRange(withTail, index(Fingerprint.tailStart(end)), index(end)));
     }
 
     private int index(long inFile) {
@@ -66,7 +70,9 @@ final class LogFile implements AutoCloseable {
       return true;
     }
     long size = channel.size();
-    byte[] newHead = Fingerprint.read(channel, 0, Math.min(size, Fingerprint.HEAD_BYTES));
+    long newHeadOffset = head.length > 0 ? headOffset : endOfZeros(size);
+    long headEnd = Math.min(size, newHeadOffset + Fingerprint.HEAD_BYTES);
+    byte[] newHead = Fingerprint.read(channel, newHeadOffset, Math.max(newHeadOffset, headEnd));
     byte[] tail = Fingerprint.read(channel, Fingerprint.tailStart(size), size);
     if (!seen.matches(channel)) {
       return false;
@@ -75,8 +81,9 @@ final class LogFile implements AutoCloseable {
       if (size > seen.offset()) {
         touch();
       }
+      headOffset = newHeadOffset;
       head = newHead;
-      seen = Fingerprint.of(head, size, tail);
+      seen = Fingerprint.of(headOffset, head, size, tail);
       endsMidLine = size > 0 && tail[tail.length - 1] != '\n';
     }
     return true;
@@ -89,7 +96,9 @@ final class LogFile implements AutoCloseable {
     }
     long from = taken.offset();
     long to = from + Math.min(maxBytes, unreadBytes());
-    var slice = new Slice(head, Fingerprint.read(channel, Fingerprint.tailStart(from), to), from);
+    var slice =
+        new Slice(
+            headOffset, head, Fingerprint.read(channel, Fingerprint.tailStart(from), to), from);
     if (!seen.matches(channel) || slice.withTail().length < to - Fingerprint.tailStart(from)) {
       return Optional.empty();
     }
@@ -102,7 +111,7 @@ final class LogFile implements AutoCloseable {
 
   /** What a copy must match, for reading to go on in it. */
   Fingerprint place() {
-    return taken.offset() == 0 ? Fingerprint.of(head, 0, NOTHING) : taken;
+    return taken.offset() == 0 ? Fingerprint.of(headOffset, head, 0, NOTHING) : taken;
   }
 
   /** Goes on in a copy. Returns how many bytes had been seen that the copy lacks. */
@@ -176,5 +185,16 @@ final class LogFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private long endOfZeros(long size) throws IOException {
+    long at = 0;
+    int zeros = Fingerprint.HEAD_BYTES;
+    while (zeros == Fingerprint.HEAD_BYTES) {
+      long to = Math.min(size, at + Fingerprint.HEAD_BYTES);
+      zeros = Fingerprint.leadingZeros(Fingerprint.read(channel, at, to));
+      at += zeros;
+    }
+    return at;
   }
 }

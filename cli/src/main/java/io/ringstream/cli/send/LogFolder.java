@@ -20,11 +20,12 @@ import java.util.regex.Pattern;
 /** A followed log's name, and the files beside it that its rotations may have left. */
 class LogFolder {
   /** What a rotation adds to a name: {@code .1}, or {@code -20260101.gz}. */
-  private static final String ROTATED = "[._-]\\d[\\d._:T-]*(\\.gz|\\.zst)?";
+  private static final String ROTATED = "(\\.\\d|[_-]20\\d\\d)[\\d._:T-]*(\\.gz|\\.zst)?";
 
   private final Path log;
   private final Path scratch;
   private final Pattern rotatedName;
+  private String rotatedShape = "";
 
   /** {@code head} is how the file begins, once it is decompressed. */
   record Sibling(Path path, String key, long modifiedMillis, byte[] head) {}
@@ -110,7 +111,24 @@ class LogFolder {
    * may as well be another log's, unless it is a date.
    */
   boolean isRotation(Path path) {
-    return rotatedName.matcher(String.valueOf(path.getFileName())).matches();
+    return rotatedName.matcher(String.valueOf(path.getFileName())).matches()
+        || shapeOf(path).equals(rotatedShape);
+  }
+
+  /** A file of the log has turned up under this name, so others like it are the log's too. */
+  void learnRotation(Path path) {
+    if (!isRotation(path) && !shapeOf(path).equals(shapeOf(log))) {
+      rotatedShape = shapeOf(path);
+    }
+  }
+
+  FileChannel openChannel(Path path) throws IOException {
+    return FileChannel.open(path);
+  }
+
+  private static String shapeOf(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return name.replaceFirst("\\.(gz|zst)$", "").replaceAll("\\d+", "0");
   }
 
   private static Pattern rotationsOf(String name) {
@@ -154,9 +172,8 @@ class LogFolder {
   }
 
   /** An open file does not say which it is, so its path must name the same one before and after. */
-  private static Optional<LogFile> open(Path path, String key, long modifiedMillis)
-      throws IOException {
-    var file = new LogFile(FileChannel.open(path), key, modifiedMillis);
+  private Optional<LogFile> open(Path path, String key, long modifiedMillis) throws IOException {
+    var file = new LogFile(openChannel(path), key, modifiedMillis);
     boolean isSound = false;
     try {
       isSound = keyOf(attributes(path)).equals(file.key()) && file.look();
@@ -172,7 +189,7 @@ class LogFolder {
   private byte[] headOf(Path path, String key) throws RotatingException {
     try (InputStream raw = openAs(path, key);
         InputStream in = Input.decompressed(raw)) {
-      return in.readNBytes(Fingerprint.HEAD_BYTES);
+      return Fingerprint.readHead(in);
     } catch (IOException failure) {
       if (isRotation(path)
           && (failure instanceof RotatingException || failure instanceof NoSuchFileException)) {

@@ -61,7 +61,7 @@ final class LogReader {
       splitter = newSplitter(layout);
       splitter.resume(offset, state.line(), header, false);
     } else {
-      mayBeginMidLine = offset > 0;
+      mayBeginMidLine = offset > 0 && log.isNamedAsAt(state.place());
     }
   }
 
@@ -93,10 +93,7 @@ final class LogReader {
   /** Decides how a file is read, and from where. Returns false if that needs more of it. */
   private boolean begin(LogFile file, LogFile.Slice slice) {
     byte[] bytes = slice.bytes();
-    int zeros = 0;
-    while (zeros < bytes.length && bytes[zeros] == 0) {
-      zeros++; // A writer that does not append leaves a hole in a file that was emptied.
-    }
+    int zeros = Fingerprint.leadingZeros(bytes);
     if (zeros > 0) {
       file.take(slice, zeros);
       return true;

@@ -40,7 +40,7 @@ public final class SendCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration STOPPING_LIMIT = Duration.ofSeconds(10);
-  private static final Duration ROTATED_LOG_QUIET = Duration.ofSeconds(1);
+  private static final Duration ROTATED_LOG_QUIET = Duration.ofSeconds(3);
 
   @Parameters(
       paramLabel = "FILE",

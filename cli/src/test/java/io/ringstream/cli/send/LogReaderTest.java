@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -225,6 +226,102 @@ class LogReaderTest {
     restart();
 
     assertThat(read()).contains("c d");
+  }
+
+  @Test
+  void logThatTakesAnothersPlaceJustAsItIsOpenedIsSentOnce() throws IOException {
+    write("the last\n");
+    log.close();
+    var rotatesFirst =
+        new LogFolder(path, dir) {
+          @Override
+          FileChannel openChannel(Path file) throws IOException {
+            if (Files.notExists(dir.resolve("log.1"))) {
+              rename("log.1");
+              write("a b\n");
+            }
+            return super.openChannel(file);
+          }
+        };
+    log = new FollowedLog(rotatesFirst, Duration.ZERO, losses::add);
+    reader = new LogReader(log, null, losses::add);
+    log.start();
+    assertThat(read()).containsExactly("a b");
+
+    write("c d\n");
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(state.place().key()).isEqualTo(String.valueOf(Files.getAttribute(path, "fileKey")));
+  }
+
+  @Test
+  void missedFilesThatAllBeginWithAHoleAreToldApart() throws IOException {
+    String hole = "\0".repeat(5000);
+    write(hole + "a b\n");
+    read();
+    copyAndEmpty("log.2");
+    write(hole + hole + "c d\n");
+    copyAndEmpty("log.1");
+    write(hole + hole + hole + "e f\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("c d", "e f");
+  }
+
+  @Test
+  void missedFilesAreKnownByTheNameThatTheLastOneWasGiven() throws IOException {
+    write("a b\n");
+    read();
+    rename("old-2.txt");
+    write("c d\n");
+    rename("old-1.txt");
+    stamp(Files.writeString(dir.resolve("log-2"), "another log\n"));
+    write("e f\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("c d", "e f");
+  }
+
+  @Test
+  void firstLineIsWholeAfterTheLastFileWasMovedAway() throws IOException {
+    write("a b\n");
+    read();
+    Files.createDirectory(dir.resolve("archive"));
+    rename("archive/log");
+    write("c d\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  @Test
+  void lateLinesInAFileThatWasLeftAreReportedAndNoneIsSentTwice() throws IOException {
+    writeToAFileThatWasLeft();
+    rename("log.2");
+    write("e f\n");
+
+    assertThat(read()).contains("e f").doesNotContain("a b");
+    assertThat(losses).singleElement().asString().contains("after byte 4 are not sent");
+  }
+
+  @Test
+  @ExpectedToFail("Lines that reach a rotated file after it was left are reported, but not sent.")
+  void lateLinesInAFileThatWasLeftAreSent() throws IOException {
+    writeToAFileThatWasLeft();
+
+    assertThat(read()).containsExactly("late line");
+  }
+
+  private void writeToAFileThatWasLeft() throws IOException {
+    write("a b\n");
+    read();
+    Path rotated = rename("log.1");
+    write("c d\n");
+    read();
+    stamp(Files.writeString(rotated, "late line\n", APPEND));
   }
 
   private void open() {

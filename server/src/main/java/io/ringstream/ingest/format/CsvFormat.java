@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvFormat implements LineSplitter.Reader {
   private static final int MAX_COLUMNS = 1024;
 
+  /** In 1973. A port or a count, read as seconds, lies before that. */
+  private static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
+
   /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
   private static final Pattern GUARD =
       Pattern.compile("(^|[;\\t\\r])'(?=[\\p{Z}\\p{C}\"]*+['=+\\-@＝＋－＠])");
@@ -53,8 +56,12 @@ final class CsvFormat implements LineSplitter.Reader {
     }
     List<String> cells = cells(line);
     List<String> header = lines.header();
-    if (header != null && header.isEmpty()) {
-      throw new BadRecordException("the header does not say which columns are src and dst");
+    String time = cell(cells, "time");
+    if (lines.mayHaveUnknownHeader()
+        && !time.isEmpty()
+        && TimestampParser.ofLog(time) < MIN_LIKELY_MILLIS) {
+      throw new BadRecordException(
+          "the first line does not say which columns are src and dst, and the third is no time");
     }
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
       throw new BadRecordException(

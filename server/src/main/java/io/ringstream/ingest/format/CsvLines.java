@@ -5,6 +5,7 @@ import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.TimestampParser;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +17,19 @@ public final class CsvLines {
   /** Begins a batch from the middle of a file that has no header, whose first row is then a row. */
   public static final String NO_HEADER = "#no-header";
 
+  /** The same, for a file that begins with what may be a header of unknown titles. */
+  private static final String UNKNOWN_HEADER = "#unknown-header";
+
   static final List<String> DEFAULT_COLUMNS = List.of("src", "dst", "time", "sensor", "tags");
 
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
-  private static final Pattern TITLE = Pattern.compile("[A-Za-z_ ][A-Za-z_ -]*");
+  private static final Pattern TITLE = Pattern.compile("[A-Za-z_@ ][\\w.@ -]*");
   private static final List<String> SRC_WORDS = List.of("src", "source", "orig", "client", "from");
 
   private @Nullable List<String> header;
   private @Nullable String headerLine;
   private boolean hasBegun;
+  private boolean mayHaveUnknownHeader;
 
   /** What a line is. */
   public enum Kind {
@@ -42,6 +47,9 @@ public final class CsvLines {
       return Kind.ROW;
     }
     boolean hasHash = line.startsWith("#");
+    if (!hasBegun && hasHash && line.contains(", ")) {
+      return Kind.COMMENT;
+    }
     List<String> cells = cellsIfReadable(hasHash && !hasBegun ? line.substring(1) : line);
     if (isHeader(line, cells)) {
       header = CsvHeader.columnsOf(cells);
@@ -50,14 +58,13 @@ public final class CsvLines {
       return Kind.HEADER;
     }
     if (!hasBegun && (isComment(line) || (hasHash && cells.size() < 2))) {
-      hasBegun = line.equals(NO_HEADER);
+      mayHaveUnknownHeader = line.equals(UNKNOWN_HEADER);
+      hasBegun = mayHaveUnknownHeader || line.equals(NO_HEADER);
       return Kind.COMMENT;
     }
     if (!hasBegun && cells.size() > 2 && cells.stream().allMatch(TITLE.asMatchPredicate())) {
-      // Read by the default columns, its rows would have a port for a time, or a sensor for a name.
-      header = List.of();
+      mayHaveUnknownHeader = true;
       hasBegun = true;
-      return Kind.HEADER;
     }
     hasBegun |= fitsDefaultColumns(cells);
     return Kind.ROW;
@@ -68,7 +75,17 @@ public final class CsvLines {
     return hasBegun;
   }
 
-  /** The field in each column, or null if no header has come. Empty if it names no link. */
+  /** The line that begins each batch from here on, as long as no header has come. */
+  public String marker() {
+    return mayHaveUnknownHeader ? UNKNOWN_HEADER : NO_HEADER;
+  }
+
+  /** Whether the third column may be anything, such as a port, and not only a time. */
+  boolean mayHaveUnknownHeader() {
+    return mayHaveUnknownHeader && header == null;
+  }
+
+  /** The field in each column, or null if no header has come. */
   @Nullable List<String> header() {
     return header;
   }
@@ -82,13 +99,33 @@ public final class CsvLines {
     if (line.equals(headerLine)) {
       return true;
     }
-    boolean mayBe =
-        hasBegun
-            ? cells.stream()
-                    .noneMatch(cell -> !cell.isEmpty() && NUMBER.matcher(cell.strip()).lookingAt())
-                && (header != null || !fitsDefaultColumns(cells))
-            : !fitsDefaultColumns(cells) || timeIn(cells).isEmpty();
-    return mayBe && CsvHeader.columnsOf(cells) != null;
+    if (!hasBegun) {
+      return (!fitsDefaultColumns(cells) || timeIn(cells).isEmpty())
+          && CsvHeader.columnsOf(cells) != null;
+    }
+    if (cells.stream().anyMatch(it -> !it.isEmpty() && NUMBER.matcher(it.strip()).lookingAt())) {
+      return false;
+    }
+    List<String> columns = CsvHeader.columnsOf(cells);
+    if (columns == null) {
+      return false;
+    }
+    return header == null
+        ? mayHaveUnknownHeader || !fitsDefaultColumns(cells)
+        : replaces(header, line, cells, columns);
+  }
+
+  /** Hosts can be called "client" and "server", so a row that can be read needs more than that. */
+  private static boolean replaces(
+      List<String> old, String line, List<String> cells, List<String> columns) {
+    int timeAt = old.indexOf("time");
+    if (cells.size() != old.size() || (timeAt >= 0 && !cells.get(timeAt).isEmpty())) {
+      return true;
+    }
+    String lower = Ascii.toLowerCase(line);
+    return !cells.subList(1, cells.size()).contains("")
+        && (Stream.of("src", "source", "orig_h").anyMatch(lower::contains)
+            || columns.stream().allMatch(it -> old.contains(it) || CsvHeader.FIELDS.contains(it)));
   }
 
   /** Spares nearly all rows the search for titles. */

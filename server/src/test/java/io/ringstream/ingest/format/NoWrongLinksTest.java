@@ -57,8 +57,35 @@ class NoWrongLinksTest {
 
   @Test
   void csvWithUnknownTitlesIsNotReadByTheDefaultColumns() {
-    assertThat(refusal(as(BodyFormat.CSV), "user,machine,port\nann,pc,443\n"))
-        .hasMessageContaining("which columns are src and dst");
+    for (String titles : List.of("user,machine,port", "user.name,ip2,port", "#unknown-header")) {
+      assertThat(refusal(as(BodyFormat.CSV), titles + "\nann,pc,443\n"))
+          .hasMessageContaining("No record is readable");
+    }
+  }
+
+  @Test
+  void oneBadFirstRowCostsNoOther() {
+    assertThat(csv("alice,bob,NULL\na,b,2026-01-01T00:00:00Z\nc,d\n"))
+        .containsExactly("a b", "c d");
+    assertThat(csv("# source, target\na,b,7,s,t\n")).containsExactly("a b");
+    assertThat(csv("#made by foo, version one\ndst,src\nb,a\n")).containsExactly("a b");
+  }
+
+  @Test
+  void hostsMayBeCalledClientAndServer() {
+    assertThat(csv("src,dst,time,sensor\nclient,server,,lab\n")).containsExactly("client server");
+    assertThat(csv("src,dst,sensor\nclient,server,lab\n")).containsExactly("client server");
+  }
+
+  @Test
+  void csvTitlesOfHostsWinOverSourceAndOverNames() {
+    for (String titles :
+        List.of("source,src_host,dest_host", "source,clientip,dest", "source_name,client_ip,dst")) {
+      assertThat(csv(titles + "\nx,a,b\n")).as(titles).containsExactly("a b");
+    }
+    assertThat(csv("source_host,client_ip,server_ip\nx,a,b\n")).containsExactly("a b");
+    assertThat(csv("from,to,client_ip,server_name\na,b,x,y\n")).containsExactly("a b");
+    assertThat(csv("client_ip,source,target\nx,a,b\n")).containsExactly("a b");
   }
 
   @Test

@@ -1,0 +1,11 @@
+# A CSV column `SourceName` or `source_host` won over `client_ip` and `server_ip`
+
+**Found by:** an independent test of the fixes to the senders.
+
+**How it showed:** All rows were joined to one name.
+
+**Cause:** The ranking of titles chose each end by itself, and so tore a matching pair apart.
+
+**Fix:** Unless both ends have a sure title, a matching pair wins.
+
+**Test:** `NoWrongLinksTest.csvTitlesOfHostsWinOverSourceAndOverNames`.
