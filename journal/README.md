@@ -4,6 +4,8 @@ Each file records one decision: the problem, the options and their numbers, what
 A hash beside a failure or a design that lost is a commit that has it, and one beside a fix is the commit that made it.
 Older entries use the words of their time, which [the glossary](../docs/glossary.md#names-that-version-01-used) translates.
 
+[The bugs](bugs/README.md) that testing found in version 0.2.0 are listed apart.
+
 **Read these five first:**
 
 1. [Why a cluster, and why links live on disk](cluster-and-disk.md)
