@@ -60,6 +60,8 @@ class DeposedLeaderTest {
       logs.get(deposed).append("lost ".getBytes(UTF_8));
     }
     append("second ");
+    // An erasure covers only what the member has applied, which on the follower may be nothing yet.
+    await(() -> others().allMatch(node -> machines.get(node).text().endsWith("second ")));
     others().map(node -> logs.get(node).erase()).toList().forEach(CompletableFuture::join);
     // The next leader still offers its first entry, which would cut the lost ones off. Not so the
     // one after it, which has only the snapshot to offer.
