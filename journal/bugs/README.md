@@ -169,20 +169,26 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A loop other than the main one could spin for ever](a-loop-that-spins-is-never-ended.md)
 - [A hold that no longer compiled made every backup unrestorable](accepted-hold-makes-every-backup-unrestorable.md)
 - [Aging took a steady stream for a flood, if a regular cut thinned the older links](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
+- [Nodes that all return at new addresses never find each other (open)](all-nodes-at-new-addresses-never-find-each-other.md)
 - [`backup` and `restore` never finished over 10 Mbit/s](backup-and-restore-never-finish-over-a-slow-link.md)
 - [A backup by the command of 0.1 had no holds and no watches](backup-by-the-old-command-loses-holds-and-watches.md)
 - [`connected` exited with 1, "not connected", when its JVM could not start](connected-exits-1-when-java-cannot-start.md)
 - [The console called names "not seen" that were pasted as the logs spell them](console-calls-names-as-the-logs-spell-them-not-seen.md)
 - [The console cut a pasted account at the space in its realm](console-cuts-a-pasted-account-at-the-space-in-its-realm.md)
+- [One bad first row made all of a CSV file without a header unreadable](csv-one-bad-first-row-makes-the-whole-file-unreadable.md)
 - [A CSV row `client,server` became the header, and later rows lost their times and tags](csv-row-client-server-is-taken-for-a-header.md)
 - [The CSV columns `source` and `source_name` won over `src_host` and `client_ip`](csv-source-still-wins-over-src-host-and-clientip.md)
 - [A CSV column `server` won over `dest_ip`](csv-takes-a-column-named-server-over-dest-ip.md)
 - [A CSV column `SourceName` or `source_host` won over `client_ip` and `server_ip`](csv-takes-source-name-over-client-ip.md)
+- [Under unknown CSV titles with a dot or a digit, ports were saved as times in 1970](csv-unknown-titles-with-a-dot-or-digit-give-ports-as-times.md)
 - [A CSV file with unknown titles was read by the default columns](csv-with-unknown-titles-is-read-by-the-default-columns.md)
+- [`DeposedLeaderTest` sometimes waits for a snapshot that is never sent](deposed-leader-test-erases-too-early.md)
 - [A large batch gets `disk_full` long before aging's threshold, and nothing warns](disk-full-comes-before-aging-and-ingest-stops-for-good.md)
 - [A disk of an earlier cluster of one was served beside the new cluster](disk-of-an-earlier-cluster-of-one-is-served-beside-the-new-cluster.md)
+- [A drain beside a dead member stopped its repair](drain-beside-a-dead-member-stops-its-repair.md)
 - [`drain` and `remove` lose the part of the audit log that the other nodes have not copied yet](drain-loses-the-audit-log-that-new-nodes-have-not-copied.md)
 - [A node with an empty disk joined the cluster of a foreign disk beside it](empty-node-binds-itself-to-a-foreign-disks-cluster.md)
+- [Emptying the disks in turn lost the audit log](emptying-disks-in-turn-loses-the-audit-log.md)
 - [`send --follow` dropped a whole first line if the last file had been moved away](follow-drops-a-whole-first-line-after-its-last-file-is-archived.md)
 - [`send --follow` lost, or doubled, lines that reached a rotated file late](follow-loses-lines-of-a-writer-that-reopens-late.md)
 - [`send --follow` skipped a rotated file that lay beside the log](follow-skips-a-missed-rotation-in-silence.md)
@@ -197,6 +203,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A dead leader's late report could put a watermark beyond its successor's links](late-report-of-a-dead-leader-claims-other-links.md)
 - [`local add` gives the new node the last one's `trust-disk` and data folder](local-add-copies-the-last-nodes-disk-settings.md)
 - [A long watch could not be read, or backed up, while links arrived](long-watch-cannot-be-read-or-backed-up-during-ingest.md)
+- [A log without its empty folder of snapshots stopped the node at every start](missing-empty-sm-folder-stops-the-node-for-good.md)
 - [A ninth listing of a hub's neighbours waited for as long as eight others paged](neighbors-wait-for-as-long-as-others-page.md)
 - [One older disk, from when the cluster had one node, replaced the grown cluster](old-disk-from-before-growth-wipes-out-the-grown-cluster.md)
 - [One node's slow link made the healthy nodes run out of heap](one-slow-link-kills-healthy-nodes-with-oom.md)
@@ -209,6 +216,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`restore` left out mutes that were in force, and then set the watches](restore-leaves-out-mutes-that-are-in-force.md)
 - [`restore` took another mute with the same id for the backup's](restore-takes-another-mute-with-the-same-id-for-the-backups.md)
 - [`restore --resume` took any backup, and counted links twice](resume-with-another-backup-doubles-links.md)
+- [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
 - [The scrub verified the page cache, and not the disk](scrub-reads-the-page-cache.md)
 - [`send` dropped all good records after a `null` in a JSON array on one line](send-drops-the-rest-of-a-json-array-after-a-null.md)
 - [The status is silent about what stands still, or says that it will mend itself](status-is-silent-about-what-stands-still.md)
