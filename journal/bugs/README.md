@@ -168,7 +168,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 
 - [A loop other than the main one could spin for ever](a-loop-that-spins-is-never-ended.md)
 - [A hold that no longer compiled made every backup unrestorable](accepted-hold-makes-every-backup-unrestorable.md)
-- [Aging took a steady stream for a flood, if a regular cut thinned the older links](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
+- [Aging takes a steady stream for a flood, if a regular cut thins the older links (open)](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
 - [Nodes that all return at new addresses never find each other (open)](all-nodes-at-new-addresses-never-find-each-other.md)
 - [`backup` and `restore` never finished over 10 Mbit/s](backup-and-restore-never-finish-over-a-slow-link.md)
 - [A backup by the command of 0.1 had no holds and no watches](backup-by-the-old-command-loses-holds-and-watches.md)
@@ -189,6 +189,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`drain` and `remove` lose the part of the audit log that the other nodes have not copied yet](drain-loses-the-audit-log-that-new-nodes-have-not-copied.md)
 - [A node with an empty disk joined the cluster of a foreign disk beside it](empty-node-binds-itself-to-a-foreign-disks-cluster.md)
 - [Emptying the disks in turn lost the audit log](emptying-disks-in-turn-loses-the-audit-log.md)
+- [After a cut of noise, a flood made aging delete all old history](flood-after-a-cut-of-noise-makes-aging-delete-all-history.md)
 - [`send --follow` dropped a whole first line if the last file had been moved away](follow-drops-a-whole-first-line-after-its-last-file-is-archived.md)
 - [`send --follow` lost, or doubled, lines that reached a rotated file late](follow-loses-lines-of-a-writer-that-reopens-late.md)
 - [`send --follow` skipped a rotated file that lay beside the log](follow-skips-a-missed-rotation-in-silence.md)
@@ -219,7 +220,9 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
 - [The scrub verified the page cache, and not the disk](scrub-reads-the-page-cache.md)
 - [`send` dropped all good records after a `null` in a JSON array on one line](send-drops-the-rest-of-a-json-array-after-a-null.md)
+- [A viewer's pattern with many alternatives stopped nodes](short-pattern-with-many-alternatives-stops-nodes.md)
 - [The status is silent about what stands still, or says that it will mend itself](status-is-silent-about-what-stands-still.md)
+- [A tagging that was ordered again ran without one that had failed twice](tagging-ordered-again-runs-without-one-that-failed-twice.md)
 - [A tagging that was ordered again ran without the failed one before it](tagging-ordered-again-runs-without-the-failed-one-before-it.md)
 - [In a log without a mark, one lost sector passed for a torn end](upgrade-cuts-acknowledged-entries-behind-one-lost-sector.md)
 - [A node cut off all but 128 uploads whose heads had about 1 KB](uploads-with-a-1-kb-head-are-cut-off-beyond-128.md)

@@ -189,8 +189,7 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
         mean.applyAsLong(CountedMatches::held),
         false,
         times,
-        slices,
-        (one.thinning() * one.slices() + other.thinning() * other.slices()) / slices);
+        slices);
   }
 
   private static LongStream evenlyDrawn(long[] times, int count) {
@@ -219,11 +218,7 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
     long old = droppable + sum(shards, CountedMatches::held);
     long young = links(shards) - old;
     double halfSpanSeconds = (ageLimit().toEpochMilli() - median(shards, droppable)) / 1000.0;
-    double arrived =
-        Math.max(
-            (double) old,
-            shards.stream().mapToDouble(shard -> shard.matching() * shard.thinning()).sum());
-    double usual = arrived / 2 * aging.minAgeSeconds() / Math.max(1, halfSpanSeconds);
+    double usual = old / 2.0 * aging.minAgeSeconds() / Math.max(1, halfSpanSeconds);
     return aging.minAgeSeconds() == 0 ? 0 : Math.max(0, young - USUAL_RATE_FACTOR * usual);
   }
 

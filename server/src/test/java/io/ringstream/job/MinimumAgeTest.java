@@ -50,7 +50,6 @@ class MinimumAgeTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
   private final List<Link> stored = new ArrayList<>();
-  private double thinning = 1;
   @TempDir private Path data;
 
   @Test
@@ -91,9 +90,9 @@ class MinimumAgeTest {
   }
 
   @Test
+  @ExpectedToFail("The usual rate is that of the old links that are still stored")
   void aStreamThatARegularCutThinsAfterAWeekIsNoFlood() {
     IntStream.range(0, 30).forEach(day -> store(day < 7 ? 25 : 5, "history", day, day));
-    thinning = 5;
 
     run();
 
@@ -192,8 +191,7 @@ class MinimumAgeTest {
     peers.reply(
         CountMatches.class,
         _ -> true,
-        new CountedMatches(
-            times.length, stored.size() - times.length, 0, true, times, 1, thinning));
+        new CountedMatches(times.length, stored.size() - times.length, true, times));
     loop.runFor(0);
     return runner;
   }

@@ -43,14 +43,19 @@ final class TaggingFailures {
   /** Throws the refusal, if that job may not be ordered while the failures stand. */
   static void admit(ClusterMetadata metadata, JobSpec spec) {
     List<JobRecord> failed = failed(metadata);
-    boolean isRepeat = failed.stream().anyMatch(tagging -> repeats(spec, tagging));
+    JobRecord repeated = failed.stream().filter(it -> repeats(spec, it)).findFirst().orElse(null);
     for (JobRecord tagging : failed) {
-      // A tagging that is ordered again still needs those that came before it.
-      if (repeats(spec, tagging)) {
-        return;
+      // A tagging that is ordered again still needs the others, unless they failed for want of it.
+      if (repeats(spec, tagging)
+          || (repeated != null
+              && tagging.number() > repeated.number()
+              && needs(tagging.spec(), repeated))) {
+        continue;
       }
       if (needs(spec, tagging)
-          || (spec.kind() == Job.Kind.TAGGING && !isRepeat && failed.size() >= MAX_UNDISMISSED)) {
+          || (spec.kind() == Job.Kind.TAGGING
+              && repeated == null
+              && failed.size() >= MAX_UNDISMISSED)) {
         throw new Refusal(
             Code.CONFLICT,
             "The tagging %s has failed, so its links lack the tag %s. Order it again under a new id, or dismiss it with \"ringstream tag cancel %1$s\"."

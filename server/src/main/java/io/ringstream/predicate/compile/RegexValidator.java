@@ -12,6 +12,10 @@ import java.util.regex.Matcher;
 public final class RegexValidator {
   private static final int MAX_LENGTH = 2_000;
   private static final int MAX_INSTRUCTIONS = 600;
+
+  /** Enough for a plain list of names of the greatest length. */
+  private static final int MAX_SEPARATED_INSTRUCTIONS = 5_000;
+
   private static final int MAX_ESTIMATE = 250_000;
   private static final int MAX_COMPILE_STEPS = 5_000;
   private static final long MAX_CACHED_BYTES = 8 << 20;
@@ -59,12 +63,23 @@ public final class RegexValidator {
     }
     if (regex.length() > MAX_LENGTH
         || estimate(regex) > MAX_ESTIMATE
-        || instructions(regex) > MAX_INSTRUCTIONS) {
+        || instructions(regex) > MAX_INSTRUCTIONS
+        || isTooLargeOnceSeparated(regex)) {
       throw new UnsupportedExpression(
           "This regular expression is too large. Write + or * for counted repetitions, or test"
               + " against a list with in.");
     }
     return regex;
+  }
+
+  /** RE2/J cannot merge separated alternatives, and follows a chain of them by recursion. */
+  private static boolean isTooLargeOnceSeparated(String regex) {
+    if (!AlternativeSeparator.isNeeded(regex)) {
+      return false;
+    }
+    String separated = AlternativeSeparator.separated(regex);
+    return estimate(separated) > MAX_ESTIMATE
+        || instructions(separated) > MAX_SEPARATED_INSTRUCTIONS;
   }
 
   static boolean mayIgnoreCase(String regex) {

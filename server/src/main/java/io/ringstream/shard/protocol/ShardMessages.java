@@ -148,18 +148,11 @@ public final class ShardMessages {
    * @param matching the links that the cut would drop
    * @param held those of the others that match, and that a hold saves
    * @param matchingTimes the times of some of the matching links, drawn at random
-   * @param thinning how many links were usually saved for each matching one that is still stored
    */
   public record CountedMatches(
-      long matching,
-      long others,
-      long held,
-      boolean exact,
-      long[] matchingTimes,
-      int slices,
-      double thinning) {
+      long matching, long others, long held, boolean exact, long[] matchingTimes, int slices) {
     public CountedMatches(long matching, long others, boolean exact, long[] matchingTimes) {
-      this(matching, others, 0, exact, matchingTimes, 1, 1);
+      this(matching, others, 0, exact, matchingTimes, 1);
     }
   }
 

@@ -6,20 +6,16 @@ import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the links that a predicate matches, among those that a {@link LinkSampler} shows it. */
 final class MatchCounter {
   private static final int SAMPLED_TIMES = 1_000;
-  private static final int PARTS = 7;
 
   private final LinkPredicate predicate;
   private final @Nullable LinkPredicate holds;
   private final SplittableRandom random = new SplittableRandom(0);
   private final long[] times = new long[SAMPLED_TIMES];
-  private final long[] positions = new long[SAMPLED_TIMES];
   private long matching;
   private long others;
   private long held;
@@ -42,7 +38,6 @@ final class MatchCounter {
       long slot = matching < SAMPLED_TIMES ? matching : random.nextLong(matching + 1);
       if (slot < SAMPLED_TIMES) {
         times[(int) slot] = filtered.chunk().timeMillis()[row];
-        positions[(int) slot] = filtered.positions()[row];
       }
       matching++;
     }
@@ -55,28 +50,6 @@ final class MatchCounter {
         seen.scaleUp(held),
         seen.isAll(),
         Arrays.copyOf(times, (int) Math.min(matching, SAMPLED_TIMES)),
-        seen.slices(),
-        thinning(
-            Arrays.copyOf(positions, (int) Math.min(matching, SAMPLED_TIMES)),
-            seen.scaleUp(matching)));
-  }
-
-  /**
-   * Dropped links keep their positions. A regular cut thins all parts of the store alike, and a
-   * flood that was cut leaves a hole in one, so this takes the median of several parts.
-   */
-  static double thinning(long[] sample, long links) {
-    if (sample.length <= PARTS) {
-      return 1;
-    }
-    long[] sorted = LongStream.of(sample).sorted().toArray();
-    int step = (sorted.length - 1) / PARTS;
-    double linksInPart = (double) links * step / sorted.length;
-    long[] spans =
-        IntStream.range(0, PARTS)
-            .mapToLong(part -> sorted[(part + 1) * step] - sorted[part * step])
-            .sorted()
-            .toArray();
-    return Math.max(1, spans[PARTS / 2] / linksInPart);
+        seen.slices());
   }
 }

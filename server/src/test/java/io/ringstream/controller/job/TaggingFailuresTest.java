@@ -72,6 +72,17 @@ class TaggingFailuresTest extends JobQueueFixture {
   }
 
   @Test
+  void norIfThatOneHasFailedAgainMeanwhile() {
+    place(tagging("derived", "legal", "'case' in tags"));
+    end("evidence", NO_ROOM);
+    place(tagging("evidence-again", "case", "src == 'a'"));
+    end("evidence-again", NO_ROOM);
+
+    assertThatThrownBy(() -> place(tagging("derived-again", "legal", "'case' in tags")))
+        .hasMessageContaining("tagging evidence-again");
+  }
+
+  @Test
   void aFailureCanBeDismissed() {
     end("evidence", NO_ROOM);
 

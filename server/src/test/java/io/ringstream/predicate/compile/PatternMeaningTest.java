@@ -2,6 +2,7 @@ package io.ringstream.predicate.compile;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.ringstream.api.Link;
@@ -97,6 +98,14 @@ class PatternMeaningTest {
 
     assertThat(hold.matches(linksFrom(List.of("host:WS-FINANCE-149", "host:x"))).stream())
         .containsExactly(0);
+  }
+
+  @Test
+  void aPatternThatIsHugeOnlyWithItsAlternativesSeparatedIsRefused() {
+    for (String regex :
+        List.of("(?:A" + "|".repeat(1_900) + "){120}x", "(?:A" + "|A".repeat(50) + "){500}")) {
+      assertThatThrownBy(() -> compile(regex)).hasMessageContaining("too large");
+    }
   }
 
   @Test
