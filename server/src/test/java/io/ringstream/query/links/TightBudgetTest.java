@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Questions whose answers do not fit their budgets, which the simulation's small graphs never ask.
@@ -116,6 +117,31 @@ class TightBudgetTest {
     }
 
     assertThat(waiting).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A listing that has to count again keeps its seniority")
+  void aNewListingOfAHubGetsRowsWhileManyOlderOnesGoOnPaging() {
+    stepMillis = 200;
+    var cursors = new HashMap<Long, LinkPageCursor>();
+    long newest = 18;
+    boolean isServed = false;
+    for (int round = 0; round < 300 && !isServed; round++) {
+      var pages = new HashMap<Long, CompletableFuture<ResultPage<Answer.Neighbor>>>();
+      for (watermark = 1; watermark <= newest; watermark++) {
+        LinkQueryContext context = context(0, 20_000);
+        LinkPageCursor at =
+            cursors.getOrDefault(watermark, LinkPageCursor.first(context.snapshot(), 0, false));
+        pages.put(watermark, new NeighborPageBuilder(context, HUB, 1, at).fill());
+      }
+      while (!pages.values().stream().allMatch(CompletableFuture::isDone)) {
+        loop.runFor(100);
+      }
+      pages.forEach((listing, page) -> cursors.put(listing, page.join().next()));
+      isServed = !pages.get(newest).join().rows().isEmpty();
+    }
+
+    assertThat(isServed).isTrue();
   }
 
   @Test
