@@ -97,7 +97,10 @@ class FullDiskIT {
     // Retired stages give back their journals, so only a further supply keeps the disks full.
     sent += 5 * STEP;
     recorder.extendTo(sent);
-    await("a refusal", _ -> hasRefusedLinks());
+    // A merge can fill the disks for a moment, long before links do. All of that supply then fits.
+    long supplied = (long) (sent * SCAN.batches() - 1) * SCAN.linksPerBatch();
+    await("a refusal, or room", status -> hasRefusedLinks() || status.linksSaved() >= supplied);
+    sendUntil(recorder, _ -> hasRefusedLinks());
 
     var summary = recorder.ask(Question.summary(Freshness.FRESH)).as(Answer.Summary.class);
     assertThat(summary.stale()).isFalse();
