@@ -48,10 +48,15 @@ record Fingerprint(long headOffset, int headBytes, String headHash, long offset,
     return zeros;
   }
 
-  /** The first bytes after any zeros. */
-  static byte[] readHead(InputStream in) throws IOException {
+  /** The first bytes after any zeros, or none if there are more zeros than {@code maxZeros}. */
+  static byte[] readHead(InputStream in, long maxZeros) throws IOException {
     byte[] head = in.readNBytes(HEAD_BYTES);
+    long skipped = 0;
     for (int zeros = leadingZeros(head); zeros > 0; zeros = leadingZeros(head)) {
+      skipped += zeros;
+      if (skipped > maxZeros) {
+        return new byte[0];
+      }
       head = Bytes.concat(Arrays.copyOfRange(head, zeros, head.length), in.readNBytes(zeros));
     }
     return head;

@@ -34,6 +34,7 @@ final class FollowedLog implements AutoCloseable {
   private final FinishedFiles left = new FinishedFiles();
   private final List<String> finishedHeads = new ArrayList<>();
   private final Set<String> unreadable = new HashSet<>();
+  private final Set<String> doubtful = new HashSet<>();
 
   /** The log's files that were modified after this are not among {@link #files} yet. */
   private long newestBornMillis;
@@ -62,7 +63,7 @@ final class FollowedLog implements AutoCloseable {
   /** Begins with the file that has the log's name now, and returns that place. */
   Place start() throws IOException {
     // What was rotated before is not sent, even if it is compressed or touched later.
-    for (Sibling older : patiently(() -> folder.modifiedSince(0))) {
+    for (Sibling older : patiently(() -> folder.modifiedSince(0, 0))) {
       if (folder.isRotation(older.path())) {
         remember(Fingerprint.hash(older.head()));
       }
@@ -128,10 +129,12 @@ final class FollowedLog implements AutoCloseable {
     if (named != null && files.stream().anyMatch(file -> file.key().equals(named.key()))) {
       return false;
     }
-    List<Sibling> siblings = folder.modifiedSince(newestBornMillis);
-    siblings.stream()
+    long maxZeros = newest == null ? 0 : newest.place().headOffset();
+    folder.modifiedSince(newestBornMillis, 0).stream()
         .filter(it -> newest != null && it.key().equals(newest.key()))
         .forEach(it -> folder.learnRotation(it.path()));
+    // Only now is it known which files are rotations, whose heads are sought past any hole.
+    List<Sibling> siblings = folder.modifiedSince(newestBornMillis, maxZeros);
     if (newest != null
         && named != null
         && siblings.stream()
@@ -255,7 +258,7 @@ final class FollowedLog implements AutoCloseable {
   private Optional<LogFile> findCopy(Fingerprint place, String key, long bornMillis)
       throws IOException {
     LogFile longest = null;
-    for (Sibling sibling : folder.modifiedSince(bornMillis)) {
+    for (Sibling sibling : folder.modifiedSince(bornMillis, place.headOffset())) {
       if (place.matchesHead(sibling.head())
           && (place.headBytes() >= DISTINCTIVE_BYTES
               || sibling.key().equals(key)
@@ -280,6 +283,14 @@ final class FollowedLog implements AutoCloseable {
   private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws RotatingException {
     long afterMillis = newestBornMillis;
     for (Sibling sibling : siblings) {
+      if (sibling.modifiedMillis() > afterMillis
+          && folder.resemblesRotation(sibling.path())
+          && !isKnown(sibling, named)
+          && doubtful.add(sibling.key())) {
+        onLoss.accept(
+            sibling.path()
+                + " is not sent, as it may be another log's. If it is a rotation of this one, send it by hand.");
+      }
       if (sibling.modifiedMillis() > afterMillis
           && files.size() < MAX_OPEN_FILES
           && folder.isRotation(sibling.path())

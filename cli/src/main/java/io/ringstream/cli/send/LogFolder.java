@@ -22,10 +22,16 @@ class LogFolder {
   /** What a rotation adds to a name: {@code .1}, or {@code -20260101.gz}. */
   private static final String ROTATED = "(\\.\\d|[_-]20\\d\\d)[\\d._:T-]*(\\.gz|\\.zst)?";
 
+  private static final Pattern DATE =
+      Pattern.compile(
+          "(?<!\\d)20\\d\\d([._-]?\\d\\d){2}([T._-]?\\d\\d([:_-]?\\d\\d){1,2}|\\d\\d)?(?!\\d)");
+  private static final Pattern LAST_NUMBER = Pattern.compile("(?<=[._-])\\d+(?=\\D*$)");
+
   private final Path log;
   private final Path scratch;
   private final Pattern rotatedName;
   private String rotatedShape = "";
+  private String roughShape = "";
 
   /** {@code head} is how the file begins, once it is decompressed. */
   record Sibling(Path path, String key, long modifiedMillis, byte[] head) {}
@@ -85,8 +91,13 @@ class LogFolder {
     }
   }
 
-  /** The other files in the folder that were modified at that time or later, oldest first. */
-  List<Sibling> modifiedSince(long millis) throws IOException {
+  /**
+   * The other files in the folder that were modified at that time or later, oldest first.
+   *
+   * @param maxZeros how far to look for the head of a file that is not named as a rotation: it may
+   *     be a huge sparse one, such as lastlog
+   */
+  List<Sibling> modifiedSince(long millis, long maxZeros) throws IOException {
     Map<Path, BasicFileAttributes> listing = list();
     if (!rotationsIn(listing).equals(rotationsIn(list()))) {
       throw new RotatingException();
@@ -99,7 +110,7 @@ class LogFolder {
       // While its original is still there, a compressed file is being written.
       Path original = Path.of(path.toString().replaceFirst("\\.(gz|zst)$", ""));
       if (modifiedMillis >= millis && (original.equals(path) || !listing.containsKey(original))) {
-        siblings.add(new Sibling(path, key, modifiedMillis, headOf(path, key)));
+        siblings.add(new Sibling(path, key, modifiedMillis, headOf(path, key, maxZeros)));
       }
     }
     siblings.sort(Comparator.comparingLong(Sibling::modifiedMillis).thenComparing(Sibling::path));
@@ -117,18 +128,40 @@ class LogFolder {
 
   /** A file of the log has turned up under this name, so others like it are the log's too. */
   void learnRotation(Path path) {
-    if (!isRotation(path) && !shapeOf(path).equals(shapeOf(log))) {
+    if (!isRotation(path) && !withoutNumbers(nameOf(path)).equals(withoutNumbers(nameOf(log)))) {
       rotatedShape = shapeOf(path);
+      roughShape = withoutNumbers(withoutLogsName(path));
     }
+  }
+
+  /** Whether the name differs from a rotation's only in numbers, as another log's may too. */
+  boolean resemblesRotation(Path path) {
+    return !isRotation(path) && withoutNumbers(withoutLogsName(path)).equals(roughShape);
   }
 
   FileChannel openChannel(Path path) throws IOException {
     return FileChannel.open(path);
   }
 
-  private static String shapeOf(Path path) {
-    String name = String.valueOf(path.getFileName());
-    return name.replaceFirst("\\.(gz|zst)$", "").replaceAll("\\d+", "0");
+  /** Only the date may vary, or else the last number. Other digits tell fw1 from fw2. */
+  private String shapeOf(Path path) {
+    String name = withoutLogsName(path);
+    return (DATE.matcher(name).find() ? DATE : LAST_NUMBER).matcher(name).replaceFirst("/#");
+  }
+
+  private String withoutLogsName(Path path) {
+    String name = nameOf(path);
+    String own = nameOf(log);
+    String part = name.contains(own) ? own : own.replaceFirst("(?<=.)\\.[^.]*$", "");
+    return name.replaceFirst(Pattern.quote(part), "/");
+  }
+
+  private static String withoutNumbers(String name) {
+    return name.replaceAll("\\p{XDigit}{16,}|\\d+", "0");
+  }
+
+  private static String nameOf(Path path) {
+    return String.valueOf(path.getFileName()).replaceFirst("\\.(gz|zst)$", "");
   }
 
   private static Pattern rotationsOf(String name) {
@@ -186,10 +219,10 @@ class LogFolder {
   }
 
   /** An unreadable file is listed all the same, so that it is reported if it is a rotation. */
-  private byte[] headOf(Path path, String key) throws RotatingException {
+  private byte[] headOf(Path path, String key, long maxZeros) throws RotatingException {
     try (InputStream raw = openAs(path, key);
         InputStream in = Input.decompressed(raw)) {
-      return Fingerprint.readHead(in);
+      return Fingerprint.readHead(in, isRotation(path) ? Long.MAX_VALUE : maxZeros);
     } catch (IOException failure) {
       if (isRotation(path)
           && (failure instanceof RotatingException || failure instanceof NoSuchFileException)) {

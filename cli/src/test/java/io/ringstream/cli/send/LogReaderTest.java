@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,6 +284,35 @@ class LogReaderTest {
     restart();
 
     assertThat(read()).containsExactly("c d", "e f");
+  }
+
+  @Test
+  void neighbourWhoseNameDiffersInADigitIsReportedAndNotSent() throws IOException {
+    write("a b\n");
+    read();
+    rename("fw1-20270101.txt");
+    write("c d\n");
+    rename("fw1-20270102.txt");
+    stamp(Files.writeString(dir.resolve("fw2-20270102.txt"), "another log\n"));
+    write("e f\n");
+
+    assertThat(read()).containsExactly("c d", "e f");
+    assertThat(losses).singleElement().asString().contains("fw2-20270102.txt is not sent");
+  }
+
+  @Test
+  void hugeSparseFileBesideTheLogIsNotReadThrough() throws IOException {
+    write("a b\n");
+    read();
+    try (var sparse = new RandomAccessFile(dir.resolve("lastlog").toFile(), "rw")) {
+      sparse.setLength(1L << 39);
+    }
+    stamp(dir.resolve("lastlog"));
+    rename("log.1");
+    write("c d\n");
+
+    assertThat(assertTimeoutPreemptively(Duration.ofSeconds(10), this::read))
+        .containsExactly("c d");
   }
 
   @Test
