@@ -93,7 +93,6 @@ public final class Producer implements AutoCloseable {
    */
   public synchronized CompletableFuture<Receipt> send(byte[] body, BodyOptions options) {
     requireOpen();
-    transport.busyProducers().add(this);
     return dispatch(body, options, List.of());
   }
 
@@ -153,9 +152,6 @@ public final class Producer implements AutoCloseable {
     requireOpen();
     if (gathered.size() >= BATCH_BYTES) {
       dispatchGathered();
-    }
-    if (gatheredLinks.isEmpty()) {
-      transport.busyProducers().add(this);
     }
     gathered.writeBytes(line);
     gathered.write('\n');
@@ -237,7 +233,7 @@ public final class Producer implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("The producer is closed.");
     }
-    transport.requireOpen();
+    transport.admit(this);
   }
 
   /** A new exception each time, because Java cannot add one to itself as suppressed. */

@@ -44,6 +44,7 @@ final class Transport implements AutoCloseable {
   private final Consumer<Refusal> onRetry;
   private final UploadWindow uploads;
   private final Set<Producer> busyProducers = ConcurrentHashMap.newKeySet();
+  private volatile boolean closing;
   private volatile boolean closed;
   private final AtomicLong watermark = new AtomicLong();
 
@@ -141,7 +142,15 @@ final class Transport implements AutoCloseable {
     return busyProducers;
   }
 
-  void requireOpen() {
+  /** Either {@link #close} will wait for the producer, or this throws. */
+  void admit(Producer producer) {
+    busyProducers.add(producer);
+    if (closing) {
+      throw new IllegalStateException("The client is closed.");
+    }
+  }
+
+  private void requireOpen() {
     if (closed) {
       throw new IllegalStateException("The client is closed.");
     }
@@ -149,6 +158,7 @@ final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
+    closing = true;
     var failures = new ArrayList<RuntimeException>();
     for (Producer producer : busyProducers) {
       try {

@@ -98,6 +98,31 @@ class ProducerKeepsLinksTest {
   }
 
   @Test
+  void idleProducerAcceptsNothingWhileTheClientCloses() throws Exception {
+    var mayAnswer = new CountDownLatch(1);
+    FakeNode.Script held =
+        _ -> {
+          mayAnswer.await();
+          return SAVED;
+        };
+    try (var node = new FakeNode(held)) {
+      var cluster = Ringstream.connect(List.of(node.url()));
+      Producer idle = cluster.producer();
+      cluster.producer().send(LINK);
+      Thread closing = Thread.ofPlatform().start(cluster::close);
+      while (closing.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      try {
+        assertThatIllegalStateException().isThrownBy(() -> idle.send(LINK));
+      } finally {
+        mayAnswer.countDown();
+        closing.join();
+      }
+    }
+  }
+
+  @Test
   void codeChainedToAReceiptMaySendAndClose() throws Exception {
     var chained = new CountDownLatch(1);
     FakeNode.Script late =

@@ -189,10 +189,11 @@ class ConsoleCanvasIT extends ConsoleFixture {
         o'neil@corp.example.com
         account:system@nt authority
         account:o'neil@corp was phished
+        account:o'neil@corp, c2.bad.example
         CORP\\O'Neil
         """);
 
-    browser.await("h2", "12 of 12 indicators known");
+    browser.await("h2", "14 of 14 indicators known");
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.ringstream.harness.workload.Traffic;
 import io.ringstream.harness.workload.Workload;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -93,14 +94,24 @@ class FullDiskIT {
   }
 
   private void refusesLinksAndAnswersFresh(Recorder recorder) {
-    sendUntil(recorder, FullDiskIT::isFull);
-    // Retired stages give back their journals, so only a further supply keeps the disks full.
-    sent += 5 * STEP;
-    recorder.extendTo(sent);
-    // A merge can fill the disks for a moment, long before links do. All of that supply then fits.
-    long supplied = (long) (sent * SCAN.batches() - 1) * SCAN.linksPerBatch();
-    await("a refusal, or room", status -> hasRefusedLinks() || status.linksSaved() >= supplied);
-    sendUntil(recorder, _ -> hasRefusedLinks());
+    do {
+      sendUntil(recorder, FullDiskIT::isFull);
+      assertThat(sent).as("the share of the scan that the disks have taken").isLessThan(0.9);
+      // Retired stages give back their journals, so only a further supply keeps the disks full.
+      sent += 5 * STEP;
+      recorder.extendTo(sent);
+      // A merge can fill the disks for a moment. Only if that passes may all of the supply fit.
+      long supplied = (long) (sent * SCAN.batches() - 1) * SCAN.linksPerBatch();
+      var hadRoom = new AtomicBoolean();
+      await(
+          "a refusal, or room",
+          status -> {
+            if (!isFull(status)) {
+              hadRoom.set(true);
+            }
+            return hasRefusedLinks() || (hadRoom.get() && status.linksSaved() >= supplied);
+          });
+    } while (!hasRefusedLinks());
 
     var summary = recorder.ask(Question.summary(Freshness.FRESH)).as(Answer.Summary.class);
     assertThat(summary.stale()).isFalse();

@@ -25,6 +25,8 @@ final class CsvHeader {
   private static final Pattern OVER_SOURCE_AND_TARGET = Pattern.compile(SURE_SRC);
   private static final Pattern OVER_SOURCE_ALONE = Pattern.compile(SURE_SRC + "|" + LIKELY_SRC);
   private static final Pattern OVER_TARGET = Pattern.compile(SURE_DST);
+  private static final Pattern DST_HOST = Pattern.compile(SURE_DST + "|" + LIKELY_DST);
+  private static final List<String> VAGUE_ENDINGS = List.of("name", "");
   private static final List<String> TARGET = List.of("target", "destination");
   private static final List<List<String>> PAIRS =
       List.of(List.of("client", "server"), List.of("orig", "resp"), List.of("from", "to"));
@@ -96,7 +98,13 @@ final class CsvHeader {
       return;
     }
     var present = new HashSet<>(plain);
+    boolean hasHosts =
+        plain.stream().anyMatch(OVER_SOURCE_ALONE.asMatchPredicate())
+            && plain.stream().anyMatch(DST_HOST.asMatchPredicate());
     for (String ending : ENDINGS) {
+      if (hasHosts && VAGUE_ENDINGS.contains(ending)) {
+        continue;
+      }
       for (List<String> pair : PAIRS) {
         String src = pair.getFirst() + ending;
         String dst = pair.getLast() + ending;

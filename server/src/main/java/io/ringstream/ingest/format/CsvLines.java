@@ -24,6 +24,7 @@ public final class CsvLines {
 
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
   private static final Pattern TITLE = Pattern.compile("[A-Za-z_@ ][\\w.@ -]*");
+  private static final Pattern PROSE = Pattern.compile("[^\\s,#] [^\\s,]");
   private static final List<String> SRC_WORDS = List.of("src", "source", "orig", "client", "from");
 
   private @Nullable List<String> header;
@@ -47,7 +48,7 @@ public final class CsvLines {
       return Kind.ROW;
     }
     boolean hasHash = line.startsWith("#");
-    if (!hasBegun && hasHash && line.contains(", ")) {
+    if (!hasBegun && hasHash && isRemarkWithCommas(line)) {
       return Kind.COMMENT;
     }
     List<String> cells = cellsIfReadable(hasHash && !hasBegun ? line.substring(1) : line);
@@ -95,6 +96,14 @@ public final class CsvLines {
     return line.startsWith("# ") || (line.length() == 5 && line.startsWith("sep="));
   }
 
+  /** Prose, or a reminder of the order that rows have anyway. */
+  private static boolean isRemarkWithCommas(String line) {
+    return line.contains(", ")
+        && (PROSE.matcher(line).find()
+            || List.of("src", "dst")
+                .equals(CsvHeader.columnsOf(cellsIfReadable(line.substring(1)))));
+  }
+
   private boolean isHeader(String line, List<String> cells) {
     if (line.equals(headerLine)) {
       return true;
@@ -124,7 +133,7 @@ public final class CsvLines {
     }
     String lower = Ascii.toLowerCase(line);
     return !cells.subList(1, cells.size()).contains("")
-        && (Stream.of("src", "source", "orig_h").anyMatch(lower::contains)
+        && (Stream.of("src", "source", "orig_h", "_ip", "_addr").anyMatch(lower::contains)
             || columns.stream().allMatch(it -> old.contains(it) || CsvHeader.FIELDS.contains(it)));
   }
 

@@ -72,6 +72,22 @@ class NoWrongLinksTest {
   }
 
   @Test
+  void addressesWinOverFromAndTo() {
+    assertThat(csv("from,to,client_ip,dest_ip\nann,bob,a,b\n")).containsExactly("a b");
+  }
+
+  @Test
+  void aHeaderMayHaveAHashAndSpaces() {
+    assertThat(csv("# id, source, target\n1,a,b\n")).containsExactly("a b");
+  }
+
+  @Test
+  void aLaterHeaderOfAddressesIsNoLink() {
+    assertThat(csv("src,dst,note\na,b,x\nclient_ip,server_ip,extra\nc,d,y\n"))
+        .containsExactly("a b", "c d");
+  }
+
+  @Test
   void hostsMayBeCalledClientAndServer() {
     assertThat(csv("src,dst,time,sensor\nclient,server,,lab\n")).containsExactly("client server");
     assertThat(csv("src,dst,sensor\nclient,server,lab\n")).containsExactly("client server");

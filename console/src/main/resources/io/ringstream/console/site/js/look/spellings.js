@@ -67,7 +67,8 @@ function isOneName(cell, cells) {
   const [first, ...others] = cell.split(/[\s,;]+/);
   const endsSooner =
     (others.length > 0 && hostIn(first.replace(PREFIXED, ""))) ||
-    others.some((word) => PREFIXED.test(word) || ADDRESS.test(word));
+    others.some((word) => PREFIXED.test(word) || ADDRESS.test(word)) ||
+    (ACCOUNT.test(first) && others.some((word) => hostIn(word) || ACCOUNT.test(word)));
   return PREFIXED.test(cell) && (cells.length > 1 || !endsSooner);
 }
 
