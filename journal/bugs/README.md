@@ -175,12 +175,16 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`connected` exited with 1, "not connected", when its JVM could not start](connected-exits-1-when-java-cannot-start.md)
 - [The console called names "not seen" that were pasted as the logs spell them](console-calls-names-as-the-logs-spell-them-not-seen.md)
 - [The console cut a pasted account at the space in its realm](console-cuts-a-pasted-account-at-the-space-in-its-realm.md)
+- [The console dropped indicators after a pasted account](console-drops-indicators-that-follow-a-pasted-account.md)
+- [A CSV header with a hash and spaces passed for a remark](csv-header-with-a-hash-and-spaces-is-dropped.md)
+- [A later CSV header of addresses was saved as a link](csv-later-header-with-client-ip-is-saved-as-a-link.md)
 - [One bad first row made all of a CSV file without a header unreadable](csv-one-bad-first-row-makes-the-whole-file-unreadable.md)
 - [A CSV row `client,server` became the header, and later rows lost their times and tags](csv-row-client-server-is-taken-for-a-header.md)
 - [The CSV columns `source` and `source_name` won over `src_host` and `client_ip`](csv-source-still-wins-over-src-host-and-clientip.md)
 - [A CSV column `server` won over `dest_ip`](csv-takes-a-column-named-server-over-dest-ip.md)
 - [A CSV column `SourceName` or `source_host` won over `client_ip` and `server_ip`](csv-takes-source-name-over-client-ip.md)
 - [Under unknown CSV titles with a dot or a digit, ports were saved as times in 1970](csv-unknown-titles-with-a-dot-or-digit-give-ports-as-times.md)
+- [The titles `from` and `to` won over titles of addresses](csv-vague-pair-wins-over-src-ip.md)
 - [A CSV file with unknown titles was read by the default columns](csv-with-unknown-titles-is-read-by-the-default-columns.md)
 - [`DeposedLeaderTest` sometimes waits for a snapshot that is never sent](deposed-leader-test-erases-too-early.md)
 - [A large batch gets `disk_full` long before aging's threshold, and nothing warns](disk-full-comes-before-aging-and-ingest-stops-for-good.md)
@@ -191,10 +195,14 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [Emptying the disks in turn lost the audit log](emptying-disks-in-turn-loses-the-audit-log.md)
 - [After a cut of noise, a flood made aging delete all old history](flood-after-a-cut-of-noise-makes-aging-delete-all-history.md)
 - [`send --follow` dropped a whole first line if the last file had been moved away](follow-drops-a-whole-first-line-after-its-last-file-is-archived.md)
+- [`send --follow` hung beside a large sparse file](follow-hangs-beside-a-sparse-file.md)
 - [`send --follow` lost, or doubled, lines that reached a rotated file late](follow-loses-lines-of-a-writer-that-reopens-late.md)
+- [`send --follow` sent a neighbour's log as its own](follow-sends-a-neighbours-log-as-its-own.md)
 - [`send --follow` skipped a rotated file that lay beside the log](follow-skips-a-missed-rotation-in-silence.md)
 - [A follower could acknowledge entries before its snapshot's name was durable](follower-acknowledges-entries-before-its-snapshot-has-a-name.md)
+- [The test of a full disk could wait for a refusal that was not due](full-disk-test-takes-a-merge-for-a-full-disk.md)
 - [The Java client answered about another entity if a name had half a surrogate pair](java-answers-about-another-entity-for-a-lone-surrogate.md)
+- [Closing the Java client dropped the links of a producer that was idle](java-client-close-drops-links-of-a-producer-that-was-idle.md)
 - [Closing the Java client dropped what its producers had accepted](java-client-close-drops-what-producers-accepted.md)
 - [One bad name made a Java producer drop some 2,000 good links that it had accepted](java-producer-drops-accepted-links-for-one-bad-name.md)
 - [A paused member of `kafka` woke, moved the group's offsets back, and saved messages again](kafka-member-that-wakes-rewinds-the-group-and-counts-twice.md)
@@ -205,7 +213,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`local add` gives the new node the last one's `trust-disk` and data folder](local-add-copies-the-last-nodes-disk-settings.md)
 - [A long watch could not be read, or backed up, while links arrived](long-watch-cannot-be-read-or-backed-up-during-ingest.md)
 - [A log without its empty folder of snapshots stopped the node at every start](missing-empty-sm-folder-stops-the-node-for-good.md)
-- [A ninth listing of a hub's neighbours waited for as long as eight others paged](neighbors-wait-for-as-long-as-others-page.md)
+- [A new listing of a hub's neighbours waits for as long as others page (open)](neighbors-wait-for-as-long-as-others-page.md)
 - [One older disk, from when the cluster had one node, replaced the grown cluster](old-disk-from-before-growth-wipes-out-the-grown-cluster.md)
 - [One node's slow link made the healthy nodes run out of heap](one-slow-link-kills-healthy-nodes-with-oom.md)
 - [One stage's host with a slow uplink puts the ring in a loop of new epochs](one-slow-uplink-stops-all-answers-in-a-loop-of-ring-epochs.md)
