@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class BackupIT {
@@ -128,6 +129,19 @@ class BackupIT {
     assertThat(restore(fresh).output()).contains("The mute dns cannot be restored");
     order(fresh.client(), "/v1/mutes/more", Map.of("where", "src == 'more'"));
     assertThat(restore(fresh).output()).contains("the mute more, which the backup lacks");
+  }
+
+  @Test
+  @ExpectedToFail("restore takes a mute with another 'now' for the backup's own")
+  void aRestoreRefusesAMuteOfTheSameTextFromAnotherTime() {
+    var recent = Map.of("where", "time > now - duration('1h')");
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    order(old.client(), "/v1/mutes/recent", recent);
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    order(fresh.client(), "/v1/mutes/recent", recent);
+
+    assertThat(restore(fresh).output()).contains("The mute recent cannot be restored");
   }
 
   @Test

@@ -231,6 +231,23 @@ class LogReaderTest {
   }
 
   @Test
+  void restartReadsOrReportsAMissedFileWithLettersInItsStamp() throws IOException {
+    write("a b\n");
+    read();
+    rename("@400000006b3e2a1f0c9d7e44.s");
+    write("c d\n");
+    rename("@400000006b3e38b52f1a06cc.s");
+    write("e f\n");
+
+    restart();
+    List<String> lines = read();
+
+    if (losses.isEmpty()) {
+      assertThat(lines).contains("c d");
+    }
+  }
+
+  @Test
   void logThatTakesAnothersPlaceJustAsItIsOpenedIsSentOnce() throws IOException {
     write("the last\n");
     log.close();
