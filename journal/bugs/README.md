@@ -202,6 +202,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A follower could acknowledge entries before its snapshot's name was durable](follower-acknowledges-entries-before-its-snapshot-has-a-name.md)
 - [The test of a full disk could wait for a refusal that was not due](full-disk-test-takes-a-merge-for-a-full-disk.md)
 - [The Java client answered about another entity if a name had half a surrogate pair](java-answers-about-another-entity-for-a-lone-surrogate.md)
+- [Closing the Java client ended a producer that another thread was closing](java-client-close-aborts-a-producer-that-is-closing.md)
 - [Closing the Java client dropped the links of a producer that was idle](java-client-close-drops-links-of-a-producer-that-was-idle.md)
 - [Closing the Java client dropped what its producers had accepted](java-client-close-drops-what-producers-accepted.md)
 - [One bad name made a Java producer drop some 2,000 good links that it had accepted](java-producer-drops-accepted-links-for-one-bad-name.md)
@@ -232,5 +233,6 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The status is silent about what stands still, or says that it will mend itself](status-is-silent-about-what-stands-still.md)
 - [A tagging that was ordered again ran without one that had failed twice](tagging-ordered-again-runs-without-one-that-failed-twice.md)
 - [A tagging that was ordered again ran without the failed one before it](tagging-ordered-again-runs-without-the-failed-one-before-it.md)
+- [Taggings that read each other's tags were repeated in the wrong order](taggings-that-read-each-other-are-repeated-in-the-wrong-order.md)
 - [In a log without a mark, one lost sector passed for a torn end](upgrade-cuts-acknowledged-entries-behind-one-lost-sector.md)
 - [A node cut off all but 128 uploads whose heads had about 1 KB](uploads-with-a-1-kb-head-are-cut-off-beyond-128.md)

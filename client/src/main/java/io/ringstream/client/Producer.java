@@ -127,10 +127,10 @@ public final class Producer implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    transport.busyProducers().remove(this);
     boolean wasInterrupted = Thread.interrupted();
     try {
       awaitOutcomes();
+      transport.busyProducers().remove(this);
     } finally {
       if (wasInterrupted) {
         Thread.currentThread().interrupt();

@@ -123,6 +123,28 @@ class ProducerKeepsLinksTest {
   }
 
   @Test
+  void closingTheClientWaitsForAProducerThatIsClosing() throws Exception {
+    FakeNode.Script slow =
+        _ -> {
+          Thread.sleep(500);
+          return SAVED;
+        };
+    try (var node = new FakeNode(slow)) {
+      var cluster = Ringstream.connect(List.of(node.url()));
+      Producer producer = cluster.producer();
+      var receipt = producer.send(new byte[1], BodyOptions.LINKS);
+      Thread closing = Thread.ofPlatform().start(producer::close);
+      while (closing.isAlive() && closing.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+
+      cluster.close();
+
+      assertThat(receipt.join().links()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void codeChainedToAReceiptMaySendAndClose() throws Exception {
     var chained = new CountDownLatch(1);
     FakeNode.Script late =

@@ -48,7 +48,7 @@ final class TaggingFailures {
       // A tagging that is ordered again still needs the others, unless they failed for want of it.
       if (repeats(spec, tagging)
           || (repeated != null
-              && tagging.number() > repeated.number()
+              && firstTry(metadata, tagging) > firstTry(metadata, repeated)
               && needs(tagging.spec(), repeated))) {
         continue;
       }
@@ -82,6 +82,16 @@ final class TaggingFailures {
     return metadata.jobs().stream()
         .filter(job -> metadata.failedTaggings().contains(job.number()))
         .toList();
+  }
+
+  /** A repeat that fails keeps the place of its original among the other failures. */
+  private static int firstTry(ClusterMetadata metadata, JobRecord tagging) {
+    return metadata.jobs().reversed().stream()
+        .filter(job -> job.number() <= tagging.number() && repeats(job.spec(), tagging))
+        .takeWhile(job -> job.state() instanceof JobRecord.Failed)
+        .mapToInt(JobRecord::number)
+        .min()
+        .orElse(tagging.number());
   }
 
   private static boolean repeats(JobSpec spec, JobRecord tagging) {

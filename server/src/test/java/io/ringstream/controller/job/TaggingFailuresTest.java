@@ -83,6 +83,21 @@ class TaggingFailuresTest extends JobQueueFixture {
   }
 
   @Test
+  void taggingsThatReadEachOtherKeepTheirOrderAfterASecondFailure() {
+    end("evidence", NO_ROOM);
+    place(tagging("evidence-again", "case", "src == 'a'"));
+    place(tagging("first", "suspect", "!('incident' in tags)"));
+    place(tagging("second", "incident", "'suspect' in tags"));
+    end("first", NO_ROOM);
+    place(tagging("first-again", "suspect", "!('incident' in tags)"));
+    end("first-again", NO_ROOM);
+
+    assertThatThrownBy(() -> place(tagging("second-again", "incident", "'suspect' in tags")))
+        .hasMessageContaining("tagging first-again");
+    place(tagging("first-once-more", "suspect", "!('incident' in tags)"));
+  }
+
+  @Test
   void aFailureCanBeDismissed() {
     end("evidence", NO_ROOM);
 

@@ -88,6 +88,12 @@ class NoWrongLinksTest {
   }
 
   @Test
+  @ExpectedToFail("A remark that names some of the default columns passes for a header")
+  void aRemarkMayNameTheFirstColumns() {
+    assertThat(csv("# src, dst, time\na,b,7,s,t\n")).containsExactly("a b");
+  }
+
+  @Test
   void hostsMayBeCalledClientAndServer() {
     assertThat(csv("src,dst,time,sensor\nclient,server,,lab\n")).containsExactly("client server");
     assertThat(csv("src,dst,sensor\nclient,server,lab\n")).containsExactly("client server");
