@@ -27,6 +27,10 @@ final class CsvFormat implements LineSplitter.Reader {
   /** In 1973. A port or a count, read as seconds, lies before that. */
   private static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
 
+  /** As counts these would lie before 1977, or after 2570. Ten digits are seconds of our time. */
+  private static final Pattern DATE_WITHOUT_SEPARATORS =
+      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6})?");
+
   /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
   private static final Pattern GUARD =
       Pattern.compile("(^|[;\\t\\r])'(?=[\\p{Z}\\p{C}\"]*+['=+\\-@＝＋－＠])");
@@ -55,8 +59,16 @@ final class CsvFormat implements LineSplitter.Reader {
           "a comment may only come first, and a name like one needs quotes");
     }
     List<String> cells = cells(line);
+    if (lines.mayBeHeader(cells)) {
+      throw new BadRecordException(
+          "this may be a header or a link: name the columns src and dst, or give the row a time");
+    }
     List<String> header = lines.header();
     String time = cell(cells, "time");
+    if (DATE_WITHOUT_SEPARATORS.matcher(time).matches()) {
+      throw new BadRecordException(
+          "time may be a date or a count since 1970: write it in RFC 3339");
+    }
     if (lines.mayHaveUnknownHeader()
         && !time.isEmpty()
         && TimestampParser.ofLog(time) < MIN_LIKELY_MILLIS) {

@@ -102,10 +102,10 @@ final class CsvHeader {
         plain.stream().anyMatch(OVER_SOURCE_ALONE.asMatchPredicate())
             && plain.stream().anyMatch(DST_HOST.asMatchPredicate());
     for (String ending : ENDINGS) {
-      if (hasHosts && VAGUE_ENDINGS.contains(ending)) {
-        continue;
-      }
       for (List<String> pair : PAIRS) {
+        if (hasHosts && VAGUE_ENDINGS.contains(ending) && !namesAHost(pair, plain)) {
+          continue;
+        }
         String src = pair.getFirst() + ending;
         String dst = pair.getLast() + ending;
         if (present.contains(src) && present.contains(dst)) {
@@ -115,6 +115,12 @@ final class CsvHeader {
         }
       }
     }
+  }
+
+  /** Beside server_ip, "client" and "server" are the ends of a connection too. */
+  private static boolean namesAHost(List<String> pair, List<String> titles) {
+    var host = Pattern.compile("(" + String.join("|", pair) + ")" + OF_HOST);
+    return titles.stream().anyMatch(host.asMatchPredicate());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.ringstream.ingest.format;
 import com.google.common.base.Ascii;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.TimestampParser;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,6 +25,12 @@ public final class CsvLines {
 
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d");
   private static final Pattern TITLE = Pattern.compile("[A-Za-z_@ ][\\w.@ -]*");
+  private static final int MAX_TITLE_CHARS = 40;
+  private static final Pattern USUAL_TITLE =
+      Pattern.compile(
+          "(?i)((src|source|orig|client|from|dst|dest|destination|target|resp|server|to|local|remote"
+              + "|user|account|host|machine|computer|device|workstation|domain|query|url|entity"
+              + "|parent|child|ip|addr|address|name|id)[ ._]?)+");
   private static final Pattern PROSE = Pattern.compile("[^\\s,#] [^\\s,]");
   private static final List<String> SRC_WORDS = List.of("src", "source", "orig", "client", "from");
 
@@ -48,10 +55,11 @@ public final class CsvLines {
       return Kind.ROW;
     }
     boolean hasHash = line.startsWith("#");
-    if (!hasBegun && hasHash && isRemarkWithCommas(line)) {
+    List<String> cells = cellsIfReadable(hasHash && !hasBegun ? line.substring(1) : line);
+    if (!hasBegun && hasHash && isRemarkWithCommas(line, cells)) {
+      mayHaveUnknownHeader |= CsvHeader.columnsOf(cells) == null && mayBeUnknownHeader(cells);
       return Kind.COMMENT;
     }
-    List<String> cells = cellsIfReadable(hasHash && !hasBegun ? line.substring(1) : line);
     if (isHeader(line, cells)) {
       header = CsvHeader.columnsOf(cells);
       headerLine = line;
@@ -59,11 +67,11 @@ public final class CsvLines {
       return Kind.HEADER;
     }
     if (!hasBegun && (isComment(line) || (hasHash && cells.size() < 2))) {
-      mayHaveUnknownHeader = line.equals(UNKNOWN_HEADER);
-      hasBegun = mayHaveUnknownHeader || line.equals(NO_HEADER);
+      mayHaveUnknownHeader |= line.equals(UNKNOWN_HEADER);
+      hasBegun = line.equals(UNKNOWN_HEADER) || line.equals(NO_HEADER);
       return Kind.COMMENT;
     }
-    if (!hasBegun && cells.size() > 2 && cells.stream().allMatch(TITLE.asMatchPredicate())) {
+    if (!hasBegun && mayBeUnknownHeader(cells)) {
       mayHaveUnknownHeader = true;
       hasBegun = true;
     }
@@ -86,6 +94,13 @@ public final class CsvLines {
     return mayHaveUnknownHeader && header == null;
   }
 
+  /** Whether this row is as likely to be a header, so that neither reading is safe. */
+  boolean mayBeHeader(List<String> cells) {
+    return (header != null || mayHaveUnknownHeader)
+        && areTwoTitles(cells)
+        && (header == null || CsvHeader.columnsOf(cells) != null);
+  }
+
   /** The field in each column, or null if no header has come. */
   @Nullable List<String> header() {
     return header;
@@ -97,11 +112,29 @@ public final class CsvLines {
   }
 
   /** Prose, or a reminder of the order that rows have anyway. */
-  private static boolean isRemarkWithCommas(String line) {
-    return line.contains(", ")
-        && (PROSE.matcher(line).find()
-            || List.of("src", "dst")
-                .equals(CsvHeader.columnsOf(cellsIfReadable(line.substring(1)))));
+  private static boolean isRemarkWithCommas(String line, List<String> cells) {
+    if (!line.contains(", ")) {
+      return false;
+    }
+    List<String> columns = CsvHeader.columnsOf(cells);
+    return columns == null
+        ? PROSE.matcher(line).find()
+        : Collections.indexOfSubList(DEFAULT_COLUMNS, columns) == 0;
+  }
+
+  private static boolean mayBeUnknownHeader(List<String> cells) {
+    return cells.size() > 2
+        ? cells.stream().allMatch(TITLE.asMatchPredicate())
+        : areTwoTitles(cells);
+  }
+
+  /** Two columns have no time that could tell a link from a header. Only their words can. */
+  private static boolean areTwoTitles(List<String> cells) {
+    return cells.size() == 2 && isUsualTitle(cells.getFirst()) && isUsualTitle(cells.getLast());
+  }
+
+  private static boolean isUsualTitle(String cell) {
+    return cell.length() <= MAX_TITLE_CHARS && USUAL_TITLE.matcher(cell.strip()).matches();
   }
 
   private boolean isHeader(String line, List<String> cells) {
@@ -121,20 +154,23 @@ public final class CsvLines {
     }
     return header == null
         ? mayHaveUnknownHeader || !fitsDefaultColumns(cells)
-        : replaces(header, line, cells, columns);
+        : replaces(header, cells, columns);
   }
 
   /** Hosts can be called "client" and "server", so a row that can be read needs more than that. */
-  private static boolean replaces(
-      List<String> old, String line, List<String> cells, List<String> columns) {
+  private static boolean replaces(List<String> old, List<String> cells, List<String> columns) {
     int timeAt = old.indexOf("time");
     if (cells.size() != old.size() || (timeAt >= 0 && !cells.get(timeAt).isEmpty())) {
       return true;
     }
-    String lower = Ascii.toLowerCase(line);
-    return !cells.subList(1, cells.size()).contains("")
-        && (Stream.of("src", "source", "orig_h", "_ip", "_addr").anyMatch(lower::contains)
-            || columns.stream().allMatch(it -> old.contains(it) || CsvHeader.FIELDS.contains(it)));
+    if (cells.subList(1, cells.size()).contains("")) {
+      return false;
+    }
+    String ends = cells.get(columns.indexOf("src")) + "," + cells.get(columns.indexOf("dst"));
+    return Stream.of("src", "source", "orig_h", "_ip", "_addr")
+            .anyMatch(Ascii.toLowerCase(ends)::contains)
+        || (!areTwoTitles(cells)
+            && columns.stream().allMatch(it -> old.contains(it) || CsvHeader.FIELDS.contains(it)));
   }
 
   /** Spares nearly all rows the search for titles. */

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import com.google.common.primitives.Bytes;
 import io.ringstream.api.Link;
-import io.ringstream.api.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -88,9 +87,29 @@ class NoWrongLinksTest {
   }
 
   @Test
-  @ExpectedToFail("A remark that names some of the default columns passes for a header")
   void aRemarkMayNameTheFirstColumns() {
     assertThat(csv("# src, dst, time\na,b,7,s,t\n")).containsExactly("a b");
+  }
+
+  @Test
+  void titlesWithSpacesAreNoProse() {
+    assertThat(csv("# Dst IP, Src IP, Dst Port\nb,a,443\n")).containsExactly("a b");
+    assertThat(refusal(as(BodyFormat.CSV), "# User Name, Host Name, Port\n# more\nann,pc,443\n"))
+        .hasMessageContaining("the third is no time");
+  }
+
+  @Test
+  void csvDateWithoutSeparatorsIsNoNumberOfSeconds() {
+    for (String time : List.of("20260101", "202601011200", "20260101120000")) {
+      assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\na,b," + time + "\n"))
+          .hasMessageContaining("RFC 3339");
+    }
+    assertThat(csv("a,b,1767225600\nc,d,1767225600000\ne,f,20269999\ng,h,2026010112\n")).hasSize(4);
+  }
+
+  @Test
+  void aColumnOfAddressesDoesNotMakeARowAHeader() {
+    assertThat(csv("src,dst,note\nclient,server,static_ip\n")).containsExactly("client server");
   }
 
   @Test
@@ -107,23 +126,36 @@ class NoWrongLinksTest {
     }
     assertThat(csv("source_host,client_ip,server_ip\nx,a,b\n")).containsExactly("a b");
     assertThat(csv("from,to,client_ip,server_name\na,b,x,y\n")).containsExactly("a b");
+    assertThat(csv("client,server,source_host,server_ip\na,b,x,y\n")).containsExactly("a b");
     assertThat(csv("client_ip,source,target\nx,a,b\n")).containsExactly("a b");
   }
 
   @Test
-  @ExpectedToFail("A CSV header of two unknown titles is saved as a link")
   void csvHeaderOfTwoUnknownTitlesIsNoLink() {
-    try {
-      assertThat(csv("user,machine\nann,pc\n")).doesNotContain("user machine");
-    } catch (Refusal refusal) {
-      assertThat(refusal).hasMessageContaining("which columns are src and dst");
+    for (String titles :
+        List.of("user,machine", "User Name,host.name", "#unknown-header\nip,domain")) {
+      ParsedBody body = read(as(BodyFormat.CSV), titles + "\nann,pc\nbob,pc\n");
+      assertThat(pairs(body)).as(titles).containsExactly("ann pc", "bob pc");
+      assertThat(body.firstProblems()).hasSize(1);
     }
+    assertThat(csv("#no-header\nuser,machine\n")).containsExactly("user machine");
+    assertThat(csv("host1,host2\nuser,machine\n")).containsExactly("host1 host2", "user machine");
   }
 
   @Test
-  @ExpectedToFail("A CSV row whose names are all known titles is taken for a header")
-  void csvRowOfNamesThatAreAlsoTitlesIsALink() {
-    assertThat(csv("src,dst\nclient,server\na,b\n")).containsExactly("client server", "a b");
+  @ExpectedToFail("A CSV header of two titles that could be anybody's names is saved as a link")
+  void csvHeaderOfAnyTwoTitlesIsNoLink() {
+    assertThat(csv("Benutzer,Rechner\nann,pc\n")).doesNotContain("Benutzer Rechner");
+  }
+
+  @Test
+  void csvRowThatMayBeAHeaderIsReportedAndTurnsNoLaterRowRound() {
+    ParsedBody body = read(as(BodyFormat.CSV), "src,dst\nserver,client\na,b\n");
+
+    assertThat(pairs(body)).containsExactly("a b");
+    assertThat(body.firstProblems())
+        .singleElement()
+        .satisfies(it -> assertThat(it.detail()).contains("may be a header or a link"));
   }
 
   @Test
