@@ -125,14 +125,14 @@ public final class Main {
 
   @SuppressWarnings("CatchAndPrintStackTrace")
   public static void main(String[] arguments) {
-    // Unlike System.out, this stream tells when its reader has gone.
-    var out =
-        new PrintWriter(
-            new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
-            true,
-            UTF_8);
     int code = Exit.BUG;
     try {
+      // Unlike System.out, this stream tells when its reader has gone.
+      var out =
+          new PrintWriter(
+              new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
+              true,
+              UTF_8);
       code = commands().setOut(out).execute(arguments);
     } catch (Error fatal) {
       fatal.printStackTrace();

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever keeps a node from starting gets one sentence that says what to do. */
 class PlainSentencesIT {
@@ -73,12 +72,11 @@ class PlainSentencesIT {
   }
 
   @Test
-  @ExpectedToFail("connected exits with 1, as for 'no', if Java cannot load its jar")
   void aDamagedJarDoesNotSayNotConnected() throws IOException {
     Files.writeString(dir.resolve("ringstream-cli.jar"), "damaged");
 
     assertThat(Script.shell("RINGSTREAM_LIB='" + dir + "' ringstream connected a b").exitCode())
-        .isNotEqualTo(1);
+        .isEqualTo(70);
   }
 
   @Test
