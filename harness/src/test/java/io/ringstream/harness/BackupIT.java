@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class BackupIT {
@@ -132,7 +131,6 @@ class BackupIT {
   }
 
   @Test
-  @ExpectedToFail("restore takes a mute with another 'now' for the backup's own")
   void aRestoreRefusesAMuteOfTheSameTextFromAnotherTime() {
     var recent = Map.of("where", "time > now - duration('1h')");
     LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
@@ -142,6 +140,26 @@ class BackupIT {
     order(fresh.client(), "/v1/mutes/recent", recent);
 
     assertThat(restore(fresh).output()).contains("The mute recent cannot be restored");
+  }
+
+  @Test
+  void aRestoreGoesOnBesideALiftedMuteAnEqualMuteAndAnotherHoldAndRecordsNoBackup() {
+    var dns = Map.of("where", "src == 'dns'");
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    order(old.client(), "/v1/mutes/dns", dns);
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    Client client = fresh.client();
+    order(client, "/v1/mutes/dns", dns);
+    order(client, "/v1/mutes/lifted", dns);
+    client.send(Request.delete("/v1/mutes/lifted"));
+    Await.until("the lifting", client::summary, summary -> summary.mutes().size() == 1);
+    client.send(Request.put("/v1/holds/left", Map.of("keep", "true")));
+
+    assertThat(restore(fresh).output()).contains("the hold left,", "The backup is restored.");
+    assertThat(client.send(Request.get("/v1/audit")).json().toString())
+        .contains("restore.begun")
+        .doesNotContain("backup.begun");
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -75,6 +76,7 @@ public final class RestoreCommand implements Callable<Integer> {
         terminal.note(
             "The command of version 0.1 made this backup, so it has no holds or watches.");
       }
+      noteOtherHolds(cluster, contents.point(), terminal);
       boolean allHolds = true;
       for (Map.Entry<String, String> hold : contents.point().holds().entrySet()) {
         allHolds &= restoreHold(cluster, hold.getKey(), hold.getValue(), terminal);
@@ -119,10 +121,27 @@ public final class RestoreCommand implements Callable<Integer> {
   /** A restore of another backup may have broken off before its first link, and left its mutes. */
   private static void requireNoOtherMutes(Ringstream cluster, Backup point) {
     List<String> own = point.mutes().stream().map(Backup.Mute::id).toList();
-    for (Backup.Mute mute : cluster.backups().begin().mutes()) {
-      if (!own.contains(mute.id())) {
+    var latest = new LinkedHashMap<String, Job>();
+    cluster.mutes().list().forEach(job -> latest.put(job.id(), job));
+    for (Job mute : latest.values()) {
+      if (isOrWillBeInForce(mute) && !own.contains(mute.id())) {
         throw new Failure(
             "This cluster has the mute " + mute.id() + ", which the backup lacks: lift it first.");
+      }
+    }
+  }
+
+  private static boolean isOrWillBeInForce(Job job) {
+    return job.kind() == Job.Kind.UNMUTE
+        ? job.state() != Job.State.DONE
+        : job.state() != Job.State.CANCELLED && job.state() != Job.State.FAILED;
+  }
+
+  /** Lifting them is the operator's choice, because a hold too many deletes nothing. */
+  private static void noteOtherHolds(Ringstream cluster, Backup point, Terminal terminal) {
+    for (String id : cluster.holds().holds().keySet()) {
+      if (!point.holds().containsKey(id)) {
+        terminal.note("This cluster has the hold " + id + ", which the backup lacks. It stays.");
       }
     }
   }

@@ -25,6 +25,7 @@ import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.platform.codec.CborCodec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -127,10 +128,17 @@ public final class JobScheduler {
               + " is being lifted. Order it again once that is done, or now under another id.");
     } else if (!known.spec().predicate().equals(spec.predicate())
         || !Objects.equals(known.spec().tag(), spec.tag())
-        || !Objects.equals(known.spec().maxDropped(), spec.maxDropped())) {
+        || !Objects.equals(known.spec().maxDropped(), spec.maxDropped())
+        || (request.isRestored() && readsAnotherNow(known.spec(), spec))) {
       throw new Refusal(
           Code.CONFLICT, "The id " + spec.id() + " is taken by a different job: choose another.");
     }
+  }
+
+  /** A repeated order has a later {@code now} too, but a backup's mute brings its own. */
+  private static boolean readsAnotherNow(JobSpec known, JobSpec restored) {
+    return known.atMillis() != restored.atMillis()
+        && !Arrays.equals(CborCodec.encode(known.formula()), CborCodec.encode(restored.formula()));
   }
 
   public void withdraw(NextControllerState pendingState, ControllerMessages.CancelJob request) {
