@@ -56,7 +56,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
@@ -72,17 +71,13 @@ import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +85,6 @@ import org.jspecify.annotations.Nullable;
  * to the {@link CommitBatcher}.
  */
 final class ActiveController implements CommitBatcher.Listener {
-  private static final long HOLD_MILLIS = 250;
   private static final long NEXT_HEARTBEAT_MILLIS = 1_000;
   private static final long RECONCILE_EVERY_MILLIS = 80;
   private static final long MAX_CREDIT_LINKS = 500_000;
@@ -112,25 +106,14 @@ final class ActiveController implements CommitBatcher.Listener {
   private final MembershipReconciler members;
   private final ArchiveRetention retention;
   private final ChangeFence fence;
-  private final ClockVote clocks;
+  private final Heartbeats heartbeats;
   private final WatchCoordinator watches;
   private final SlowNodeDetector slowNodes;
   private final ShardQuorumRecovery recovery;
   private final List<ShardProgress> reported;
-  private final Set<Held<?>> held = new LinkedHashSet<>();
-  private Set<Integer> ready = Set.of();
+  private final LongPolls polls;
   private @Nullable DiskRoom diskRoom;
   private long nextReconcileMillis = Long.MIN_VALUE;
-
-  /** A long poll: the reply is held until there is something new to report. */
-  private record Held<R>(
-      Predicate<ControllerState> isDue,
-      Function<ControllerState, R> answer,
-      CompletableFuture<R> reply) {
-    void send(ControllerState state) {
-      reply.complete(answer.apply(state));
-    }
-  }
 
   ActiveController(
       LoopRpc endpoint,
@@ -166,7 +149,8 @@ final class ActiveController implements CommitBatcher.Listener {
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
 
-    this.clocks = new ClockVote(loop::nowMillis);
+    this.heartbeats = new Heartbeats(endpoint, liveness);
+    this.polls = new LongPolls(loop, rounds::state);
     this.fence = new ChangeFence(log, loop::nowMillis);
     this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
 
@@ -193,22 +177,9 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<HeartbeatResponse> heartbeat(Heartbeat beat) {
-    liveness.announce(beat.node());
-    if (rounds.state().metadata().member(beat.node().id()).isPresent()) {
-      liveness.heard(beat.node().id(), beat.nodeReport());
-      clocks.heard(beat.node().id(), beat.clockMillis());
-    }
-    Predicate<ControllerState> isNewer =
-        state -> state.metadata().version() > beat.nodeReport().metadataVersion();
-    return hold(
-        isNewer,
-        state ->
-            new HeartbeatResponse(
-                isNewer.test(state)
-                    ? MetadataUpdate.page(state.metadata(), beat.endedJobs())
-                    : null,
-                ready,
-                clocks.time(state.metadata().memberIds()).orElse(null)));
+    heartbeats.heard(beat, rounds.state().metadata());
+    return polls.hold(
+        state -> Heartbeats.hasNews(beat, state), state -> heartbeats.reply(beat, state));
   }
 
   CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
@@ -271,7 +242,7 @@ final class ActiveController implements CommitBatcher.Listener {
         };
     return poll.fresh()
         ? rounds.read(answer)
-        : hold(state -> state.ledger().ringWatermark() > poll.known(), answer);
+        : polls.hold(state -> state.ledger().ringWatermark() > poll.known(), answer);
   }
 
   CompletableFuture<Done> extend(AddStage request) {
@@ -397,7 +368,7 @@ final class ActiveController implements CommitBatcher.Listener {
         state ->
             new StatusBuilder(state, liveness, ringProgress, throttle, security)
                 .describe(self, asker, watches.warnings())
-                .withMoreWarnings(clocks.warnings(state.metadata().memberIds(), liveness::isUp)));
+                .withMoreWarnings(heartbeats.clockWarnings(state.metadata())));
   }
 
   @Override
@@ -424,10 +395,7 @@ final class ActiveController implements CommitBatcher.Listener {
       replicaReconciler.reconcile(pendingState);
       recovery.reconcile(pendingState);
       liveness.stalls().observe(pendingState.metadata(), liveness, loop.nowMillis());
-      ready =
-          pendingState.metadata().memberIds().stream()
-              .filter(liveness::isReady)
-              .collect(Collectors.toUnmodifiableSet());
+      heartbeats.reconcile(pendingState.metadata());
     }
   }
 
@@ -448,8 +416,7 @@ final class ActiveController implements CommitBatcher.Listener {
             progress ->
                 throttle.ringMoves(progress.fed(), state.ledger().saved(), loop.nowMillis()),
             throttle::ringStands);
-    List<Held<?>> due = held.stream().filter(reply -> reply.isDue().test(state)).toList();
-    due.forEach(this::release);
+    polls.releaseDue(state);
   }
 
   private boolean isRunning(ForestGeneration generation) {
@@ -509,23 +476,5 @@ final class ActiveController implements CommitBatcher.Listener {
         retired,
         Math.min(1, fed / (double) Math.max(1, saved)),
         ringProgress.secondsLeft(building, saved));
-  }
-
-  private <R> CompletableFuture<R> hold(
-      Predicate<ControllerState> isDue, Function<ControllerState, R> answer) {
-    var waiting = new Held<>(isDue, answer, new CompletableFuture<>());
-    if (isDue.test(rounds.state())) {
-      waiting.send(rounds.state());
-    } else {
-      held.add(waiting);
-      loop.after(HOLD_MILLIS, () -> release(waiting));
-    }
-    return waiting.reply();
-  }
-
-  private void release(Held<?> waiting) {
-    if (held.remove(waiting)) {
-      waiting.send(rounds.state());
-    }
   }
 }

@@ -1,18 +1,18 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.FailureDetector.AskIncarnation;
-import io.ringstream.controller.FailureDetector.Incarnation;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.job.HoldUpdater;
 import io.ringstream.controller.job.PolicyUpdater;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
 import io.ringstream.controller.protocol.ControllerMessages.DrainNode;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
 import io.ringstream.controller.protocol.ControllerMessages.LimitToken;

@@ -1,9 +1,9 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.platform.rpc.RpcRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,16 +30,6 @@ final class FailureDetector {
   private final Supplier<List<Integer>> members;
   private final Set<Integer> asking = new HashSet<>();
   private boolean stopped;
-
-  /** A liveness probe, which the target's network thread answers. */
-  record AskIncarnation() implements RpcRequest<Incarnation> {
-    @Override
-    public boolean mayRelay() {
-      return false;
-    }
-  }
-
-  record Incarnation(long value) {}
 
   FailureDetector(LoopRpc endpoint, NodeLiveness liveness, Supplier<List<Integer>> members) {
     this.endpoint = endpoint;

@@ -277,7 +277,7 @@ record StatusBuilder(
     for (NodeAddress node : liveness.announced()) {
       if (metadata.member(node.id()).isEmpty() && !metadata.removed().contains(node.id())) {
         warnings.add(metadata.whyOutside(node.id()));
-      } else if (metadata.member(node.id()).filter(known -> !known.equals(node)).isPresent()) {
+      } else if (metadata.hasMoved(node)) {
         warnings.add(
             "Node %d now listens at %s: accept that with \"ringstream nodes add %d\"."
                 .formatted(node.id(), node.address(), node.id()));

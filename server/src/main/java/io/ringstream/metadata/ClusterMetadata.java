@@ -176,6 +176,11 @@ public record ClusterMetadata(
     return Math.clamp((long) each * (workers().size() - 1), each, MAX_STAGES_IN_MEMORY);
   }
 
+  /** Whether that node is a member, at another address. */
+  public boolean hasMoved(NodeAddress node) {
+    return member(node.id()).filter(known -> !known.equals(node)).isPresent();
+  }
+
   /** Whether the generation being built is to replace a lost forest, and belongs to no job. */
   public boolean isReplacingForest() {
     return building != null && building.jobsThrough() == serving.jobsThrough();

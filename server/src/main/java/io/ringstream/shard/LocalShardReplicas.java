@@ -256,11 +256,16 @@ public final class LocalShardReplicas {
     }
   }
 
-  /** The first member of a placement leads if it is fit to, and a slow node leads nothing. */
+  /**
+   * The first member of a placement leads if it is fit to, and a node that is slow or has moved out
+   * of reach leads nothing.
+   */
   private void reconfigure(int shard, ReplicaPlacement placement, ReplicatedLog<?> log) {
     List<Integer> fit = metadataCache.fitToLead(shard);
     log.reconfigure(placement.target(), fit.contains(placement.target().getFirst()));
-    if (metadataCache.metadata().isSlow(config.id())) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    if (metadata.isSlow(config.id())
+        || (metadata.hasMoved(config.self()) && !fit.contains(config.id()))) {
       log.handOver(fit);
     }
   }
@@ -277,9 +282,7 @@ public final class LocalShardReplicas {
           () -> {
             ClusterMetadata metadata = metadataCache.metadata();
             return ProducerDedupTable.placesPerShard(
-                config.budget().producerBytes(),
-                metadata.shards().size(),
-                metadata.members().size());
+                controller.producerBytes(), metadata.shards().size(), metadata.members().size());
           };
       replica.shardLeader =
           new ShardLeader(

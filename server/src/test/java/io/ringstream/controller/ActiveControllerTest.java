@@ -153,6 +153,7 @@ class ActiveControllerTest {
             node,
             0,
             new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE),
+            0,
             0));
   }
 

@@ -3,8 +3,8 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
-import io.ringstream.controller.FailureDetector.AskIncarnation;
-import io.ringstream.controller.FailureDetector.Incarnation;
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
+import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.platform.loop.LoopRpc;

@@ -1,5 +1,7 @@
 package io.ringstream.controller.client;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
@@ -11,6 +13,7 @@ import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LeaderClient;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Rpc;
@@ -43,6 +46,7 @@ public final class ControllerClient {
   private final MetadataOffers offers;
   private final long sinceMillis;
   private long confirmedVersion = UNCONFIRMED;
+  private long producerBytes;
   private boolean confirming;
   private boolean toldOfSearch;
   private int outsider;
@@ -57,7 +61,8 @@ public final class ControllerClient {
     this.offers = new MetadataOffers(config.members().size() - 1);
     this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderClient(endpoint, this::candidates);
-    this.addresses = new PeerAddresses(endpoint.peers());
+    this.addresses = new PeerAddresses(endpoint, config.self(), config.members());
+    this.producerBytes = config.budget().producerBytes();
     metadataCache.watch(endpoint.loop(), addresses::adopt);
   }
 
@@ -80,7 +85,11 @@ public final class ControllerClient {
    * call.
    */
   public String whyControllerUnreachable() {
-    return metadataCache.latest() == null
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata != null && metadata.hasMoved(config.self())) {
+      return "This node has a new address, and cannot reach the controller: start the other nodes, and if they have moved too, correct their entries in its members setting and restart it.";
+    }
+    return metadata == null
         ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
         : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, see the trust-disk setting.";
   }
@@ -137,6 +146,14 @@ public final class ControllerClient {
     return reply;
   }
 
+  /**
+   * The heap for producers on the member that has least, since any member may be given any shard.
+   * Only the main loop may call.
+   */
+  public long producerBytes() {
+    return Math.min(producerBytes, config.budget().producerBytes());
+  }
+
   public int leader() {
     return search.likely();
   }
@@ -144,7 +161,11 @@ public final class ControllerClient {
   private void beat(Supplier<NodeReport> nodeReport, ClusterClock clock) {
     var beat =
         new Heartbeat(
-            config.self(), metadataCache.endedJobs(), nodeReport.get(), clock.ownMillis());
+            config.self(),
+            metadataCache.endedJobs(),
+            nodeReport.get(),
+            clock.ownMillis(),
+            config.budget().producerBytes());
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint
@@ -157,6 +178,7 @@ public final class ControllerClient {
               if (endpoint.loop().nowMillis() - sentMillis <= 2 * HEARTBEAT_TIMEOUT_MILLIS) {
                 Optional.ofNullable(heartbeatResponse.time()).ifPresent(clock::adopt);
               }
+              producerBytes = heartbeatResponse.producerMemory().orKnown(producerBytes);
               metadataCache.noteReady(heartbeatResponse.ready());
               Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
               if (revision == null || !revision.partial()) {
@@ -168,8 +190,12 @@ public final class ControllerClient {
               // The next report is made after this loop has taken up the new metadata.
               endpoint.loop().execute(() -> beat(nodeReport, clock));
             },
-            _ -> {
+            failure -> {
+              if (failure instanceof Refusal twin && twin.code() == Code.CONFLICT) {
+                throw FatalExit.refusing(String.valueOf(twin.getMessage()));
+              }
               controllerReachable = false;
+              addresses.trySettings();
               askAround();
               tellOfLongSearch();
               endpoint.loop().after(RETRY_MILLIS, () -> beat(nodeReport, clock));

@@ -53,16 +53,39 @@ public final class ControllerMessages {
 
   /**
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
-   * the node.
+   * the node. It is refused with a conflict if another process runs as the same member.
    *
    * @param clockMillis the time of day by the node's own clock
+   * @param producerBytes the heap that the node has for remembering producers
    */
-  public record Heartbeat(NodeAddress node, int endedJobs, NodeReport nodeReport, long clockMillis)
+  public record Heartbeat(
+      NodeAddress node, int endedJobs, NodeReport nodeReport, long clockMillis, long producerBytes)
       implements RpcRequest<HeartbeatResponse> {}
 
   /** {@code time} is null until a new leader has heard enough clocks. */
   public record HeartbeatResponse(
-      @Nullable MetadataUpdate revision, Set<Integer> ready, @Nullable ClusterTime time) {}
+      @Nullable MetadataUpdate revision,
+      Set<Integer> ready,
+      @Nullable ClusterTime time,
+      ProducerMemory producerMemory) {}
+
+  /** The least heap for producers among the members that this leader has heard from. */
+  public record ProducerMemory(long leastBytes, boolean heardFromAll) {
+    /** A new leader knows nothing of a member that is down, which the last one may have known. */
+    public long orKnown(long knownBytes) {
+      return heardFromAll ? leastBytes : Math.min(leastBytes, knownBytes);
+    }
+  }
+
+  /** A liveness probe, which the target's network thread answers. */
+  public record AskIncarnation() implements RpcRequest<Incarnation> {
+    @Override
+    public boolean mayRelay() {
+      return false;
+    }
+  }
+
+  public record Incarnation(long value) {}
 
   /** The median of the members' clocks, and whether most members' clocks are close to it. */
   public record ClusterTime(long millis, boolean agreed) {}

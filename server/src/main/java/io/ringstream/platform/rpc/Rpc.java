@@ -27,6 +27,9 @@ public interface Rpc {
   /** Records the addresses of members. */
   void meet(Collection<NodeAddress> members);
 
+  /** From now on, neither calls those nodes nor relays through them. */
+  default void forget(Collection<Integer> removed) {}
+
   /**
    * From now on, exchanges no request with a node that has another cluster id.
    *

@@ -139,7 +139,21 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   @Override
   public void meet(Collection<NodeAddress> known) {
-    known.forEach(member -> members.put(member.id(), member));
+    for (NodeAddress member : known) {
+      NodeAddress old = members.put(member.id(), member);
+      if (old != null && !old.equals(member)) {
+        disconnect(member.id());
+      }
+    }
+  }
+
+  @Override
+  public void forget(Collection<Integer> removed) {
+    for (int node : removed) {
+      if (members.remove(node) != null) {
+        disconnect(node);
+      }
+    }
   }
 
   @Override
@@ -259,6 +273,21 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         outnumbered.accept(theirs);
       }
     }
+  }
+
+  /** The machine at a node's old address may still be running. */
+  private void disconnect(int node) {
+    network.execute(
+        () -> {
+          for (Lane lane : List.of(new Lane(node, false), new Lane(node, true))) {
+            OutboundConnection connection = connections.get(lane);
+            if (connection != null) {
+              connection.close();
+              // The channel reports that later, and the next call must not wait for it.
+              connection.closed();
+            }
+          }
+        });
   }
 
   private void lost(Lane lane) {

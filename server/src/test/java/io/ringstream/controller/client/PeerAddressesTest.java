@@ -2,10 +2,15 @@ package io.ringstream.controller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
+import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +21,8 @@ class PeerAddressesTest {
   private final ClusterMetadata metadata = TestMetadata.founding(2);
   private final NodeAddress committed = metadata.members().getLast();
   private final ManualRpc peers = new ManualRpc();
-  private final PeerAddresses addresses = new PeerAddresses(peers);
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private PeerAddresses addresses = at(metadata.members().getFirst());
 
   @BeforeEach
   void adopt() {
@@ -54,5 +60,39 @@ class PeerAddressesTest {
     addresses.cannotCall(new NodeAddress(7, "stranger", 1, 2), false);
 
     assertThat(peers.addressOf(7)).isNull();
+  }
+
+  @Test
+  void aNodeThatHasMovedTooKeepsTheAddressFromItsSettingsOnlyIfThatAnswers() {
+    addresses = at(new NodeAddress(0, "elsewhere", 3, 4));
+    addresses.adopt(metadata);
+
+    addresses.trySettings();
+    failProbe();
+    assertThat(peers.addressOf(1)).isEqualTo(MOVED);
+    failProbe();
+    assertThat(peers.addressOf(1)).isEqualTo(committed);
+
+    addresses.trySettings();
+    failProbe();
+    peers.reply(AskIncarnation.class, _ -> true, new Incarnation(1));
+    loop.runFor(1);
+    addresses.adopt(metadata.withVersion(9));
+    assertThat(peers.addressOf(1)).isEqualTo(MOVED);
+  }
+
+  @Test
+  void aNodeThatHasNotMovedIgnoresItsSettings() {
+    addresses.trySettings();
+    assertThat(peers.waiting(AskIncarnation.class)).isEmpty();
+  }
+
+  private void failProbe() {
+    peers.fail(AskIncarnation.class, RpcException.declined("out of reach"));
+    loop.runFor(1);
+  }
+
+  private PeerAddresses at(NodeAddress self) {
+    return new PeerAddresses(new LoopRpc(peers, loop), self, List.of(self, MOVED));
   }
 }

@@ -226,6 +226,23 @@ class TcpRpcTest {
     assertThat(served).containsExactly(1);
   }
 
+  @Test
+  void aNodeIsNotCalledWhereItWasNorOnceItIsRemoved() throws Exception {
+    start("ours").serve(Echo.class, CompletableFuture::completedFuture);
+    TcpRpc caller = start("ours");
+    caller.call(0, echo(1), FOR_EVER_MILLIS).get();
+
+    caller.meet(List.of(new NodeAddress(0, "127.0.0.1", 0, members.getLast().peerPort())));
+    assertThat(kindOf(caller.call(0, echo(2), FOR_EVER_MILLIS)))
+        .isEqualTo(RpcException.Kind.DECLINED);
+
+    caller.meet(members);
+    caller.call(0, echo(3), FOR_EVER_MILLIS).get();
+    caller.forget(List.of(0));
+    assertThat(kindOf(caller.call(0, echo(4), FOR_EVER_MILLIS)))
+        .isEqualTo(RpcException.Kind.DECLINED);
+  }
+
   /** Starts the next node, which knows of all before it. */
   private TcpRpc start(String cluster) {
     for (int tries = 0; ; tries++) {

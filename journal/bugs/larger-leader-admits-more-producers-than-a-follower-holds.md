@@ -1,0 +1,12 @@
+# A leader with more memory admits more producers than its followers can hold
+
+**Found by** an independent test of the operator's tools, by reading.
+
+**How it showed.** It was not seen on a cluster. A leader of 9 GB or more allows 256 MB of producers, and a follower of 1 GB has 93 MB for them, in a heap of 421 MB.
+
+**Cause.** The table of producers is replicated, but its limit came from the leader's own `memory`.
+
+**Fix.** Heartbeats carry each node's share, and their replies the least of them, by which every leader goes. A limit rises only once the controller has heard from all members.
+Producers that are known already stay, so do not give a node less memory than the others have while their tables are full.
+
+**Test.** `HeartbeatsTest.theMemberWithTheLeastMemoryLimitsTheProducersOfAll`.

@@ -1,0 +1,125 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ProducerMemory;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.loop.LoopRpc;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Takes in the nodes' heartbeats, on the active controller, and builds their replies.
+ *
+ * <p>A member is the process that answers where the cluster calls it. So a heartbeat from another
+ * address counts only once a probe of the member has reached its sender. It may come from a node
+ * that has moved and has yet to be added again, or from the machine that a member has left.
+ */
+final class Heartbeats {
+  private final LoopRpc endpoint;
+  private final NodeLiveness liveness;
+  private final ClockVote clocks;
+  private final Set<Integer> probing = new HashSet<>();
+  private final Map<Integer, Probe> probes = new HashMap<>();
+  private final Map<Integer, Long> producerBytes = new HashMap<>();
+  private Set<Integer> ready = Set.of();
+  private ProducerMemory producerMemory = new ProducerMemory(Long.MAX_VALUE, false);
+
+  /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
+  private record Probe(long sender, long answerer) {}
+
+  Heartbeats(LoopRpc endpoint, NodeLiveness liveness) {
+    this.endpoint = endpoint;
+    this.liveness = liveness;
+    this.clocks = new ClockVote(endpoint.loop()::nowMillis);
+  }
+
+  void heard(Heartbeat beat, ClusterMetadata metadata) {
+    int node = beat.node().id();
+    boolean counts = metadata.member(node).filter(member -> isFrom(member, beat)).isPresent();
+    liveness.announce(beat.node());
+    if (counts) {
+      liveness.heard(node, beat.nodeReport());
+      clocks.heard(node, beat.clockMillis());
+      producerBytes.put(node, beat.producerBytes());
+    }
+  }
+
+  static boolean hasNews(Heartbeat beat, ControllerState state) {
+    return state.metadata().version() > beat.nodeReport().metadataVersion();
+  }
+
+  HeartbeatResponse reply(Heartbeat beat, ControllerState state) {
+    return new HeartbeatResponse(
+        hasNews(beat, state) ? MetadataUpdate.page(state.metadata(), beat.endedJobs()) : null,
+        ready,
+        clocks.time(state.metadata().memberIds()).orElse(null),
+        producerMemory);
+  }
+
+  /** Works out what all replies share. */
+  void reconcile(ClusterMetadata metadata) {
+    List<Integer> members = metadata.memberIds();
+    int lastPurgedCut = metadata.lastPurgedCut();
+    ready =
+        members.stream()
+            .filter(node -> liveness.isReady(node) && liveness.hasPurged(node, lastPurgedCut))
+            .collect(Collectors.toUnmodifiableSet());
+    producerBytes.keySet().retainAll(members);
+    producerMemory =
+        new ProducerMemory(
+            producerBytes.values().stream().reduce(Long.MAX_VALUE, Math::min),
+            producerBytes.size() == members.size());
+  }
+
+  List<String> clockWarnings(ClusterMetadata metadata) {
+    return clocks.warnings(metadata.memberIds(), liveness::isUp);
+  }
+
+  private boolean isFrom(NodeAddress member, Heartbeat beat) {
+    if (member.equals(beat.node())) {
+      return true;
+    }
+    long sender = beat.nodeReport().incarnation();
+    Probe last = probes.get(member.id());
+    probe(member.id(), sender);
+    if (last == null || last.sender() != sender) {
+      return false;
+    }
+    if (last.answerer() != sender) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "Another process runs as node %d, which is a member at %s. If that is the right one, wipe this disk; otherwise stop it, and start this one again."
+              .formatted(member.id(), member.address()));
+    }
+    return true;
+  }
+
+  private void probe(int node, long sender) {
+    if (probing.add(node)) {
+      endpoint
+          .loop()
+          .when(
+              endpoint.peers().call(node, new AskIncarnation(), NodeLiveness.SILENCE_MILLIS),
+              answerer -> {
+                probing.remove(node);
+                probes.put(node, new Probe(sender, answerer.value()));
+              },
+              _ -> {
+                probing.remove(node);
+                probes.remove(node);
+              });
+    }
+  }
+}

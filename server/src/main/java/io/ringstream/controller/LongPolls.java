@@ -1,0 +1,57 @@
+package io.ringstream.controller;
+
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.platform.loop.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The active controller's replies that are held until there is something new to report. */
+final class LongPolls {
+  private static final long HOLD_MILLIS = 250;
+
+  private final EventLoop loop;
+  private final Supplier<ControllerState> committed;
+  private final Set<Held<?>> held = new LinkedHashSet<>();
+
+  private record Held<R>(
+      Predicate<ControllerState> isDue,
+      Function<ControllerState, R> answer,
+      CompletableFuture<R> reply) {
+    void send(ControllerState state) {
+      reply.complete(answer.apply(state));
+    }
+  }
+
+  LongPolls(EventLoop loop, Supplier<ControllerState> committed) {
+    this.loop = loop;
+    this.committed = committed;
+  }
+
+  <R> CompletableFuture<R> hold(
+      Predicate<ControllerState> isDue, Function<ControllerState, R> answer) {
+    var waiting = new Held<>(isDue, answer, new CompletableFuture<>());
+    if (isDue.test(committed.get())) {
+      waiting.send(committed.get());
+    } else {
+      held.add(waiting);
+      loop.after(HOLD_MILLIS, () -> release(waiting));
+    }
+    return waiting.reply();
+  }
+
+  void releaseDue(ControllerState state) {
+    List<Held<?>> due = held.stream().filter(reply -> reply.isDue().test(state)).toList();
+    due.forEach(this::release);
+  }
+
+  private void release(Held<?> waiting) {
+    if (held.remove(waiting)) {
+      waiting.send(committed.get());
+    }
+  }
+}

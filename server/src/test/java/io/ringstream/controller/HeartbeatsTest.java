@@ -1,0 +1,108 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
+import io.ringstream.controller.protocol.ControllerMessages.ProducerMemory;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.watch.WatchState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatsTest {
+  private static final NodeAddress ELSEWHERE = new NodeAddress(1, "elsewhere", 1, 2);
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+  private final NodeLiveness liveness = new NodeLiveness(loop::nowMillis);
+  private final Heartbeats heartbeats = new Heartbeats(new LoopRpc(peers, loop), liveness);
+  private ClusterMetadata metadata = TestMetadata.founding(2);
+
+  @Test
+  void aMachineThatAMemberHasLeftCannotSpeakForIt() {
+    beat(ELSEWHERE, 7, 5, 0);
+    peers.fail(AskIncarnation.class, RpcException.declined("out of reach"));
+    loop.runFor(1);
+    beat(ELSEWHERE, 7, 5, 0);
+
+    assertThat(liveness.isUp(1)).isFalse();
+    assertThat(liveness.hasPurged(1, 5)).isFalse();
+    assertThat(liveness.announced(1)).contains(ELSEWHERE);
+  }
+
+  @Test
+  void aSecondProcessWithAMembersIdIsRefused() {
+    beat(ELSEWHERE, 7, 0, 0);
+    answerProbe(8);
+
+    assertThatThrownBy(() -> beat(ELSEWHERE, 7, 0, 0)).hasMessageContaining("Another process");
+  }
+
+  @Test
+  void aMemberThatSpellsItsAddressDifferentlyCountsAlsoAfterARestart() {
+    for (long incarnation : new long[] {7, 8}) {
+      beat(ELSEWHERE, incarnation, 0, 0);
+      answerProbe(incarnation);
+      beat(ELSEWHERE, incarnation, 0, 0);
+      answerProbe(incarnation);
+
+      assertThat(liveness.nodeReport(1).orElseThrow().incarnation()).isEqualTo(incarnation);
+    }
+  }
+
+  @Test
+  void anOlderDiskIsNotReadyUntilItHasPurged() {
+    var done = new JobRecord.Done(1, 1, 0, true, JobMatchCounts.NONE);
+    metadata = metadata.with(new JobRecord(1, TestMetadata.largeCut(1), 1, new long[2], done));
+
+    assertThat(beat(metadata.members().get(1), 7, 0, 0).ready()).isEmpty();
+    assertThat(beat(metadata.members().get(1), 7, 1, 0).ready()).containsExactly(1);
+  }
+
+  @Test
+  void theMemberWithTheLeastMemoryLimitsTheProducersOfAll() {
+    ProducerMemory oneUnheard = beat(metadata.members().get(0), 6, 0, 900).producerMemory();
+    assertThat(oneUnheard.orKnown(100)).isEqualTo(100);
+
+    beat(metadata.members().get(1), 7, 0, 200);
+    ProducerMemory allHeard = beat(metadata.members().get(0), 6, 0, 900).producerMemory();
+    assertThat(allHeard.orKnown(900)).isEqualTo(200);
+    assertThat(allHeard.orKnown(100)).isEqualTo(200);
+  }
+
+  private void answerProbe(long incarnation) {
+    peers.reply(AskIncarnation.class, _ -> true, new Incarnation(incarnation));
+    loop.runFor(1);
+  }
+
+  private HeartbeatResponse beat(
+      NodeAddress node, long incarnation, int purged, long producerBytes) {
+    var disk = new NodeReport.Disk(0, false);
+    var report =
+        new NodeReport(
+            incarnation, 9, disk, 4, purged, List.of(), List.of(), List.of(), Status.Delays.NONE);
+    var beat = new Heartbeat(node, 0, report, 0, producerBytes);
+    heartbeats.heard(beat, metadata);
+    heartbeats.reconcile(metadata);
+    return heartbeats.reply(
+        beat,
+        new ControllerState(
+            1, metadata, ControllerState.Ledger.empty(2), List.of(), WatchState.EMPTY));
+  }
+}
