@@ -7,14 +7,17 @@ info:
   description: |
     A **link** is one observation that two **entities** were joined, and a **group** is all the
     entities joined by some chain of links. Every acknowledged batch has a **watermark**, a number
-    that only grows, and every answer describes exactly the graph at one watermark.
+    that only grows, and every answer describes exactly the graph at one watermark. Only hubs
+    and dry runs can be estimates, and they say when they are.
 
     Every node serves every request, never redirects, and answers or refuses within 5 seconds.
+    The README's known issues say when a node misses that.
     Refusals are RFC 9457 problems with a stable `code`. Send a request again after 429 or 503.
 
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
     only `&` separates parameters. An unknown parameter or body field gets 422, an unknown path 404,
-    and an unknown method 405. Replies may gain fields.
+    and an unknown method 405. Only the records in a batch of links may have other fields, which are
+    ignored. Replies may gain fields.
 
     A body must arrive within a minute and without stalling. A connection is closed after two idle
     minutes, or sooner if the node has too many.
@@ -98,7 +101,7 @@ paths:
           in: header
           description: |
             Required with a producer, and only then. Any 64 consecutive sequences may be under way,
-            in any order. An older one, or a known one with another body, may get 409.
+            in any order. An older one may get 409, and a known one with another body does.
           schema: {type: integer, minimum: 0, maximum: 9007199254740992}
         - name: Content-Encoding
           in: header
@@ -1044,7 +1047,8 @@ paths:
       tags: [watches]
       summary: Alerts, oldest first
       description: |
-        Alerts are numbered from 1 without gaps, and the newest million are kept.
+        Alerts are numbered from 1 without gaps, and the newest million are kept, unless they take
+        over 32 MiB compressed. `oldest` says where they begin.
       parameters:
         - name: after
           in: query
@@ -1446,10 +1450,10 @@ paths:
       summary: This node's metrics, for Prometheus
       description: |
         Any valid token may ask. Two probes need none: `GET /healthz` is 200 while the process runs,
-        and `GET /readyz` is 200 while the node is a member that is in touch and has caught up.
+        and `GET /readyz` is 200 while the node is a member, hears from the controller, has caught up and is not slow.
       responses:
         "200":
-          description: The metrics that operations.md lists.
+          description: The metrics that watching.md lists.
           content:
             "text/plain; version=0.0.4; charset=utf-8":
               schema: {type: string}
@@ -1687,7 +1691,7 @@ components:
       required: [tokens]
       properties:
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
-    Watermark: {type: integer, minimum: 0, maximum: 9007199254740992}
+    Watermark: {type: integer, minimum: 0, maximum: 9007199254740991}
     Name:
       description: An entity's name, in 1 to 512 bytes of UTF-8 without control characters.
       type: string
