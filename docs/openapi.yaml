@@ -2085,8 +2085,9 @@ components:
 
         A link stays until both its `time` and its `received` are `min_age_seconds` old, so a flood
         cannot push recent links out. If the older links are under a tenth of what it should drop,
-        it drops nothing, and the status warns of it. So it does in a flood: if the young links beyond one and a
-        half times the older links' rate are over a fifth of all links.
+        it drops nothing, and the status warns of it. So it does while a flood of any age is over a fifth
+        of all links. A flood is what one period has beyond one and a half times the busiest earlier
+        period of that length.
       type: object
       required: [kind, threshold, keep]
       additionalProperties: false

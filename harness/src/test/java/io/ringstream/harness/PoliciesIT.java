@@ -88,7 +88,7 @@ class PoliciesIT {
     assertThat(client.cuts()).isEmpty();
 
     set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 1L));
-    awaitWarning(client, "about 700 of 1,000 links are under its minimum age");
+    awaitWarning(client, "are more than the earlier rate explains");
     assertThat(client.cuts()).as("cuts that would make room for a flood").isEmpty();
 
     client.send(Request.put("/v1/cuts/flood", Map.of("drop", "dst.matches('^new:(...|[5-9].)$')")));

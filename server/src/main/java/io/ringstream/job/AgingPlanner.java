@@ -43,10 +43,7 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
   /** A cut fails if it drops this share of all links more than its sample said. */
   private static final double MAX_ERROR = 0.1;
 
-  /** The young links beyond this many times the history's rate count as a flood. */
-  private static final double USUAL_RATE_FACTOR = 1.5;
-
-  /** If a flood is over this share of all links, aging deletes nothing. */
+  /** If a flood is over this share of all links, aging deletes nothing: the history would go. */
   private static final double MAX_FLOOD_SHARE = 0.2;
 
   private static final int MERGED_TIMES = 1_000;
@@ -103,13 +100,13 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
       return Optional.empty();
     }
     requireEnoughToDrop(shards);
-    double flood = floodLinks(shards);
-    if (flood > MAX_FLOOD_SHARE * links) {
+    FloodEstimator.Flood flood = FloodEstimator.largest(shards);
+    if (flood.share() > MAX_FLOOD_SHARE) {
       throw refusal(
-          "about %,d of %,d links are under its minimum age (min_age_seconds is %d) and more than the older links' rate explains",
-          Math.round(flood), links, aging.minAgeSeconds());
+          "about %,d of %,d links, from %s on, are more than the earlier rate explains: look for a flood from one sender and cut that. If they are real traffic, cut the links before them by hand",
+          Math.round(flood.share() * links), links, flood.start().truncatedTo(ChronoUnit.SECONDS));
     }
-    double aim = (1 - aging.keep()) * (1 - flood / links);
+    double aim = (1 - aging.keep()) * (1 - flood.share());
     long last =
         threshold(shards, aim / (1 << failures))
             .orElseThrow(
@@ -189,7 +186,8 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
         mean.applyAsLong(CountedMatches::held),
         false,
         times,
-        slices);
+        slices,
+        Stream.concat(one.sample().stream(), other.sample().stream()).toList());
   }
 
   private static LongStream evenlyDrawn(long[] times, int count) {
@@ -204,34 +202,9 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
         || (aging.minAgeSeconds() > 0
             && droppable < MIN_YIELD * (1 - aging.keep()) * links(shards))) {
       throw refusal(
-          "only about %,d of %,d links are past its minimum age (min_age_seconds is %d) and not spared",
+          "only about %,d of %,d links are past its minimum age (min_age_seconds is %d) and not spared: look for a flood from one sender and cut that, add space, or lower the minimum age",
           droppable, links(shards), aging.minAgeSeconds());
     }
-  }
-
-  /**
-   * Aging could make room for a flood only by deleting the history, and would keep all of the
-   * flood. The history's rate is that of its newer half, which a few very old links do not change.
-   */
-  private double floodLinks(List<CountedMatches> shards) {
-    long droppable = sum(shards, CountedMatches::matching);
-    long old = droppable + sum(shards, CountedMatches::held);
-    long young = links(shards) - old;
-    double halfSpanSeconds = (ageLimit().toEpochMilli() - median(shards, droppable)) / 1000.0;
-    double usual = old / 2.0 * aging.minAgeSeconds() / Math.max(1, halfSpanSeconds);
-    return aging.minAgeSeconds() == 0 ? 0 : Math.max(0, young - USUAL_RATE_FACTOR * usual);
-  }
-
-  private static long median(List<CountedMatches> shards, long droppable) {
-    NavigableMap<Long, Double> weights = weightByTime(shards);
-    double seen = 0;
-    for (Map.Entry<Long, Double> entry : weights.entrySet()) {
-      seen += entry.getValue();
-      if (2 * seen >= droppable) {
-        return entry.getKey();
-      }
-    }
-    return weights.lastKey();
   }
 
   /** A link's arrival is rounded down to the second, so the limit is too. */
@@ -258,11 +231,11 @@ record AgingPlanner(Policy.Aging aging, Instant now) {
     return shards.stream().mapToLong(count).sum();
   }
 
-  private static Refusal refusal(String finding, long some, long all, long minAgeSeconds) {
+  private static Refusal refusal(String finding, long some, long all, Object detail) {
     return new Refusal(
         Code.CONFLICT,
         "The cluster is fuller than its threshold, but "
-            + String.format(Locale.ROOT, finding, some, all, minAgeSeconds)
-            + ": look for a flood from one sender and cut that, add space, or lower the minimum age.");
+            + String.format(Locale.ROOT, finding, some, all, detail)
+            + ".");
   }
 }

@@ -314,7 +314,9 @@ public final class JobService implements ClusterApi.Jobs {
   /** Each shard's count of a predicate's matches, at one watermark. */
   record Findings(long watermark, List<CountedMatches> shards) {}
 
-  /** The links that {@code spared} is true of count as held. */
+  /**
+   * Aging passes {@code spared}: the links that it is true of count as held, and it gets samples.
+   */
   CompletableFuture<Findings> countMatches(
       String predicate, @Nullable String spared, int slicesBefore) {
     long now = calendar.millis();
@@ -335,7 +337,11 @@ public final class JobService implements ClusterApi.Jobs {
                                 .thenCompose(
                                     held ->
                                         countMatchesAll(
-                                            formula, held.orElse(null), present, slicesBefore))));
+                                            formula,
+                                            held.orElse(null),
+                                            present,
+                                            slicesBefore,
+                                            spared != null))));
   }
 
   private CompletableFuture<Map<String, String>> holdsAt(ReadResponse present) {
@@ -348,7 +354,11 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   private CompletableFuture<Findings> countMatchesAll(
-      Formula formula, @Nullable Formula held, ReadResponse present, int slicesBefore) {
+      Formula formula,
+      @Nullable Formula held,
+      ReadResponse present,
+      int slicesBefore,
+      boolean withSample) {
     ClusterMetadata metadata = metadataCache.metadata();
     var shards = new ArrayList<CompletableFuture<CountedMatches>>();
     for (int shard = 0; shard < metadata.shards().size(); shard++) {
@@ -362,7 +372,8 @@ public final class JobService implements ClusterApi.Jobs {
               formula,
               held,
               COUNT_MATCHES_MILLIS,
-              slicesBefore);
+              slicesBefore,
+              withSample);
       shards.add(
           askReplicas(metadata, request).exceptionallyCompose(_ -> askAgain(metadata, request)));
     }

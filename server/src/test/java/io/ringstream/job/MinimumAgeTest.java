@@ -3,6 +3,7 @@ package io.ringstream.job;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.client.ClusterClock;
@@ -16,6 +17,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.Configs;
@@ -27,17 +29,23 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import io.ringstream.shard.read.ArrivalSampler;
+import io.ringstream.shard.store.PositionRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -47,23 +55,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MinimumAgeTest {
   private static final Instant NOW = Instant.parse("2026-05-05T05:05:05Z");
 
-  private final ManualEventLoop loop = new ManualEventLoop();
-  private final ManualRpc peers = new ManualRpc();
   private final List<Link> stored = new ArrayList<>();
+  private ManualRpc peers;
+  private Predicate<Link> cut = _ -> false;
+  private long minAgeSeconds = Policy.Aging.DEFAULT_MIN_AGE_SECONDS;
   @TempDir private Path data;
 
   @Test
   void aCutSparesLinksThatAreRecentByEitherTime() {
     // The history came at so high a rate that the young links are no flood.
-    store(100, "history", 8, 8);
+    IntStream.range(0, 4).forEach(_ -> store(100, "history", 8, 8));
     store(10, "this week", 6, 6);
-    store(400, "backdated", 30, 0);
+    store(410, "backdated", 30, 0);
     store(10, "postdated", 1, 9);
 
     run();
 
     Formula drop = peers.waiting(SubmitJob.class).getFirst().spec().formula();
-    assertThat(matching(drop)).hasSize(100).allMatch(link -> link.sensor().equals("history"));
+    assertThat(matching(drop)).hasSize(400).allMatch(link -> link.sensor().equals("history"));
   }
 
   @Test
@@ -89,14 +98,59 @@ class MinimumAgeTest {
     assertThat(runner.warnings()).singleElement().asString().contains("look for a flood");
   }
 
-  @Test
-  @ExpectedToFail("The usual rate is that of the old links that are still stored")
-  void aStreamThatARegularCutThinsAfterAWeekIsNoFlood() {
-    IntStream.range(0, 30).forEach(day -> store(day < 7 ? 25 : 5, "history", day, day));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400})
+  void aStreamThatARegularCutThinsAfterAWeekIsNoFlood(int scale) {
+    IntStream.range(0, 30).forEach(day -> store(25 * scale, "history", day, day));
+    cut = link -> link.time().isBefore(NOW.minus(Duration.ofDays(7))) && isNoise(link);
 
     run();
 
     assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
+  }
+
+  @Test
+  void aFloodAfterACutOfNoiseCostsNoneOfTheHistory() {
+    IntStream.range(1, 30).forEach(day -> store(500, "history", day, day));
+    store(3_000, "flood", 0, 0);
+    cut = link -> link.sensor().equals("history") && isNoise(link);
+
+    assertThat(run().warnings()).singleElement().asString().contains("look for a flood");
+  }
+
+  @Test
+  void aFloodThatWasCutNeitherStopsAgingNorHidesTheNext() {
+    IntStream.range(0, 30).forEach(day -> store(100, "history", day, day));
+    store(9_000, "first", 12, 12);
+    cut = link -> link.sensor().equals("first");
+    assertThat(run().warnings()).isEmpty();
+
+    store(3_000, "second", 8, 8);
+
+    assertThat(run().warnings()).singleElement().asString().contains("look for a flood");
+  }
+
+  @Test
+  void aFloodThatIsOlderThanAllHistoryGoesFirst() {
+    store(600, "flood", 31, 31);
+    IntStream.range(0, 30).forEach(day -> store(5, "history", day, day));
+
+    run();
+
+    assertThat(matching(peers.waiting(SubmitJob.class).getFirst().spec().formula()))
+        .allMatch(link -> link.sensor().equals("flood"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void neitherWeekendsNorASensorWhoseClockIsYearsBehindMakeAFlood(int weekday) {
+    for (int day = 0; day < 21; day++) {
+      int links = (day + weekday) % 7 < 2 ? 20 : 200;
+      store(links, "history", day, day);
+      store(links / 10, "behind", 9_000 + day, day);
+    }
+
+    assertThat(run().warnings()).isEmpty();
   }
 
   @Test
@@ -108,11 +162,12 @@ class MinimumAgeTest {
     assertThat(matching(peers.waiting(SubmitJob.class).getFirst().spec().formula())).hasSize(75);
   }
 
-  @Test
-  @ExpectedToFail("Once a flood is past the minimum age, aging deletes the history before it")
-  void aFloodThatIsPastTheMinimumAgeCostsNoneOfTheHistoryEither() {
+  @ParameterizedTest
+  @CsvSource({"604800, 1200", "604800, 125", "0, 1200", "0, 125"})
+  void aFloodThatIsPastTheMinimumAgeCostsNoneOfTheHistoryEither(long minAge, int flood) {
+    minAgeSeconds = minAge;
     IntStream.range(9, 34).forEach(day -> store(5, "history", day, day));
-    store(1_200, "flood", 8, 8);
+    store(flood, "flood", 8, 8);
 
     run();
 
@@ -120,6 +175,15 @@ class MinimumAgeTest {
         .flatMap(cut -> matching(cut.spec().formula()))
         .filteredOn(link -> link.sensor().equals("history"))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A flood that is backdated evenly over the history passes for an import of it")
+  void norDoesOneThatIsBackdatedOverTheWholeHistory() {
+    IntStream.range(9, 34).forEach(day -> store(5, "history", day, day));
+    IntStream.range(9, 34).forEach(day -> store(50, "flood", day, 8));
+
+    assertThat(run().warnings()).isNotEmpty();
   }
 
   @Test
@@ -149,19 +213,54 @@ class MinimumAgeTest {
     for (int i = 0; i < links; i++) {
       Instant time = NOW.minus(Duration.ofDays(daysOld)).minusSeconds(i);
       Instant received = NOW.minus(Duration.ofDays(daysSinceArrival));
-      stored.add(new Link("a", "b", time, sensor, List.of(), "", "token", received));
+      stored.add(new Link("a", "b" + i, time, sensor, List.of(), "", "token", received));
     }
   }
 
+  private static boolean isNoise(Link link) {
+    return Integer.parseInt(link.dst().substring(1)) % 5 != 0;
+  }
+
   private List<Link> matching(Formula formula) {
-    return LinkPredicate.of(formula).matches(Chunks.of(stored)).stream()
-        .mapToObj(stored::get)
+    LinkPredicate predicate = LinkPredicate.of(formula);
+    return Lists.partition(stored, Chunk.MAX_LINKS).stream()
+        .flatMap(some -> predicate.matches(Chunks.of(some)).stream().mapToObj(some::get))
+        .filter(cut.negate())
         .toList();
+  }
+
+  private CountedMatches count(Formula formula) {
+    Set<Link> matching = Set.copyOf(matching(formula));
+    var sampler = new ArrivalSampler();
+    for (int position = 0; position < stored.size(); position++) {
+      Link link = stored.get(position);
+      if (!cut.test(link)) {
+        sampler.offer(
+            position,
+            link.time().toEpochMilli(),
+            link.received().toEpochMilli(),
+            matching.contains(link));
+      }
+    }
+    long[] times =
+        matching(formula).stream().mapToLong(link -> link.time().toEpochMilli()).toArray();
+    return new CountedMatches(
+        times.length,
+        stored.stream().filter(cut.negate()).count() - times.length,
+        0,
+        true,
+        times,
+        1,
+        sampler.result(List.of(new PositionRange(0, stored.size()))));
   }
 
   /** Starts the policy, and answers its survey from the stored links. */
   private PolicyRunner run() {
-    var policy = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", 0, 0);
+    var loop = new ManualEventLoop();
+    peers = new ManualRpc();
+    stored.sort(Comparator.comparing(Link::received));
+    var policy =
+        new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), minAgeSeconds), "desk", 0, 0);
     ClusterMetadata metadata = TestMetadata.founding(1).withPolicies(Map.of("aging", policy));
     MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
     NodeConfig config =
@@ -184,14 +283,10 @@ class MinimumAgeTest {
     peers.reply(
         ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {stored.size()}, 1));
     loop.runFor(0);
-    long[] times =
-        matching(peers.waiting(CountMatches.class).getFirst().formula()).stream()
-            .mapToLong(link -> link.time().toEpochMilli())
-            .toArray();
     peers.reply(
         CountMatches.class,
         _ -> true,
-        new CountedMatches(times.length, stored.size() - times.length, true, times));
+        count(peers.waiting(CountMatches.class).getFirst().formula()));
     loop.runFor(0);
     return runner;
   }

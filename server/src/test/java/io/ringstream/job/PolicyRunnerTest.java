@@ -82,7 +82,8 @@ class PolicyRunnerTest {
       loop.runFor(0);
       slicesBefore.add(peers.waiting(CountMatches.class).getFirst().slicesBefore());
       long[] times = LongStream.range(first, first + 25).toArray();
-      peers.reply(CountMatches.class, _ -> true, new CountedMatches(100, 0, 0, false, times, 4));
+      peers.reply(
+          CountMatches.class, _ -> true, new CountedMatches(100, 0, 0, false, times, 4, List.of()));
       loop.runFor(0);
     }
 

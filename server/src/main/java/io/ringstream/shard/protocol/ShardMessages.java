@@ -130,6 +130,7 @@ public final class ShardMessages {
    * to}.
    *
    * @param slicesBefore how many slices earlier samples have read. This one begins elsewhere.
+   * @param withSample whether the reply is to have a {@code sample}
    */
   public record CountMatches(
       int shard,
@@ -139,7 +140,8 @@ public final class ShardMessages {
       Formula formula,
       @Nullable Formula held,
       long budgetMillis,
-      int slicesBefore)
+      int slicesBefore,
+      boolean withSample)
       implements RpcRequest<CountedMatches> {}
 
   /**
@@ -148,13 +150,33 @@ public final class ShardMessages {
    * @param matching the links that the cut would drop
    * @param held those of the others that match, and that a hold saves
    * @param matchingTimes the times of some of the matching links, drawn at random
+   * @param sample some of all the links, drawn at random
    */
   public record CountedMatches(
-      long matching, long others, long held, boolean exact, long[] matchingTimes, int slices) {
+      long matching,
+      long others,
+      long held,
+      boolean exact,
+      long[] matchingTimes,
+      int slices,
+      List<SampledLink> sample) {
     public CountedMatches(long matching, long others, boolean exact, long[] matchingTimes) {
-      this(matching, others, 0, exact, matchingTimes, 1);
+      this(matching, others, 0, exact, matchingTimes, 1, List.of());
     }
   }
+
+  /**
+   * A stored link.
+   *
+   * @param matches whether the cut would drop it
+   * @param arrivedPerStored how many links had arrived around it for each that is still stored
+   */
+  public record SampledLink(
+      long position,
+      long timeMillis,
+      long receivedMillis,
+      boolean matches,
+      double arrivedPerStored) {}
 
   /** Asks any replica for the next links from {@code from}, for a backup at that watermark. */
   public record Export(int shard, long from, long to, long watermark, long metadataVersion)

@@ -4,6 +4,8 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -23,11 +25,12 @@ final class LinkSampler {
   private final long slices;
   private final ScatteredOrder order;
   private final long deadlineMillis;
+  private final List<PositionRange> read = new ArrayList<>();
   private long slicesDone;
   private long positionsDone;
 
   /** How much of the store was seen. */
-  record Share(long positionsSeen, long positions, int slices) {
+  record Share(long positionsSeen, long positions, int slices, List<PositionRange> read) {
     boolean isAll() {
       return positionsSeen == positions;
     }
@@ -64,7 +67,7 @@ final class LinkSampler {
 
   private void step(Consumer<ReadFilter.Filtered> counter) {
     if (slicesDone == slices || hasSeenEnough()) {
-      result.complete(new Share(positionsDone, end, (int) slicesDone));
+      result.complete(new Share(positionsDone, end, (int) slicesDone, read));
       return;
     }
     slicesDone++;
@@ -72,7 +75,8 @@ final class LinkSampler {
     long from = Math.max(0, first);
     long to = Math.min(end, first + SLICE_POSITIONS);
     try {
-      for (long at = from; at < to && !hasSeenEnough(); ) {
+      long at = from;
+      while (at < to && !hasSeenEnough()) {
         var span = new PositionRange(at, to);
         at =
             rules.applyFilterUntil(
@@ -82,6 +86,7 @@ final class LinkSampler {
                 counter);
         positionsDone += at - span.from();
       }
+      read.add(new PositionRange(from, at));
       loop.execute(() -> step(counter));
     } catch (RpcException incomplete) {
       result.completeExceptionally(incomplete);

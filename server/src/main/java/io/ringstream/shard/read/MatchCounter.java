@@ -1,10 +1,12 @@
 package io.ringstream.shard.read;
 
+import io.ringstream.model.Chunk;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class MatchCounter {
   private final @Nullable LinkPredicate holds;
   private final SplittableRandom random = new SplittableRandom(0);
   private final long[] times = new long[SAMPLED_TIMES];
+  private final @Nullable ArrivalSampler arrivals;
   private long matching;
   private long others;
   private long held;
@@ -23,6 +26,7 @@ final class MatchCounter {
   MatchCounter(CountMatches request) {
     this.predicate = LinkPredicate.of(request.formula());
     this.holds = request.held() == null ? null : LinkPredicate.of(request.held());
+    this.arrivals = request.withSample() ? new ArrivalSampler() : null;
   }
 
   void count(ReadFilter.Filtered filtered) {
@@ -41,6 +45,17 @@ final class MatchCounter {
       }
       matching++;
     }
+    if (arrivals != null) {
+      Chunk chunk = filtered.chunk();
+      BitSet all = filtered.rows();
+      for (int row = all.nextSetBit(0); row >= 0; row = all.nextSetBit(row + 1)) {
+        arrivals.offer(
+            filtered.positions()[row],
+            chunk.timeMillis()[row],
+            chunk.receivedMillis()[row],
+            rows.get(row));
+      }
+    }
   }
 
   CountedMatches result(LinkSampler.Share seen) {
@@ -50,6 +65,7 @@ final class MatchCounter {
         seen.scaleUp(held),
         seen.isAll(),
         Arrays.copyOf(times, (int) Math.min(matching, SAMPLED_TIMES)),
-        seen.slices());
+        seen.slices(),
+        arrivals == null ? List.of() : arrivals.result(seen.read()));
   }
 }

@@ -78,7 +78,7 @@ class CostlyPredicateTest {
   @ExpectedToFail("A costly dry run holds a node's loop for a whole chunk")
   void aDryRunGivesWayWithinAChunk() {
     var loop = new ManualEventLoop();
-    var counter = new MatchCounter(new CountMatches(0, LINKS, 1, 1, costly, null, 0, 0));
+    var counter = new MatchCounter(new CountMatches(0, LINKS, 1, 1, costly, null, 0, 0, false));
 
     var seen =
         new LinkSampler(loop, replica.store(), filter(founding), LINKS, 0, 0).feed(counter::count);

@@ -41,7 +41,7 @@ class ShardReadServiceTest {
   private static final long WATERMARK = 5;
   private static final Formula ALL = new Formula.Constant(true);
   private static final CountMatches DRY_RUN =
-      new CountMatches(0, LINKS, WATERMARK, 1, ALL, null, 1_000, 0);
+      new CountMatches(0, LINKS, WATERMARK, 1, ALL, null, 1_000, 0, false);
 
   private final ManualEventLoop scan = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
