@@ -585,7 +585,7 @@ paths:
       operationId: dryRun
       tags: [cuts]
       summary: Count what a cut would drop, and drop nothing
-      description: If a cut takes effect while it counts, it gets 503.
+      description: It counts as of its watermark, so without the jobs that have yet to take effect. If a cut takes effect while it counts, it gets 503.
       requestBody:
         required: true
         content:

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param formula the predicate once checked, with {@code now} fixed
  * @param held for a cut, the holds that were in force at its scope, with the same {@code now}
  * @param maxDropped a cut that would drop more links than this fails
+ * @param firstTry for a tagging that repeats a failed one, the number of the first such try
  */
 public record JobSpec(
     Job.Kind kind,
@@ -21,7 +22,21 @@ public record JobSpec(
     String by,
     long atMillis,
     @Nullable Formula held,
-    @Nullable Long maxDropped) {
+    @Nullable Long maxDropped,
+    @Nullable Integer firstTry) {
+
+  public JobSpec(
+      Job.Kind kind,
+      String id,
+      String predicate,
+      Formula formula,
+      @Nullable String tag,
+      String by,
+      long atMillis,
+      @Nullable Formula held,
+      @Nullable Long maxDropped) {
+    this(kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, null);
+  }
 
   /** A job without holds or a limit. */
   public JobSpec(
@@ -36,6 +51,10 @@ public record JobSpec(
   }
 
   public JobSpec sparing(@Nullable Formula holds) {
-    return new JobSpec(kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped);
+    return new JobSpec(kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped, firstTry);
+  }
+
+  public JobSpec repeating(int first) {
+    return new JobSpec(kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, first);
   }
 }

@@ -118,7 +118,7 @@ public final class JobScheduler {
       if (spec.kind() == Job.Kind.MUTE && !request.isRestored()) {
         MuteCostLimit.requireCapacity(pendingState.metadata(), spec, weights);
       }
-      enqueueWithinQuota(pendingState, spec);
+      enqueueWithinQuota(pendingState, TaggingFailures.withFirstTry(pendingState.metadata(), spec));
       TaggingFailures.dismissIfOrderedAgain(pendingState, spec);
     } else if (known.kind() == Job.Kind.UNMUTE && !known.hasEnded()) {
       throw new Refusal(

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * too, until someone orders it again or dismisses it.
  */
 final class TaggingFailures {
-  private static final int MAX_UNDISMISSED = 64;
+  static final int MAX_UNDISMISSED = 64;
 
   private TaggingFailures() {}
 
@@ -48,7 +48,7 @@ final class TaggingFailures {
       // A tagging that is ordered again still needs the others, unless they failed for want of it.
       if (repeats(spec, tagging)
           || (repeated != null
-              && firstTry(metadata, tagging) > firstTry(metadata, repeated)
+              && firstTry(tagging) > firstTry(repeated)
               && needs(tagging.spec(), repeated))) {
         continue;
       }
@@ -62,6 +62,15 @@ final class TaggingFailures {
                 .formatted(tagging.spec().id(), tagging.spec().tag()));
       }
     }
+  }
+
+  /** A repeat that fails keeps the place of its original among the other failures. */
+  static JobSpec withFirstTry(ClusterMetadata metadata, JobSpec spec) {
+    return failed(metadata).stream()
+        .filter(tagging -> repeats(spec, tagging))
+        .findFirst()
+        .map(tagging -> spec.repeating(firstTry(tagging)))
+        .orElse(spec);
   }
 
   /** From here on, later jobs wait behind the new tagging. */
@@ -84,23 +93,17 @@ final class TaggingFailures {
         .toList();
   }
 
-  /** A repeat that fails keeps the place of its original among the other failures. */
-  private static int firstTry(ClusterMetadata metadata, JobRecord tagging) {
-    return metadata.jobs().reversed().stream()
-        .filter(job -> job.number() <= tagging.number() && repeats(job.spec(), tagging))
-        .takeWhile(job -> job.state() instanceof JobRecord.Failed)
-        .mapToInt(JobRecord::number)
-        .min()
-        .orElse(tagging.number());
+  private static int firstTry(JobRecord tagging) {
+    return Objects.requireNonNullElse(tagging.spec().firstTry(), tagging.number());
   }
 
-  private static boolean repeats(JobSpec spec, JobRecord tagging) {
+  static boolean repeats(JobSpec spec, JobRecord tagging) {
     return Objects.equals(spec.tag(), tagging.spec().tag())
         && spec.predicate().equals(tagging.spec().predicate());
   }
 
   /** A mute deletes nothing, and follows the tags as they change. */
-  private static boolean needs(JobSpec spec, JobRecord tagging) {
+  static boolean needs(JobSpec spec, JobRecord tagging) {
     String tag = Objects.requireNonNull(tagging.spec().tag());
     return (spec.kind() == Job.Kind.CUT || spec.kind() == Job.Kind.TAGGING)
         && (LinkPredicate.mayDependOnTag(spec.formula(), tag)

@@ -97,6 +97,29 @@ class TaggingFailuresTest extends JobQueueFixture {
     place(tagging("first-once-more", "suspect", "!('incident' in tags)"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherADismissedFailureNorARetiredOneChangesThatOrder(boolean isRetired) {
+    withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
+    if (!isRetired) {
+      place(tagging("second-long-ago", "incident", "'suspect' in tags"));
+      end("second-long-ago", NO_ROOM);
+      withdraw(Job.Kind.TAGGING, "second-long-ago", ADMIN);
+    }
+    place(tagging("first", "suspect", "!('incident' in tags)"));
+    place(tagging("second", "incident", "'suspect' in tags"));
+    end("first", NO_ROOM);
+    if (isRetired) {
+      place(tagging("first-again", "suspect", "!('incident' in tags)"));
+      end("first-again", NO_ROOM);
+      commit(next -> next.revise(next.metadata().retiring(4)));
+    }
+
+    assertThatThrownBy(() -> place(tagging("second-again", "incident", "'suspect' in tags")))
+        .hasMessageContaining("tagging first");
+    place(tagging("first-once-more", "suspect", "!('incident' in tags)"));
+  }
+
   @Test
   void aFailureCanBeDismissed() {
     end("evidence", NO_ROOM);
