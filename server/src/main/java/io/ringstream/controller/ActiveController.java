@@ -7,6 +7,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.controller.job.InheritedJobs;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
@@ -93,6 +94,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final EventLoop loop;
   private final SecurityConfig security;
   private final InstantSource calendar;
+  private final JobAndAuditArchive archive;
   private final CommitBatcher rounds;
   private final NodeLiveness liveness;
   private final FailureDetector detector;
@@ -122,9 +124,11 @@ final class ActiveController implements CommitBatcher.Listener {
       NodeConfig config,
       long startedMillis,
       InstantSource calendar,
+      JobAndAuditArchive archive,
       WatchEnvironment watchEnvironment) {
     this.security = config.security();
     this.calendar = calendar;
+    this.archive = archive;
     int shards = requireNonNull(machine.state()).metadata().shards().size();
     this.self = endpoint.self();
     this.loop = endpoint.loop();
@@ -378,6 +382,7 @@ final class ActiveController implements CommitBatcher.Listener {
       pendingState.revise(
           pendingState.metadata().withUpgradedMillis(Math.max(1, calendar.millis())));
     }
+    InheritedJobs.takeOver(pendingState, archive);
     pendingState.advance(reported);
   }
 

@@ -383,6 +383,7 @@ public final class ControllerReplica {
               config,
               startedMillis,
               calendar,
+              metadataCache.archive(),
               watches);
     }
   }

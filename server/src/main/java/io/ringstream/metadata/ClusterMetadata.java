@@ -7,6 +7,9 @@ import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.ZoneOffsets;
+import io.ringstream.predicate.ZonePinner;
 import io.ringstream.predicate.eval.LinkPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
  *     as received then; 0 until the controller has set it, in its first round
  * @param failedTaggings the numbers of those that nobody has ordered again or dismissed yet
+ * @param inheritedZones the rules of the time zones that the jobs of earlier releases only name;
+ *     null until the controller has taken those jobs over
  */
 @StoredFormat
 public record ClusterMetadata(
@@ -59,7 +65,8 @@ public record ClusterMetadata(
     @JsonProperty("keyring") AccessTokens accessTokens,
     List<SlowNode> slow,
     long upgradedMillis,
-    List<Integer> failedTaggings) {
+    List<Integer> failedTaggings,
+    @Nullable Map<String, ZoneOffsets> inheritedZones) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
   public static final int CONTROLLER_GROUP = -1;
@@ -103,7 +110,8 @@ public record ClusterMetadata(
         AccessTokens.EMPTY,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
@@ -411,6 +419,16 @@ public record ClusterMetadata(
 
   public ClusterMetadata withFailedTaggings(List<Integer> numbers) {
     return edit(copy -> copy.failedTaggings = List.copyOf(numbers));
+  }
+
+  public ClusterMetadata withInheritedZones(@Nullable Map<String, ZoneOffsets> zones) {
+    return edit(copy -> copy.inheritedZones = zones);
+  }
+
+  /** A stored job's formula or holds, with the same meaning on every node. */
+  public LinkPredicate predicateOf(Formula stored) {
+    return LinkPredicate.of(
+        new ZonePinner(Objects.requireNonNullElse(inheritedZones, Map.of())).pinned(stored));
   }
 
   public ClusterMetadata withUpgradedMillis(long millis) {

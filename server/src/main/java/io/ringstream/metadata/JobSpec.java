@@ -51,7 +51,8 @@ public record JobSpec(
   }
 
   public JobSpec sparing(@Nullable Formula holds) {
-    return new JobSpec(kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped, firstTry);
+    return new JobSpec(
+        kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped, firstTry);
   }
 
   public JobSpec repeating(int first) {

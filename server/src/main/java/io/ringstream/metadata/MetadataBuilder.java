@@ -2,6 +2,7 @@ package io.ringstream.metadata;
 
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.predicate.ZoneOffsets;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class MetadataBuilder {
   List<SlowNode> slow;
   long upgradedMillis;
   List<Integer> failedTaggings;
+  @Nullable Map<String, ZoneOffsets> inheritedZones;
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
@@ -46,6 +48,7 @@ final class MetadataBuilder {
     slow = from.slow();
     upgradedMillis = from.upgradedMillis();
     failedTaggings = from.failedTaggings();
+    inheritedZones = from.inheritedZones();
   }
 
   ClusterMetadata build() {
@@ -67,6 +70,7 @@ final class MetadataBuilder {
         accessTokens,
         slow,
         upgradedMillis,
-        failedTaggings);
+        failedTaggings,
+        inheritedZones);
   }
 }

@@ -61,6 +61,7 @@ class ActiveControllerTest {
             Configs.of("c", 0, TestMetadata.members(SHARDS), data, day, day),
             0,
             InstantSource.fixed(Instant.EPOCH),
+            new JobAndAuditArchive(data),
             new WatchEnvironment(null, null, new Random(1)));
   }
 

@@ -8,7 +8,6 @@ import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.model.Chunk;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.BitSet;
 import java.util.Optional;
@@ -46,7 +45,7 @@ record LostTagRepair(
           storedTags
               .visibleAfter(tagging.number() - 1)
               .receivedByDefaultAt(metadata.upgradedMillis());
-      rows.and(LinkPredicate.of(tagging.spec().formula()).matches(before));
+      rows.and(metadata.predicateOf(tagging.spec().formula()).matches(before));
       rows.and(ReadFilter.rowsWhere(before, tags -> !tags.contains(tag)));
       rows.clear(
           ReadFilter.rowsBefore(stored.positions(), tagging.positions()[shard]), links.size());

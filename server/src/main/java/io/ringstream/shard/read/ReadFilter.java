@@ -48,13 +48,13 @@ public final class ReadFilter {
   /** {@code held} is what a cut spares. A mute is a rule only while its matches are counted. */
   private record Rule(
       int number, JobSpec spec, LinkPredicate predicate, @Nullable LinkPredicate held, long end) {
-    static Rule of(JobRecord job, int shard) {
+    static Rule of(JobRecord job, int shard, ClusterMetadata metadata) {
       JobSpec spec = job.spec();
       return new Rule(
           job.number(),
           spec,
-          LinkPredicate.of(spec.formula()),
-          spec.held() == null ? null : LinkPredicate.of(spec.held()),
+          metadata.predicateOf(spec.formula()),
+          spec.held() == null ? null : metadata.predicateOf(spec.held()),
           job.positions()[shard]);
     }
 
@@ -94,7 +94,9 @@ public final class ReadFilter {
         new LostTagRepair(metadata, archive, shard, purgedThrough),
         jobsThrough,
         purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0);
-    metadata.mutes(jobsThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.spec().formula())));
+    metadata
+        .mutes(jobsThrough)
+        .forEach(mute -> mutes.add(metadata.predicateOf(mute.spec().formula())));
   }
 
   private ReadFilter(List<JobRecord> jobs, LostTagRepair repair, int last, long unreadableEnd) {
@@ -110,15 +112,18 @@ public final class ReadFilter {
     this.upgradedMillis = metadata.upgradedMillis();
     jobs.stream()
         .filter(ReadFilter::applies)
-        .forEach(job -> rules.add(Rule.of(job, repair.shard())));
+        .forEach(job -> rules.add(Rule.of(job, repair.shard(), metadata)));
   }
 
   /**
    * The next ended jobs for a purge: the rest of the metadata's, or a page of retired ones. Empty
-   * while this node's archive lacks those.
+   * while this node's archive lacks those, or their time zones' rules are still to come.
    */
   public static Optional<ReadFilter> toPurge(
       ClusterMetadata metadata, JobAndAuditArchive archive, int shard, int purgedThrough) {
+    if (metadata.inheritedZones() == null) {
+      return Optional.empty();
+    }
     if (purgedThrough >= metadata.retiredJobs()) {
       return Optional.of(
           new ReadFilter(metadata, archive, shard, metadata.endedJobs(), purgedThrough));

@@ -2,42 +2,96 @@ package io.ringstream.controller.job;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.IntExpr;
-import io.ringstream.predicate.eval.LinkPredicate;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The controller starts with jobs as version 0.2.0 left them. */
 class UpgradedJobsTest extends JobQueueFixture {
   private static final Instant NOON = Instant.parse("2026-07-01T12:00:00Z");
+  private static final JobSpec EVIDENCE =
+      spec(Job.Kind.TAGGING, "evidence", "src == 'a'", "case", "root");
+  private static final String SPARING = "!('case' in tags)";
+  private static final JobRecord.Failed NO_ROOM = new JobRecord.Failed("no room");
+
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aCutBehindATaggingThatEndedWithoutItsTagsDoesNotRun(boolean hasFailed, boolean isRetired) {
+    inherit(EVIDENCE, hasFailed ? NO_ROOM : new JobRecord.Cancelled());
+    inherit(cut("weekly", SPARING), new JobRecord.Queued());
+    inherit(cut("unrelated", "!('other' in tags)"), new JobRecord.Queued());
+    if (isRetired) {
+      new JobAndAuditArchive(folder)
+          .jobs()
+          .append(0, List.of(JobAndAuditArchive.entry(job("evidence"))));
+      commit(next -> next.revise(next.metadata().retiring(1)));
+    }
+
+    upgrade();
+
+    assertThat(job("weekly").state().toString()).contains("tags of the tagging evidence");
+    assertThat(job("unrelated").state()).isInstanceOf(JobRecord.Running.class);
+  }
 
   @Test
-  @ExpectedToFail(
-      "A cut that waits behind a tagging that failed before the upgrade runs without its tags")
-  void aCutBehindAFailedTaggingDoesNotRun() {
+  void norIfTheHistoryOfJobsIsMissing() {
+    inherit(EVIDENCE, NO_ROOM);
+    inherit(cut("weekly", SPARING), new JobRecord.Queued());
+    commit(next -> next.revise(next.metadata().retiring(1)));
+
+    upgrade();
+
+    assertThat(job("weekly").state()).isInstanceOf(JobRecord.Failed.class);
+  }
+
+  @Test
+  void theFailureStopsLaterCutsUntilItIsDismissed() {
+    inherit(EVIDENCE, NO_ROOM);
+    upgrade();
+    assertThatThrownBy(() -> place(cut("weekly", SPARING))).hasMessageContaining("evidence");
+
+    withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
+    place(cut("weekly", SPARING));
+    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder)));
+
+    assertThat(job("weekly").hasEnded()).isFalse();
+  }
+
+  @Test
+  void aCutRunsIfTheTaggingWasRepeatedOrWasCancelledLongBefore() {
     inherit(
-        spec(Job.Kind.TAGGING, "evidence", "src == 'a'", "case", "root"),
-        new JobRecord.Failed("no room"));
-    inherit(cut("weekly", "!('case' in tags)"), new JobRecord.Queued());
+        spec(Job.Kind.TAGGING, "typo", "src == 'b'", "case", "root"), new JobRecord.Cancelled());
+    inherit(EVIDENCE, NO_ROOM);
+    inherit(
+        spec(Job.Kind.TAGGING, "again", "src == 'a'", "case", "root"),
+        new JobRecord.Done(3, 0, 0, false));
+    inherit(cut("weekly", SPARING), new JobRecord.Queued());
 
-    reconcile();
+    upgrade();
 
-    assertThat(job("weekly").state()).isNotInstanceOf(JobRecord.Running.class);
+    assertThat(job("weekly").state()).isInstanceOf(JobRecord.Running.class);
   }
 
   /** Renaming the zone stands for a node that has other rules under that name. */
   @Test
-  @ExpectedToFail("A job that 0.2.0 stored with a named time zone uses each node's own rules")
   void aJobWithANamedZoneMeansTheSameOnEveryNode() {
     String cel = "time.getHours('Europe/Paris') == 14";
     var withoutRules =
@@ -47,14 +101,21 @@ class UpgradedJobsTest extends JobQueueFixture {
         new JobSpec(Job.Kind.CUT, "lunch", cel, withoutRules, null, "root", 0),
         new JobRecord.Queued());
 
-    reconcile();
+    upgrade();
 
-    JobSpec here = job("lunch").spec();
+    ClusterMetadata here = state().metadata();
     byte[] renamed =
         new String(CborCodec.encode(here), ISO_8859_1)
             .replace("Europe/Paris", "Europe/Minsk")
             .getBytes(ISO_8859_1);
-    assertThat(matchesNoon(CborCodec.decode(renamed, JobSpec.class))).isEqualTo(matchesNoon(here));
+    assertThat(matchesNoon(here)).isTrue();
+    assertThat(matchesNoon(CborCodec.decode(renamed, ClusterMetadata.class))).isTrue();
+  }
+
+  private void upgrade() {
+    commit(next -> next.revise(next.metadata().withInheritedZones(null)));
+    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder)));
+    reconcile();
   }
 
   private void inherit(JobSpec spec, JobRecord.State state) {
@@ -66,8 +127,11 @@ class UpgradedJobsTest extends JobQueueFixture {
         });
   }
 
-  private static boolean matchesNoon(JobSpec spec) {
+  private static boolean matchesNoon(ClusterMetadata metadata) {
     var link = new Link("a", "b", NOON, "", List.of());
-    return LinkPredicate.of(spec.formula()).matches(Chunks.of(List.of(link))).get(0);
+    return metadata
+        .predicateOf(metadata.jobs().getFirst().spec().formula())
+        .matches(Chunks.of(List.of(link)))
+        .get(0);
   }
 }

@@ -1,0 +1,143 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.api.Job;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.ZoneOffsets;
+import io.ringstream.predicate.ZonePinner;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Takes over the jobs that an earlier release has left, once, before any of them goes on. */
+public final class InheritedJobs {
+  /** How much of the archive is read, for each kind of job, from its newest end. */
+  private static final long HISTORY_BYTES = 4 << 20;
+
+  /** Every update of the metadata carries their rules, of up to 3 KB each. */
+  private static final int MAX_ZONES = 32;
+
+  private static final JobRecord.Failed UNSURE =
+      new JobRecord.Failed(
+          "It reads tags, and at the upgrade the history of jobs could not show that the taggings before it had been done. Nothing was changed.");
+
+  private InheritedJobs() {}
+
+  public static void takeOver(NextControllerState pendingState, JobAndAuditArchive archive) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (metadata.inheritedZones() != null) {
+      return;
+    }
+    Optional<List<JobRecord>> retired = retiredJobs(metadata, archive);
+    var history = new TreeMap<Integer, JobRecord>();
+    Stream.concat(retired.orElse(List.of()).stream(), metadata.jobs().stream())
+        .forEach(job -> history.put(job.number(), job));
+    List<JobRecord> all = List.copyOf(history.values());
+    pendingState.revise(
+        metadata
+            .withInheritedZones(zones(all))
+            .withFailedTaggings(standingFailures(metadata, undoneTaggings(all))));
+    // The last comes first, because ending a tagging can end further jobs behind it.
+    for (JobRecord job : metadata.jobs().reversed()) {
+      if (!job.hasEnded()) {
+        undoneTaggings(List.copyOf(history.headMap(job.number()).values())).stream()
+            .filter(tagging -> wasCountedOn(tagging, job, all))
+            .findFirst()
+            .map(tagging -> JobRecord.Failed.lackingTagsOf(tagging, tagging.state()))
+            .or(() -> Optional.of(UNSURE).filter(_ -> retired.isEmpty() && needsTags(job)))
+            .ifPresent(failure -> JobScheduler.end(pendingState, job, failure));
+      }
+    }
+  }
+
+  /** The retired cuts and taggings, unless this node's archive is incomplete or damaged. */
+  private static Optional<List<JobRecord>> retiredJobs(
+      ClusterMetadata metadata, JobAndAuditArchive archive) {
+    try {
+      return Optional.of(
+              Stream.of(Job.Kind.CUT, Job.Kind.TAGGING)
+                  .flatMap(
+                      kind -> archive.newest(kind, metadata.retiredJobs(), HISTORY_BYTES).stream())
+                  .toList())
+          .filter(_ -> archive.jobs().last() >= metadata.retiredJobs());
+    } catch (RpcException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Those that ended without adding their tag, and that no later one of these repeats. */
+  private static List<JobRecord> undoneTaggings(List<JobRecord> jobs) {
+    var undone = new ArrayList<JobRecord>();
+    for (JobRecord job : jobs) {
+      undone.removeIf(earlier -> TaggingFailures.repeats(job.spec(), earlier));
+      if (job.kind() == Job.Kind.TAGGING && hasEndedUndone(job)) {
+        undone.add(job);
+      }
+    }
+    return undone;
+  }
+
+  private static boolean hasEndedUndone(JobRecord job) {
+    return job.hasEnded() && !job.counts();
+  }
+
+  /** Only the jobs that the metadata still has can stop later ones. */
+  private static List<Integer> standingFailures(ClusterMetadata metadata, List<JobRecord> undone) {
+    Stream<Integer> inherited =
+        undone.reversed().stream()
+            .filter(job -> job.state() instanceof JobRecord.Failed)
+            .map(JobRecord::number)
+            .filter(number -> number > metadata.retiredJobs())
+            .limit(TaggingFailures.MAX_UNDISMISSED);
+    return Stream.concat(metadata.failedTaggings().stream(), inherited).distinct().toList();
+  }
+
+  /**
+   * Jobs run in order. So a tagging was cancelled before the job was ordered, if a job after that
+   * tagging had taken effect by then.
+   */
+  private static boolean wasCountedOn(JobRecord tagging, JobRecord job, List<JobRecord> all) {
+    return TaggingFailures.needs(job.spec(), tagging)
+        && (tagging.state() instanceof JobRecord.Failed
+            || all.stream()
+                .noneMatch(
+                    later ->
+                        later.number() > tagging.number()
+                            && later.state() instanceof JobRecord.Done done
+                            && done.watermark() < job.scope()));
+  }
+
+  private static boolean needsTags(JobRecord job) {
+    return (job.kind() == Job.Kind.CUT || job.kind() == Job.Kind.TAGGING)
+        && formulas(job).anyMatch(formula -> LinkPredicate.of(formula).readsTags());
+  }
+
+  /** This node's rules of the named zones, from the newest jobs first. */
+  private static Map<String, ZoneOffsets> zones(List<JobRecord> all) {
+    Set<String> known = ZoneId.getAvailableZoneIds();
+    var zones = new TreeMap<String, ZoneOffsets>();
+    all.reversed().stream()
+        .filter(job -> !hasEndedUndone(job))
+        .flatMap(InheritedJobs::formulas)
+        .flatMap(ZonePinner::unpinnedIn)
+        .filter(zone -> !zone.equals("UTC") && known.contains(zone))
+        .distinct()
+        .limit(MAX_ZONES)
+        .forEach(zone -> zones.put(zone, ZoneOffsets.of(ZoneId.of(zone).getRules())));
+    return zones;
+  }
+
+  private static Stream<Formula> formulas(JobRecord job) {
+    return Stream.concat(Stream.of(job.spec().formula()), Stream.ofNullable(job.spec().held()));
+  }
+}
