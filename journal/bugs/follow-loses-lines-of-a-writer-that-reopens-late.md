@@ -7,12 +7,12 @@ silence, and a short file was later sent whole again.
 
 **Cause:** The file was closed after one quiet second, and was then known only by a beginning that had since grown.
 
-**Fix:** Partial. It waits three seconds, then goes on watching the file, never sends it again, and warns with the
-offset of the first late line. Those lines are still not sent: the stored place is of one file, and moving it back
-would repeat the newer file after a restart. A place for each file would fix that. Lines that come while the command
-is stopped are not noticed.
+**Fix:** Each file has its own cursor, with its own header, and each stored state has the places of all. Rotated files
+stay open and take turns with the current one, and a restart finds them again by inode or content. A file is left as
+soon as it ends in a whole line, so a writer that never reopens no longer holds up the new file. A first fix only waited
+three seconds and then warned.
 
-**Test:** `LogReaderTest.lateLinesInAFileThatWasLeftAreReportedAndNoneIsSentTwice`;
-`lateLinesInAFileThatWasLeftAreSent` is expected to fail.
+**Test:** `RotatedFilesTest.lateLinesAreSentOnceThroughRestartsAndFurtherRotations`, and the four after it.
 
-**Cost:** The first lines after a rotation by renaming wait three seconds.
+**Cost:** The state file has new fields, and older ones are still read. Up to 32 rotated files stay open. A writer that
+is silent while 32 other files grow is given up on: some bound is needed, and nothing shows who has a file open.

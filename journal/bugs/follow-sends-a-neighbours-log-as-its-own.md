@@ -7,9 +7,12 @@ the other's file, under its own sensor.
 
 **Cause:** The scheme of names that 6d1507b learns from the last file let every number vary.
 
-**Fix:** Only the date may vary, or else the last number, and never a part of the log's own name.
+**Fix:** Only a date may vary, or a number that a renaming added to the log's own name. A first fix let any last number
+vary, so `fw-2.txt` still passed for the successor of `fw-1.txt`. Nothing but its name says that a file once was the
+log, so such a file is now named in a warning and not sent, and `--rotated` lets the user say which files are the log's.
 
-**Test:** `LogReaderTest.neighbourWhoseNameDiffersInADigitIsReportedAndNotSent`.
+**Test:** `LogReaderTest.neighbourWhoseNameDiffersInADigitIsReportedAndNotSent`, and
+`RotatedFilesTest.neighbourWhoseNameDiffersInItsLastNumberIsReportedAndNotSent`.
+`LogReaderTest.missedFilesAreKnownByTheNameThatTheLastOneWasGiven` required the guess, with `old-1.txt`. It now uses `old-log-1.txt`.
 
-**Cost:** A missed rotation whose name differs in other numbers is not sent, only named in a warning. A neighbour's file
-can draw that warning too.
+**Cost:** A missed rotation with such a name is sent only with `--rotated`. A neighbour's file can draw the warning.

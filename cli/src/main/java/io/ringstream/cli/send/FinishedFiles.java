@@ -2,72 +2,101 @@ package io.ringstream.cli.send;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/**
- * Watches the rotated files that have been read, for a writer that has not reopened the log. The
- * stored place only moves forward, so such lines cannot be sent, but they are reported.
- */
+/** The rotated files that were read to their end. They stay open, as a writer may reopen late. */
 final class FinishedFiles implements AutoCloseable {
-  private static final int MAX_FILES = 4;
+  static final int MAX_FILES = 32;
 
   /** An open file keeps its room on the disk after it is deleted. */
-  private static final Duration WATCHED_FOR = Duration.ofHours(1);
+  private static final int MAX_DELETED_FILES = 4;
 
-  private final Deque<Watched> files = new ArrayDeque<>();
+  private static final Duration DELETED_KEPT_FOR = Duration.ofHours(1);
+  private static final Duration REVIEW_EVERY = Duration.ofMinutes(1);
 
-  private static final class Watched {
-    final LogFile file;
-    boolean isReported;
+  private final LogFolder folder;
+  private final long quietNanos;
+  private final Consumer<LogFile> onClose;
+  private final List<LogFile> files = new ArrayList<>();
+  private long nextReviewNanos = System.nanoTime();
 
-    Watched(LogFile file) {
-      this.file = file;
-    }
+  /** No file is closed before it has been quiet for {@code quietNanos}. */
+  FinishedFiles(LogFolder folder, long quietNanos, Consumer<LogFile> onClose) {
+    this.folder = folder;
+    this.quietNanos = quietNanos;
+    this.onClose = onClose;
   }
 
-  void keep(LogFile file) throws IOException {
-    if (file.isQuiet(Long.MAX_VALUE) || file.hasUnreadBytes()) {
-      file.close(); // It was destroyed, or has been reported.
-      return;
-    }
-    files.add(new Watched(file));
-    if (files.size() > MAX_FILES) {
-      files.removeFirst().file.close();
-    }
+  void keep(LogFile file) {
+    files.add(file);
+    nextReviewNanos = System.nanoTime();
   }
 
-  /** Returns the new hashes of the beginnings of short files that have grown. */
-  List<String> reportGrowth(Consumer<String> onLoss) throws IOException {
-    var heads = new ArrayList<String>();
-    for (Watched watched : List.copyOf(files)) {
-      LogFile file = watched.file;
-      String head = file.headHash();
-      if (!file.look() || file.isQuiet(WATCHED_FOR.toNanos())) {
-        files.remove(watched);
-        file.close();
-        continue;
-      }
-      if (!file.headHash().equals(head)) {
-        heads.add(file.headHash());
-      }
-      if (file.hasUnreadBytes() && !watched.isReported) {
-        watched.isReported = true;
-        onLoss.accept(
-            "a program still writes to a file that has been rotated. Its lines after byte %d are not sent: send those by hand, and have the program reopen the log."
-                .formatted(file.place().offset()));
+  List<LogFile> all() {
+    return List.copyOf(files);
+  }
+
+  /** Hands back the file of that inode, which has become the log again. */
+  Optional<LogFile> remove(String key) {
+    Optional<LogFile> same = files.stream().filter(it -> it.key().equals(key)).findAny();
+    same.ifPresent(files::remove);
+    return same;
+  }
+
+  /** Notes growth, and closes the files that can have no more. */
+  void poll(Consumer<String> onLoss) throws IOException {
+    for (LogFile file : all()) {
+      if (!file.look()) {
+        if (file.hasUnreadBytes()) {
+          onLoss.accept(
+              "a rotated file was overwritten, so %d bytes that came late to it are lost."
+                  .formatted(file.unreadBytes()));
+        }
+        close(file);
+      } else if (file.key().equals(LogFile.NO_KEY) && !file.hasUnreadBytes()) {
+        close(file);
       }
     }
-    return heads;
+    if (System.nanoTime() - nextReviewNanos >= 0) {
+      closeSurplus();
+    }
   }
 
   @Override
   public void close() throws IOException {
-    for (Watched watched : files) {
-      watched.file.close();
+    for (LogFile file : files) {
+      file.close();
     }
+  }
+
+  private void closeSurplus() throws IOException {
+    Set<String> listed = files.isEmpty() ? Set.of() : folder.keys();
+    nextReviewNanos = System.nanoTime() + REVIEW_EVERY.toNanos();
+    long nowNanos = System.nanoTime();
+    int kept = 0;
+    int deleted = 0;
+    for (LogFile file :
+        files.stream().sorted(Comparator.comparingLong(it -> it.quietNanos(nowNanos))).toList()) {
+      boolean isSurplus =
+          kept >= MAX_FILES
+              || (!listed.contains(file.key())
+                  && (++deleted > MAX_DELETED_FILES || file.isQuiet(DELETED_KEPT_FOR.toNanos())));
+      if (isSurplus && file.isQuiet(quietNanos) && !file.hasUnreadBytes()) {
+        close(file);
+      } else {
+        kept++;
+      }
+    }
+  }
+
+  private void close(LogFile file) throws IOException {
+    files.remove(file);
+    onClose.accept(file);
+    file.close();
   }
 }

@@ -4,60 +4,84 @@ import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a log that are still to be read, oldest first. It is polled whether or not the
  * cluster keeps up, so it holds each file open from the moment that it has the log's name. Files
  * that came and went unseen, and the copy of one that was emptied, it finds in the log's folder.
+ * Files that have been read stay open too, for lines that come late.
  */
 final class FollowedLog implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 256;
-  private static final int REMEMBERED_FILES = 32;
-  private static final int DISTINCTIVE_BYTES = 1024;
+  private static final int REMEMBERED_FILES = 2 * FinishedFiles.MAX_FILES;
   private static final int MAX_TRIES = 1000;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
+  /** A log that has not been looked at for this long may have been rotated more than once. */
+  private static final Duration LONG_GAP = Duration.ofSeconds(2);
+
   private final LogFolder folder;
+  private final FileFinder finder;
   private final long quietNanos;
   private final Consumer<String> onLoss;
   private final Deque<LogFile> files = new ArrayDeque<>();
-  private final FinishedFiles left = new FinishedFiles();
+  private final FinishedFiles left;
   private final List<String> finishedHeads = new ArrayList<>();
-  private final Set<String> unreadable = new HashSet<>();
   private final Set<String> doubtful = new HashSet<>();
 
   /** The log's files that were modified after this are not among {@link #files} yet. */
   private long newestBornMillis;
 
+  private long lookedNanos = System.nanoTime();
+
+  /** The last file that was sought after it had lost the log's name. */
+  private @Nullable LogFile sought;
+
+  /** Whether that file was not found, so that later ones would not be either. */
+  private boolean isBlind;
+
   /**
    * A place in the log that can be found again after a restart.
    *
    * @param finishedHeads the hashes of the beginnings of the last few files before this one
+   * @param archive the folder below the log's to which rotated files are known to go
    */
-  record Place(Fingerprint fingerprint, String key, long bornMillis, List<String> finishedHeads) {}
+  record Place(
+      Fingerprint fingerprint,
+      String key,
+      long bornMillis,
+      List<String> finishedHeads,
+      @Nullable String archive) {}
 
   private interface Search<T> {
     T run() throws IOException;
   }
 
   /**
-   * @param quiet how long a rotated file must not grow before it is left: its writer learns late
+   * @param quiet how long to wait for the rest of a line that a rotated file ends with
    * @param onLoss is told of lines that another program has destroyed
    */
   FollowedLog(LogFolder folder, Duration quiet, Consumer<String> onLoss) {
     this.folder = folder;
     this.quietNanos = quiet.toNanos();
     this.onLoss = onLoss;
+    this.finder = new FileFinder(folder, onLoss);
+    this.left = new FinishedFiles(folder, quietNanos, file -> remember(file.headHash()));
   }
 
   /** Begins with the file that has the log's name now, and returns that place. */
@@ -69,28 +93,55 @@ final class FollowedLog implements AutoCloseable {
       }
     }
     add(patiently(() -> folder.openNamed().orElseThrow(RotatingException::new)));
-    return placeAt(files.getFirst().place());
+    LogFile first = files.getFirst();
+    return withHistory(new Place(first.place(), first.key(), first.bornMillis(), List.of(), null));
   }
 
   /** Returns whether the first file is the one of that place. If not, it is a later one. */
   boolean resume(Place place) throws IOException {
     finishedHeads.addAll(place.finishedHeads());
+    folder.restoreArchive(place.archive());
     newestBornMillis = place.bornMillis();
     Fingerprint fingerprint = place.fingerprint();
     if (fingerprint.offset() == 0) {
       newestBornMillis--; // Nothing has been read, so that file itself is still to be found.
+      if (patiently(() -> finder.isEmptyFileLost(fingerprint, place.key(), place.bornMillis()))) {
+        onLoss.accept(
+            "it has been rotated since the last run, and no file beside it has what it held. Any such lines are lost."
+                + nameThem(place.bornMillis()));
+      }
       return false;
     }
-    LogFile found = patiently(() -> find(place)).orElse(null);
+    LogFile found =
+        patiently(() -> finder.find(fingerprint, place.key(), place.bornMillis())).orElse(null);
     if (found == null) {
       remember(fingerprint.headHash());
       onLoss.accept(
-          "the file that was being read has been deleted or overwritten since the last run, and no copy lies beside it. Any lines after the last that was sent are lost.");
+          "the file that was being read has been deleted, moved or overwritten since the last run, and no copy lies beside it. Any lines after the last that was sent are lost, and so are any later files that went the same way."
+              + nameThem(place.bornMillis()));
       return false;
     }
     found.skipTo(fingerprint, place.bornMillis());
     files.add(found);
+    sought = folder.isNamed(found.key()) ? null : found;
     return true;
+  }
+
+  /** Finds the files that an earlier run had left. Call it after {@link #resume}. */
+  Map<Place, LogFile> resumeRotated(List<Place> places) throws IOException {
+    var found = new IdentityHashMap<Place, LogFile>();
+    var longestFirst = Comparator.comparingLong((Place it) -> -it.fingerprint().offset());
+    for (Place place : places.stream().sorted(longestFirst).toList()) {
+      LogFile file = patiently(() -> findLeft(place)).orElse(null);
+      if (file != null && isOpen(file.key())) {
+        file.close();
+      } else if (file != null) {
+        file.skipTo(place.fingerprint(), place.bornMillis());
+        left.keep(file);
+        found.put(place, file);
+      }
+    }
+    return found;
   }
 
   /** Notes growth, truncations and rotations. */
@@ -101,7 +152,7 @@ final class FollowedLog implements AutoCloseable {
           rescue(file);
         }
       }
-      left.reportGrowth(onLoss).forEach(this::remember);
+      left.poll(onLoss);
       addLaterFiles();
     } catch (RotatingException _) {
       // The next poll looks again.
@@ -110,13 +161,19 @@ final class FollowedLog implements AutoCloseable {
 
   private void addLaterFiles() throws IOException {
     LogFile newest = files.peekLast();
-    if (files.size() >= MAX_OPEN_FILES || (newest != null && folder.isNamed(newest.key()))) {
+    if (files.size() >= MAX_OPEN_FILES) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    if (newest != null && folder.isNamed(newest.key())) {
+      lookedNanos = nowNanos;
       return;
     }
     LogFile named = folder.openNamed().orElse(null);
     boolean isKept = false;
     try {
       isKept = addUpTo(named, newest);
+      lookedNanos = nowNanos;
     } finally {
       if (named != null && !isKept) {
         named.close();
@@ -130,9 +187,10 @@ final class FollowedLog implements AutoCloseable {
       return false;
     }
     long maxZeros = newest == null ? 0 : newest.place().headOffset();
-    folder.modifiedSince(newestBornMillis, 0).stream()
-        .filter(it -> newest != null && it.key().equals(newest.key()))
-        .forEach(it -> folder.learnRotation(it.path()));
+    if (newest != null && !newest.equals(sought)) {
+      isBlind = !finder.learnWhereItWent(newest);
+      sought = newest;
+    }
     // Only now is it known which files are rotations, whose heads are sought past any hole.
     List<Sibling> siblings = folder.modifiedSince(newestBornMillis, maxZeros);
     if (newest != null
@@ -140,10 +198,22 @@ final class FollowedLog implements AutoCloseable {
         && siblings.stream()
             .noneMatch(it -> it.head().length > 0 && newest.isSameAs(it.key(), it.head()))
         && newest.isContinuedBy(named)) {
+      sought = null;
       newest.moveTo(named); // It was replaced by a longer copy of itself.
       return true;
     }
+    if (newest != null && isBlind && System.nanoTime() - lookedNanos >= LONG_GAP.toNanos()) {
+      lookedNanos = System.nanoTime();
+      onLoss.accept(
+          "it was rotated while this command was held up, and any files that came and went meanwhile are lost."
+              + nameThem(newest.bornMillis()));
+    }
     addUnseen(siblings, named);
+    Optional<LogFile> again = named == null ? Optional.empty() : left.remove(named.key());
+    if (again.isPresent()) {
+      add(again.get()); // An earlier file has the log's name again.
+      return false;
+    }
     // A rotation makes the new file first, and only then tells the writer to leave the old one.
     if (named == null || !named.hasUnreadBytes() || files.size() >= MAX_OPEN_FILES) {
       return false;
@@ -152,17 +222,34 @@ final class FollowedLog implements AutoCloseable {
     return true;
   }
 
+  private String nameThem(long sinceMillis) {
+    return folder.knowsAllRotations()
+        ? ""
+        : " If rotated files are moved elsewhere, send those since %s by hand, and name them with --rotated from now on."
+            .formatted(Instant.ofEpochMilli(sinceMillis));
+  }
+
   /** The file to read now, if any. */
   @Nullable LogFile current() {
     return files.peekFirst();
   }
 
-  /** Whether a later file has been written, and the current one no longer grows. */
-  boolean isCurrentOver() {
-    return files.size() > 1 && files.getFirst().isQuiet(quietNanos);
+  /** The earlier files, to which lines may come late. */
+  List<LogFile> rotated() {
+    return left.all();
   }
 
-  void advance() throws IOException {
+  boolean holds(LogFile file) {
+    return held().anyMatch(file::equals);
+  }
+
+  /** Whether a later file has been written, and the current one waits for no line's end. */
+  boolean isCurrentOver() {
+    return files.size() > 1
+        && (!files.getFirst().endsMidLine() || files.getFirst().isQuiet(quietNanos));
+  }
+
+  void advance() {
     LogFile finished = files.removeFirst();
     remember(finished.headHash());
     left.keep(finished);
@@ -173,10 +260,14 @@ final class FollowedLog implements AutoCloseable {
     return folder.isNamed(place.key());
   }
 
-  /** A place in the current file. */
-  Place placeAt(Fingerprint fingerprint) {
-    LogFile file = files.getFirst();
-    return new Place(fingerprint, file.key(), file.bornMillis(), List.copyOf(finishedHeads));
+  /** That place in the current file, with what a restart must know of the files before it. */
+  Place withHistory(Place place) {
+    return new Place(
+        place.fingerprint(),
+        place.key(),
+        place.bornMillis(),
+        List.copyOf(finishedHeads),
+        folder.archive());
   }
 
   @Override
@@ -190,38 +281,41 @@ final class FollowedLog implements AutoCloseable {
   private void add(LogFile file) {
     if (!files.isEmpty()) {
       files.getLast().touch();
+      long hole = file.holeAfter(files.getLast());
+      if (hole > 0) {
+        onLoss.accept(
+            "%d bytes were written just before it was emptied, and are in no copy, so they are lost."
+                .formatted(hole));
+      }
     }
     files.add(file);
     newestBornMillis = Math.max(newestBornMillis, file.bornMillis());
   }
 
   private void remember(String headHash) {
+    finishedHeads.remove(headHash);
     finishedHeads.add(headHash);
     finishedHeads.subList(0, Math.max(0, finishedHeads.size() - REMEMBERED_FILES)).clear();
   }
 
-  /** Prefers the same inode, and then the log's name. */
-  private Optional<LogFile> find(Place place) throws IOException {
-    LogFile named = folder.openNamed().orElse(null);
-    LogFile found = null;
-    try {
-      boolean fits = named != null && named.has(place.fingerprint());
-      if (named != null && fits && named.key().equals(place.key())) {
-        found = named;
-        return Optional.of(named);
-      }
-      found = findCopy(place.fingerprint(), place.key(), place.bornMillis()).orElse(null);
-      if (found != null && fits && !found.key().equals(place.key())) {
-        found.close();
-        found = null;
-      }
-      found = found == null && fits ? named : found;
-      return Optional.ofNullable(found);
-    } finally {
-      if (named != null && !named.equals(found)) {
-        named.close();
-      }
-    }
+  private Optional<LogFile> findLeft(Place place) throws IOException {
+    Fingerprint fingerprint = place.fingerprint();
+    return finder.findLeft(
+        fingerprint,
+        place.key(),
+        folder.modifiedSince(place.bornMillis(), fingerprint.headOffset()),
+        it ->
+            held().anyMatch(file -> file.isSameAs(it.key(), it.head()))
+                || (finishedHeads.contains(Fingerprint.hash(it.head()))
+                    && !fingerprint.headHash().equals(Fingerprint.hash(it.head()))));
+  }
+
+  private Stream<LogFile> held() {
+    return Stream.concat(files.stream(), left.all().stream());
+  }
+
+  private boolean isOpen(String key) {
+    return !key.equals(LogFile.NO_KEY) && held().anyMatch(file -> file.key().equals(key));
   }
 
   private static <T> T patiently(Search<T> search) throws IOException {
@@ -238,7 +332,7 @@ final class FollowedLog implements AutoCloseable {
   }
 
   private void rescue(LogFile emptied) throws IOException {
-    Optional<LogFile> copy = findCopy(emptied.place(), emptied.key(), emptied.bornMillis());
+    Optional<LogFile> copy = finder.findCopy(emptied.place(), emptied.key(), emptied.bornMillis());
     if (copy.isEmpty()) {
       onLoss.accept(
           "it was emptied or overwritten, and no copy beside it has its end. %d bytes that had not been sent are lost, and so is whatever was written in the moment before."
@@ -254,31 +348,6 @@ final class FollowedLog implements AutoCloseable {
     }
   }
 
-  /** A copy may have any name, unless the log is so short that another could begin alike. */
-  private Optional<LogFile> findCopy(Fingerprint place, String key, long bornMillis)
-      throws IOException {
-    LogFile longest = null;
-    for (Sibling sibling : folder.modifiedSince(bornMillis, place.headOffset())) {
-      if (place.matchesHead(sibling.head())
-          && (place.headBytes() >= DISTINCTIVE_BYTES
-              || sibling.key().equals(key)
-              || folder.isRotation(sibling.path()))) {
-        LogFile copy = openIfReadable(sibling).orElse(null);
-        boolean isBetter =
-            copy != null && copy.has(place) && (longest == null || longest.isContinuedBy(copy));
-        if (isBetter) {
-          folder.learnRotation(sibling.path());
-        }
-        LogFile spare = isBetter ? longest : copy;
-        longest = isBetter ? copy : longest;
-        if (spare != null) {
-          spare.close();
-        }
-      }
-    }
-    return Optional.ofNullable(longest);
-  }
-
   /** Adds the files that had the log's name between the newest one here and {@code named}. */
   private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws RotatingException {
     long afterMillis = newestBornMillis;
@@ -289,7 +358,7 @@ final class FollowedLog implements AutoCloseable {
           && doubtful.add(sibling.key())) {
         onLoss.accept(
             sibling.path()
-                + " is not sent, as it may be another log's. If it is a rotation of this one, send it by hand.");
+                + " is not sent, as it may be another log's. If it is a rotation of this one, send it by hand, and name such files with --rotated from now on.");
       }
       if (sibling.modifiedMillis() > afterMillis
           && files.size() < MAX_OPEN_FILES
@@ -297,7 +366,7 @@ final class FollowedLog implements AutoCloseable {
           && !isKnown(sibling, named)) {
         // If this one must be looked for again, it may have the same time as the one before.
         newestBornMillis = sibling.modifiedMillis() - 1;
-        openIfReadable(sibling).ifPresent(this::add);
+        finder.openIfReadable(sibling).ifPresent(this::add);
       }
     }
   }
@@ -306,21 +375,8 @@ final class FollowedLog implements AutoCloseable {
     byte[] head = sibling.head();
     return head.length > 0
         ? finishedHeads.contains(Fingerprint.hash(head))
-            || files.stream().anyMatch(file -> file.isSameAs(sibling.key(), head))
+            || held().anyMatch(file -> file.isSameAs(sibling.key(), head))
             || (named != null && named.isSameAs(sibling.key(), head))
         : sibling.path().toFile().length() == 0;
-  }
-
-  private Optional<LogFile> openIfReadable(Sibling sibling) throws RotatingException {
-    try {
-      return Optional.of(folder.open(sibling));
-    } catch (RotatingException rotating) {
-      throw rotating;
-    } catch (IOException failure) {
-      if (unreadable.add(sibling.key())) {
-        onLoss.accept(sibling.path() + " may have lines of it, and cannot be read: " + failure);
-      }
-      return Optional.empty();
-    }
   }
 }

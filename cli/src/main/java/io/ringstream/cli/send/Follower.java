@@ -7,12 +7,14 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.send.FollowState.OpenBatch;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -48,9 +50,13 @@ final class Follower {
   /**
    * @param skipErrors whether the links format skips unreadable records, as the others always do
    * @param token see {@link OpenBatch#token}
+   * @param resends whether to send an open batch that the cluster may not know for a retry
    */
   record Destination(
-      BiFunction<OpenBatch, BodyFormat, Receipt> cluster, boolean skipErrors, String token) {}
+      BiFunction<OpenBatch, BodyFormat, Receipt> cluster,
+      boolean skipErrors,
+      String token,
+      boolean resends) {}
 
   Follower(
       Input input,
@@ -72,12 +78,11 @@ final class Follower {
   /** Returns once it has been stopped, or a batch has been refused for good. */
   void run() throws IOException, InterruptedException {
     FollowState state = begin();
-    while (state.open() == null || deliver(state.open())) {
+    while (state.open() == null || deliver(state, state.open())) {
       log.poll();
       LogReader.Batch batch = stopNanos == null ? reader.next().orElse(null) : null;
       if (batch != null) {
-        var open = new OpenBatch(producer, nextSequence++, destination.token(), batch.excerpt());
-        state = batch.state().with(open);
+        state = batch.state().with(open(batch.excerpt()));
         stateFile.write(state);
       } else if (state.open() != null) {
         state = state.with(null);
@@ -101,21 +106,39 @@ final class Follower {
   private FollowState begin() throws IOException {
     FollowState state = stateFile.read().orElse(null);
     if (state == null) {
-      state = new FollowState(FollowState.VERSION, log.start(), null, "", 1, null);
+      state = FollowState.at(log.start());
       stateFile.write(state);
       return state;
     }
     terminal.note(
         "Going on where the last run ended. To send the whole log again, delete "
             + stateFile.path());
-    reader.resume(state);
     OpenBatch open = state.open();
-    if (open != null && !open.token().equals(destination.token())) {
-      totals.warn(
-          "Lines %d to %d may have been saved with another secret. If that was another token's, they now count twice."
-              .formatted(open.excerpt().firstLine(), open.excerpt().lastLine()));
+    if (open != null && open.token().equals(OpenBatch.SURELY_UNSAVED)) {
+      state = state.with(open(open.excerpt()));
+      stateFile.write(state);
+    } else if (open != null) {
+      requireKnownAsRetry(open);
     }
+    reader.resume(state);
     return state;
+  }
+
+  private OpenBatch open(Excerpt excerpt) {
+    return new OpenBatch(
+        producer, nextSequence++, destination.token(), System.currentTimeMillis(), excerpt);
+  }
+
+  private void requireKnownAsRetry(OpenBatch open) {
+    Optional<String> risk = Retries.risk(open.token(), open.madeMillis(), destination.token());
+    if (risk.isPresent() && !destination.resends()) {
+      throw new Failure(lines(open) + risk.get() + Retries.ADVICE);
+    }
+    risk.ifPresent(it -> totals.warn(lines(open) + it));
+  }
+
+  private static String lines(OpenBatch batch) {
+    return "Lines %d to %d".formatted(batch.excerpt().firstLine(), batch.excerpt().lastLine());
   }
 
   private void idle() throws InterruptedException {
@@ -129,7 +152,8 @@ final class Follower {
   }
 
   /** Returns whether the cluster has the batch. */
-  private boolean deliver(OpenBatch batch) throws IOException, InterruptedException {
+  private boolean deliver(FollowState state, OpenBatch batch)
+      throws IOException, InterruptedException {
     BodyFormat format = reader.format();
     var delivery = new FutureTask<>(() -> save(batch, format));
     Thread.startVirtualThread(delivery);
@@ -146,7 +170,11 @@ final class Follower {
       totals.refused(input, batch.excerpt(), Refusal.unavailable("Stopped before a reply came."));
       return false;
     } catch (ExecutionException failure) {
-      return isSettledBy(failure.getCause(), batch, format);
+      boolean isSettled = isSettledBy(failure.getCause(), batch, format);
+      if (!isSettled && failure.getCause() instanceof Refusal refusal && !refusal.isInDoubt()) {
+        stateFile.write(state.with(batch.surelyUnsaved()));
+      }
+      return isSettled;
     } finally {
       delivery.cancel(true);
     }
@@ -173,10 +201,14 @@ final class Follower {
     boolean hasHadDoubt = !batch.producer().equals(producer);
     while (true) {
       try {
-        return destination.cluster().apply(batch, format);
+        Receipt receipt = destination.cluster().apply(batch, format);
+        if (hasHadDoubt && !destination.resends() && Retries.isTooOld(batch.madeMillis())) {
+          totals.warn(lines(batch) + Retries.TOO_OLD);
+        }
+        return receipt;
       } catch (Refusal refusal) {
         if (!refusal.code().isTemporary()) {
-          throw hasHadDoubt ? refusal.afterDoubt() : refusal;
+          throw hasHadDoubt ? refusal.withDoubt(true) : refusal;
         }
         hasHadDoubt |= refusal.isInDoubt();
         Thread.sleep(RETRY_PAUSE);

@@ -59,7 +59,6 @@ final class LogFile implements AutoCloseable {
 
   /** Goes on from where an earlier run had read to. */
   void skipTo(Fingerprint place, long bornThenMillis) {
-    seen = place;
     taken = place;
     bornMillis = bornThenMillis;
   }
@@ -156,6 +155,15 @@ final class LogFile implements AutoCloseable {
 
   boolean isQuiet(long quietNanos) {
     return isDestroyed || System.nanoTime() - changedNanos >= quietNanos;
+  }
+
+  long quietNanos(long nowNanos) {
+    return nowNanos - changedNanos;
+  }
+
+  /** How far the zeros at this file's start reach past the end of the one before it. */
+  long holeAfter(LogFile before) {
+    return head.length == 0 ? 0 : headOffset - before.seen.offset();
   }
 
   boolean hasUnreadBytes() {

@@ -1,5 +1,7 @@
 package io.ringstream.cli.send;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.google.common.collect.Maps;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -12,26 +14,27 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** A followed log's name, and the files beside it that its rotations may have left. */
+/** A followed log's name, and the files that its rotations may have left. */
 class LogFolder {
-  /** What a rotation adds to a name: {@code .1}, or {@code -20260101.gz}. */
-  private static final String ROTATED = "(\\.\\d|[_-]20\\d\\d)[\\d._:T-]*(\\.gz|\\.zst)?";
-
-  private static final Pattern DATE =
-      Pattern.compile(
-          "(?<!\\d)20\\d\\d([._-]?\\d\\d){2}([T._-]?\\d\\d([:_-]?\\d\\d){1,2}|\\d\\d)?(?!\\d)");
-  private static final Pattern LAST_NUMBER = Pattern.compile("(?<=[._-])\\d+(?=\\D*$)");
-
   private final Path log;
   private final Path scratch;
-  private final Pattern rotatedName;
-  private String rotatedShape = "";
-  private String roughShape = "";
+  private final RotationNames names;
+  private final @Nullable RotationGlob glob;
+
+  /** The real folder of the file that had the log's name at the last listing. */
+  private Path home;
+
+  /** A folder below that, in which a file of the log has turned up, as with logrotate's olddir. */
+  private @Nullable Path archive;
 
   /** {@code head} is how the file begins, once it is decompressed. */
   record Sibling(Path path, String key, long modifiedMillis, byte[] head) {}
@@ -45,11 +48,16 @@ class LogFolder {
     }
   }
 
-  /** {@code scratch} is a folder to decompress files in. */
-  LogFolder(Path log, Path scratch) {
+  /**
+   * @param scratch a folder to decompress files in
+   * @param glob which files are the rotations, if the user has said so
+   */
+  LogFolder(Path log, Path scratch, @Nullable RotationGlob glob) {
     this.log = log.toAbsolutePath();
     this.scratch = scratch;
-    this.rotatedName = rotationsOf(String.valueOf(log.getFileName()));
+    this.names = new RotationNames(log);
+    this.glob = glob;
+    this.home = folderOf(this.log);
   }
 
   /** The file that has the log's name now, if any. */
@@ -92,7 +100,8 @@ class LogFolder {
   }
 
   /**
-   * The other files in the folder that were modified at that time or later, oldest first.
+   * The other files that were modified at that time or later, oldest first, in the folders that are
+   * known to have rotations.
    *
    * @param maxZeros how far to look for the head of a file that is not named as a rotation: it may
    *     be a huge sparse one, such as lastlog
@@ -102,6 +111,33 @@ class LogFolder {
     if (!rotationsIn(listing).equals(rotationsIn(list()))) {
       throw new RotatingException();
     }
+    return siblings(listing, millis, maxZeros);
+  }
+
+  /** The same in all the folders directly below the log's, for names that have the log's stem. */
+  List<Sibling> modifiedBelow(long millis, long maxZeros) throws IOException {
+    Map<Path, BasicFileAttributes> listing = listBelow();
+    if (!rotationsIn(listing).equals(rotationsIn(listBelow()))) {
+      throw new RotatingException();
+    }
+    return siblings(listing, millis, maxZeros);
+  }
+
+  @Nullable String archive() {
+    return archive == null ? null : archive.toString();
+  }
+
+  void restoreArchive(@Nullable String stored) {
+    archive = stored == null ? null : Path.of(stored);
+  }
+
+  /** The inodes of the files that {@link #modifiedSince} chooses from. */
+  Set<String> keys() throws IOException {
+    return list().values().stream().map(LogFolder::keyOf).collect(Collectors.toSet());
+  }
+
+  private List<Sibling> siblings(Map<Path, BasicFileAttributes> listing, long millis, long maxZeros)
+      throws IOException {
     var siblings = new ArrayList<Sibling>();
     for (var entry : listing.entrySet()) {
       Path path = entry.getKey();
@@ -117,90 +153,123 @@ class LogFolder {
     return siblings;
   }
 
-  /**
-   * Whether the name is that of a rotation of this log. With the number before the extension, it
-   * may as well be another log's, unless it is a date.
-   */
+  /** Whether the file surely had the log's name once. */
   boolean isRotation(Path path) {
-    return rotatedName.matcher(String.valueOf(path.getFileName())).matches()
-        || shapeOf(path).equals(rotatedShape);
+    if (glob != null) {
+      return glob.matches(path);
+    }
+    return (folderOf(path).equals(home) || folderOf(path).equals(archive))
+        && names.isRotation(path);
   }
 
   /** A file of the log has turned up under this name, so others like it are the log's too. */
   void learnRotation(Path path) {
-    if (!isRotation(path) && !withoutNumbers(nameOf(path)).equals(withoutNumbers(nameOf(log)))) {
-      rotatedShape = shapeOf(path);
-      roughShape = withoutNumbers(withoutLogsName(path));
-    }
+    archive = folderOf(path).equals(home) ? archive : folderOf(path);
+    names.learn(path, !Files.isSymbolicLink(log));
   }
 
-  /** Whether the name differs from a rotation's only in numbers, as another log's may too. */
+  /** Whether the file may be a rotation, and may as well be another log's. */
   boolean resemblesRotation(Path path) {
-    return !isRotation(path) && withoutNumbers(withoutLogsName(path)).equals(roughShape);
+    return glob == null && !isRotation(path) && names.resemblesRotation(path);
+  }
+
+  /** Whether the file is named as a rotation, in a folder that has no such log of its own. */
+  boolean mayBeArchived(Path path) {
+    return glob == null
+        && names.isRotation(path)
+        && Files.notExists(path.resolveSibling(String.valueOf(log.getFileName())));
+  }
+
+  boolean hasLogsStem(Path path) {
+    return names.hasLogsStem(path);
+  }
+
+  /** Whether the user has said where the rotations are. */
+  boolean knowsAllRotations() {
+    return glob != null;
   }
 
   FileChannel openChannel(Path path) throws IOException {
     return FileChannel.open(path);
   }
 
-  /** Only the date may vary, or else the last number. Other digits tell fw1 from fw2. */
-  private String shapeOf(Path path) {
-    String name = withoutLogsName(path);
-    return (DATE.matcher(name).find() ? DATE : LAST_NUMBER).matcher(name).replaceFirst("/#");
-  }
-
-  private String withoutLogsName(Path path) {
-    String name = nameOf(path);
-    String own = nameOf(log);
-    String part = name.contains(own) ? own : own.replaceFirst("(?<=.)\\.[^.]*$", "");
-    return name.replaceFirst(Pattern.quote(part), "/");
-  }
-
-  private static String withoutNumbers(String name) {
-    return name.replaceAll("\\p{XDigit}{16,}|\\d+", "0");
-  }
-
-  private static String nameOf(Path path) {
-    return String.valueOf(path.getFileName()).replaceFirst("\\.(gz|zst)$", "");
-  }
-
-  private static Pattern rotationsOf(String name) {
-    int dot = name.lastIndexOf('.') < 0 ? name.length() : name.lastIndexOf('.');
-    String dated =
-        Pattern.quote(name.substring(0, dot))
-            + "[._-]20\\d\\d-?\\d\\d-?\\d\\d[\\d._:T-]*"
-            + Pattern.quote(name.substring(dot))
-            + "(\\.gz|\\.zst)?";
-    return Pattern.compile(Pattern.quote(name) + ROTATED + "|" + dated);
-  }
-
   private Map<Path, BasicFileAttributes> list() throws IOException {
-    var listing = new HashMap<Path, BasicFileAttributes>();
     Path real = realPath();
-    try (var entries = Files.list(real.resolveSibling("."))) {
-      for (Path entry : entries.map(Path::normalize).filter(it -> !it.equals(real)).toList()) {
-        try {
-          listing.put(entry, attributes(entry));
-        } catch (IOException gone) {
-          if (isRotation(entry) && !Files.isSymbolicLink(entry)) {
-            throw new RotatingException();
-          }
-        }
-      }
+    home = folderOf(real);
+    var folders = new HashSet<>(Set.of(home));
+    if (glob != null) {
+      folders.addAll(glob.findFolders());
+    } else if (archive != null) {
+      // An archive may have a folder for each day.
+      String shape = RotationNames.withoutNumbers(archive.toString());
+      subfolders().stream()
+          .filter(it -> RotationNames.withoutNumbers(it.toString()).equals(shape))
+          .forEach(folders::add);
     }
-    listing.values().removeIf(attributes -> !attributes.isRegularFile());
+    var listing = new HashMap<Path, BasicFileAttributes>();
+    for (Path folder : folders) {
+      boolean needsAll = glob == null || folder.equals(home);
+      addFiles(folder, it -> !it.equals(real) && (needsAll || isRotation(it)), listing);
+    }
     return listing;
   }
 
+  private Map<Path, BasicFileAttributes> listBelow() throws IOException {
+    var listing = new HashMap<Path, BasicFileAttributes>();
+    for (Path folder : glob == null ? subfolders() : List.<Path>of()) {
+      addFiles(folder, names::hasLogsStem, listing);
+    }
+    return listing;
+  }
+
+  /** A listing must not lack such a file because it was being renamed. */
+  private boolean mayBeRotation(Path path) {
+    return isRotation(path) || mayBeArchived(path);
+  }
+
+  private void addFiles(Path folder, Predicate<Path> wanted, Map<Path, BasicFileAttributes> listing)
+      throws IOException {
+    for (Path entry : entriesOf(folder).stream().filter(wanted).toList()) {
+      try {
+        BasicFileAttributes attributes = attributes(entry);
+        if (attributes.isRegularFile()) {
+          listing.put(entry, attributes);
+        }
+      } catch (IOException gone) {
+        if (mayBeRotation(entry) && !Files.isSymbolicLink(entry)) {
+          throw new RotatingException();
+        }
+      }
+    }
+  }
+
+  private List<Path> subfolders() throws IOException {
+    return entriesOf(home).stream()
+        .filter(it -> Files.isDirectory(it, NOFOLLOW_LINKS) && Files.isReadable(it))
+        .toList();
+  }
+
+  private List<Path> entriesOf(Path folder) throws IOException {
+    try (var entries = Files.list(folder)) {
+      return entries.toList();
+    } catch (NoSuchFileException removed) {
+      return List.of();
+    }
+  }
+
+  private static Path folderOf(Path file) {
+    return file.resolveSibling(".").normalize();
+  }
+
   private Map<Path, String> rotationsIn(Map<Path, BasicFileAttributes> listing) {
-    return Maps.transformValues(Maps.filterKeys(listing, this::isRotation), LogFolder::keyOf);
+    return Maps.transformValues(Maps.filterKeys(listing, this::mayBeRotation), LogFolder::keyOf);
   }
 
   private Path realPath() throws IOException {
     try {
       return log.toRealPath();
     } catch (NoSuchFileException amidRotation) {
-      return log.normalize();
+      return home.resolve(String.valueOf(log.getFileName()));
     }
   }
 
@@ -224,7 +293,7 @@ class LogFolder {
         InputStream in = Input.decompressed(raw)) {
       return Fingerprint.readHead(in, isRotation(path) ? Long.MAX_VALUE : maxZeros);
     } catch (IOException failure) {
-      if (isRotation(path)
+      if (mayBeRotation(path)
           && (failure instanceof RotatingException || failure instanceof NoSuchFileException)) {
         throw new RotatingException();
       }

@@ -73,6 +73,17 @@ public final class SendCommand implements Callable<Integer> {
       description = "Where --follow keeps its place. Default: a file in ~/.ringstream/follow.")
   private @Nullable Path state;
 
+  @Option(
+      names = "--rotated",
+      paramLabel = "PATTERN",
+      description =
+          "Which files are the rotations of the followed log, such as '/var/log/old/eve.json*'."
+              + " Default: those beside it that are named after it.")
+  private @Nullable Path rotated;
+
+  @Option(names = Retries.OPTION, description = Retries.DESCRIPTION)
+  private boolean resendOpenBatches;
+
   private @Nullable Integer exitCode;
 
   @Mixin private Remote remote;
@@ -85,6 +96,9 @@ public final class SendCommand implements Callable<Integer> {
     }
     if (state != null && !follow) {
       throw new Failure("Only --follow keeps its place: add that, or leave --state out.");
+    }
+    if (rotated != null && !follow) {
+      throw new Failure("Only --follow reads rotated files: add that, or leave --rotated out.");
     }
     Terminal terminal = remote.terminal();
     var totals = new SendTotals(terminal::note, follow);
@@ -133,11 +147,12 @@ public final class SendCommand implements Callable<Integer> {
   private int follow(Input input, Ringstream cluster, SendTotals totals, Terminal terminal)
       throws IOException, InterruptedException {
     Consumer<String> onLoss = sentence -> totals.warn(input.name() + ": " + sentence);
+    var glob = rotated == null ? null : new RotationGlob(rotated);
     try (var stateFile =
             new FollowStateFile(state == null ? FollowStateFile.usualPath(input.path()) : state);
         var log =
             new FollowedLog(
-                new LogFolder(input.path(), stateFile.folder()), ROTATED_LOG_QUIET, onLoss)) {
+                new LogFolder(input.path(), stateFile.folder(), glob), ROTATED_LOG_QUIET, onLoss)) {
       var reader = new LogReader(log, format, onLoss);
       var follower =
           new Follower(
@@ -162,7 +177,8 @@ public final class SendCommand implements Callable<Integer> {
                 batch.excerpt().body(),
                 options(as).withDefaultSensor(input.sensor())),
         skipErrors,
-        remote.secretFingerprint());
+        remote.secretFingerprint(),
+        resendOpenBatches);
   }
 
   private BodyOptions options(BodyFormat recognised) {

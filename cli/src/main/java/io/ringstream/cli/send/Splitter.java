@@ -23,11 +23,13 @@ final class Splitter {
   /** A node refuses a batch with over 50,000 unreadable records, whatever else it has. */
   private static final int MAX_RECORDS = 40_000;
 
+  private static final int FIRST_BUFFER_BYTES = 4096;
+
   private final int excerptBytes;
   private final Consumer<Excerpt> sink;
   private final Header header;
   private final @Nullable JsonNesting json;
-  private final byte[] buffer;
+  private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private int whole;
   private int length;
   private int records;
@@ -46,7 +48,6 @@ final class Splitter {
     this.sink = sink;
     this.header = new Header(format);
     this.json = isJson ? new JsonNesting() : null;
-    this.buffer = new byte[excerptBytes + MAX_RECORD_BYTES];
   }
 
   /** Whether that format is JSON, in an input that does or does not begin as JSON does. */
@@ -81,6 +82,11 @@ final class Splitter {
   /** The record whose end has not come. */
   synchronized String unfinished() {
     return new String(buffer, whole, length - whole, UTF_8);
+  }
+
+  /** Gives back the memory of an input that may have no more. */
+  synchronized void shrink() {
+    buffer = Arrays.copyOf(buffer, Math.max(length, FIRST_BUFFER_BYTES));
   }
 
   synchronized void feed(byte[] bytes, int count) {
@@ -121,7 +127,10 @@ final class Splitter {
       beginRecord();
     }
     if (length == buffer.length) {
-      throw new Failure("Line " + line + " has a record of over 8 MiB: is --format right?");
+      if (length == excerptBytes + MAX_RECORD_BYTES) {
+        throw new Failure("Line " + line + " has a record of over 8 MiB: is --format right?");
+      }
+      buffer = Arrays.copyOf(buffer, Math.min(2 * length, excerptBytes + MAX_RECORD_BYTES));
     }
     buffer[length++] = next;
     offset++;

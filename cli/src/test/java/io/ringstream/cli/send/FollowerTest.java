@@ -3,6 +3,7 @@ package io.ringstream.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
@@ -29,6 +30,10 @@ class FollowerTest {
 
   private final List<OpenBatch> sent = new CopyOnWriteArrayList<>();
 
+  private String token = "token";
+  private boolean resends;
+  private boolean isInDoubt = true;
+
   @Test
   void aBatchInDoubtIsSentAgainUnderItsSequenceAndASavedOneIsNot() throws Exception {
     Path log = Files.writeString(dir.resolve("log"), "a b\n");
@@ -47,6 +52,43 @@ class FollowerTest {
     assertThat(sent.get(2).excerpt().firstLine()).isEqualTo(2);
   }
 
+  @Test
+  void aBatchInDoubtIsNotSentWithAnotherSecretUnlessThatIsAskedFor() throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "a b\n");
+    followForOneBatch(log, false);
+    token = "other";
+
+    assertThatThrownBy(() -> followForOneBatch(log, true)).hasMessageContaining("Lines 1 to 1");
+    assertThat(sent).hasSize(1);
+
+    resends = true;
+    followForOneBatch(log, true);
+    assertThat(sent.getLast().producer()).isEqualTo(sent.getFirst().producer());
+  }
+
+  @Test
+  void aBatchInDoubtIsNotSentAfterAWeek() throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "a b\n");
+    followForOneBatch(log, false);
+    Path place = dir.resolve("state/place");
+    Files.writeString(
+        place, Files.readString(place).replaceFirst("(made_millis\":)\\d+", "$11767225600"));
+
+    assertThatThrownBy(() -> followForOneBatch(log, true)).hasMessageContaining("over a week");
+  }
+
+  @Test
+  void aBatchThatWasSurelyRefusedIsSentWithAnySecret() throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "a b\n");
+    isInDoubt = false;
+    followForOneBatch(log, false);
+    token = "other";
+
+    followForOneBatch(log, true);
+
+    assertThat(sent).extracting(OpenBatch::token).containsExactly("token", "other");
+  }
+
   private void followForOneBatch(Path path, boolean isAcknowledged) throws Exception {
     var follower = new AtomicReference<Follower>();
     var destination =
@@ -55,14 +97,15 @@ class FollowerTest {
               sent.add(batch);
               follower.get().stop();
               if (!isAcknowledged) {
-                throw new Refusal(Code.UNAUTHENTICATED, "Revoked.").afterDoubt();
+                throw new Refusal(Code.UNAUTHENTICATED, "Revoked.").withDoubt(isInDoubt);
               }
               return new Receipt(1, 1, Map.of(), List.of());
             },
             false,
-            "token");
+            token,
+            resends);
     try (var stateFile = new FollowStateFile(dir.resolve("state/place"));
-        var log = new FollowedLog(new LogFolder(path, dir), Duration.ZERO, _ -> {})) {
+        var log = new FollowedLog(new LogFolder(path, dir, null), Duration.ZERO, _ -> {})) {
       follower.set(
           new Follower(
               new Input(path, true),

@@ -1,8 +1,6 @@
 package io.ringstream.cli.send;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -12,43 +10,12 @@ import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A poll without a read is what happens while the cluster is down. */
-@Timeout(60)
-class LogReaderTest {
-  @TempDir Path dir;
-
-  private final List<String> losses = new ArrayList<>();
-  private long clockMillis = 1_767_225_600_000L;
-  private Path path;
-  private FollowedLog log;
-  private LogReader reader;
-  private FollowState state;
-
-  @BeforeEach
-  void start() throws IOException {
-    path = dir.resolve("log");
-    write("");
-    open();
-    state = new FollowState(FollowState.VERSION, log.start(), null, "", 1, null);
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    log.close();
-  }
-
+class LogReaderTest extends FollowedLogFixture {
   @Test
   void rotatedLogIsFollowedUntilItsWriterHasMovedOn() throws IOException {
     write("a b\n");
@@ -178,7 +145,7 @@ class LogReaderTest {
     write("e f\n");
     log.close();
     var shifting =
-        new LogFolder(path, dir) {
+        new LogFolder(path, dir, null) {
           @Override
           LogFile open(Sibling sibling) throws IOException {
             if (sibling.path().endsWith("log.1")) {
@@ -214,8 +181,6 @@ class LogReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "send --follow misses files that were rotated into another folder while it was down")
   void restartReadsWhatWasRotatedIntoAnotherFolderMeanwhile() throws IOException {
     write("a b\n");
     read();
@@ -227,11 +192,13 @@ class LogReaderTest {
 
     restart();
 
-    assertThat(read()).contains("c d");
+    assertThat(read()).containsExactly("c d", "e f");
+    assertThat(losses).isEmpty();
   }
 
   @Test
-  void restartReadsOrReportsAMissedFileWithLettersInItsStamp() throws IOException {
+  void restartReadsAMissedFileOfSvlogd() throws IOException {
+    follow("current");
     write("a b\n");
     read();
     rename("@400000006b3e2a1f0c9d7e44.s");
@@ -240,11 +207,9 @@ class LogReaderTest {
     write("e f\n");
 
     restart();
-    List<String> lines = read();
 
-    if (losses.isEmpty()) {
-      assertThat(lines).contains("c d");
-    }
+    assertThat(read()).containsExactly("c d", "e f");
+    assertThat(losses).isEmpty();
   }
 
   @Test
@@ -252,7 +217,7 @@ class LogReaderTest {
     write("the last\n");
     log.close();
     var rotatesFirst =
-        new LogFolder(path, dir) {
+        new LogFolder(path, dir, null) {
           @Override
           FileChannel openChannel(Path file) throws IOException {
             if (Files.notExists(dir.resolve("log.1"))) {
@@ -292,9 +257,9 @@ class LogReaderTest {
   void missedFilesAreKnownByTheNameThatTheLastOneWasGiven() throws IOException {
     write("a b\n");
     read();
-    rename("old-2.txt");
+    rename("old-log-2.txt");
     write("c d\n");
-    rename("old-1.txt");
+    rename("old-log-1.txt");
     stamp(Files.writeString(dir.resolve("log-2"), "another log\n"));
     write("e f\n");
 
@@ -343,82 +308,5 @@ class LogReaderTest {
     restart();
 
     assertThat(read()).containsExactly("c d");
-  }
-
-  @Test
-  void lateLinesInAFileThatWasLeftAreReportedAndNoneIsSentTwice() throws IOException {
-    writeToAFileThatWasLeft();
-    rename("log.2");
-    write("e f\n");
-
-    assertThat(read()).contains("e f").doesNotContain("a b");
-    assertThat(losses).singleElement().asString().contains("after byte 4 are not sent");
-  }
-
-  @Test
-  @ExpectedToFail("Lines that reach a rotated file after it was left are reported, but not sent.")
-  void lateLinesInAFileThatWasLeftAreSent() throws IOException {
-    writeToAFileThatWasLeft();
-
-    assertThat(read()).containsExactly("late line");
-  }
-
-  private void writeToAFileThatWasLeft() throws IOException {
-    write("a b\n");
-    read();
-    Path rotated = rename("log.1");
-    write("c d\n");
-    read();
-    stamp(Files.writeString(rotated, "late line\n", APPEND));
-  }
-
-  private void open() {
-    log = new FollowedLog(new LogFolder(path, dir), Duration.ZERO, losses::add);
-    reader = new LogReader(log, null, losses::add);
-  }
-
-  private void restart() throws IOException {
-    log.close();
-    open();
-    reader.resume(state);
-  }
-
-  private List<String> read() throws IOException {
-    log.poll();
-    var lines = new ArrayList<String>();
-    for (var batch = reader.next(); batch.isPresent(); batch = reader.next()) {
-      new String(batch.get().excerpt().body(), UTF_8).lines().forEach(lines::add);
-      state = batch.get().state();
-    }
-    return lines;
-  }
-
-  private void write(String text) throws IOException {
-    stamp(Files.writeString(path, text, CREATE, APPEND));
-  }
-
-  private Path rename(String name) throws IOException {
-    Path rotated = Files.move(path, dir.resolve(name));
-    write("");
-    return rotated;
-  }
-
-  private void copyAndEmpty(String name) throws IOException {
-    stamp(Files.copy(path, dir.resolve(name)));
-    stamp(Files.writeString(path, ""));
-  }
-
-  private static void compress(Path file) throws IOException {
-    Path packed = file.resolveSibling(file.getFileName() + ".gz");
-    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
-      Files.copy(file, out);
-    }
-    Files.setLastModifiedTime(packed, Files.getLastModifiedTime(file));
-    Files.delete(file);
-  }
-
-  private void stamp(Path file) throws IOException {
-    clockMillis += 1000;
-    Files.setLastModifiedTime(file, FileTime.fromMillis(clockMillis));
   }
 }

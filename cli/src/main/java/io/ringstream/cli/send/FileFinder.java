@@ -1,0 +1,176 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.cli.send.LogFolder.RotatingException;
+import io.ringstream.cli.send.LogFolder.Sibling;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Finds a file of a followed log again, after it has been renamed, copied or compressed. */
+final class FileFinder {
+  private static final int DISTINCTIVE_BYTES = 1024;
+
+  private final LogFolder folder;
+  private final Consumer<String> onLoss;
+  private final Set<String> unreadable = new HashSet<>();
+
+  FileFinder(LogFolder folder, Consumer<String> onLoss) {
+    this.folder = folder;
+    this.onLoss = onLoss;
+  }
+
+  /** Prefers the same inode, and then the log's name. */
+  Optional<LogFile> find(Fingerprint place, String key, long bornMillis) throws IOException {
+    LogFile named = folder.openNamed().orElse(null);
+    LogFile found = null;
+    try {
+      boolean fits = named != null && named.has(place);
+      if (named != null && fits && named.key().equals(key)) {
+        found = named;
+        return Optional.of(named);
+      }
+      found = findCopy(place, key, bornMillis).orElse(null);
+      if (found != null && fits && !found.key().equals(key)) {
+        found.close();
+        found = null;
+      }
+      found = found == null && fits ? named : found;
+      return Optional.ofNullable(found);
+    } finally {
+      if (named != null && !named.equals(found)) {
+        named.close();
+      }
+    }
+  }
+
+  /** Looks where rotations are known to be, and then in the folders below the log's. */
+  Optional<LogFile> findCopy(Fingerprint place, String key, long bornMillis) throws IOException {
+    Optional<LogFile> beside =
+        longest(place, key, folder.modifiedSince(bornMillis, place.headOffset()));
+    return beside.isPresent()
+        ? beside
+        : longest(place, key, folder.modifiedBelow(bornMillis, place.headOffset()));
+  }
+
+  /**
+   * Finds a file that had been left. A short one may begin as later files do, so one with another
+   * inode must not be {@code taken}.
+   */
+  Optional<LogFile> findLeft(
+      Fingerprint place, String key, List<Sibling> siblings, Predicate<Sibling> taken)
+      throws IOException {
+    for (Sibling sibling : siblings) {
+      if (sibling.key().equals(key)
+          && (place.headBytes() > 0 || folder.isRotation(sibling.path()))) {
+        Optional<LogFile> same = ifSame(openIfReadable(sibling), place, key);
+        if (same.isPresent()) {
+          folder.learnRotation(sibling.path());
+          return same;
+        }
+      }
+    }
+    Optional<LogFile> named = ifSame(folder.openNamed(), place, key);
+    return named.isPresent() || place.headBytes() == 0
+        ? named
+        : longest(place, key, siblings.stream().filter(taken.negate()).toList());
+  }
+
+  /** Learns where rotations go from a file that has lost the log's name, if it can be found. */
+  boolean learnWhereItWent(LogFile file) throws IOException {
+    long maxZeros = file.place().headOffset();
+    Predicate<Sibling> isIt =
+        it ->
+            it.key().equals(file.key())
+                || (it.head().length > 0
+                    && file.headHash().equals(Fingerprint.hash(it.head()))
+                    && (folder.isRotation(it.path()) || folder.mayBeArchived(it.path())));
+    Optional<Sibling> found =
+        folder.modifiedSince(file.bornMillis(), maxZeros).stream().filter(isIt).findAny();
+    if (found.isEmpty()) {
+      found = folder.modifiedBelow(file.bornMillis(), maxZeros).stream().filter(isIt).findAny();
+    }
+    found.ifPresent(it -> folder.learnRotation(it.path()));
+    return found.isPresent();
+  }
+
+  /**
+   * Whether the log seems to have been rotated to somewhere unknown, since it was this file. That
+   * had given nothing yet, so it cannot be found by its content.
+   */
+  boolean isEmptyFileLost(Fingerprint place, String key, long bornMillis) throws IOException {
+    List<Sibling> beside = folder.modifiedSince(bornMillis, 0);
+    List<Sibling> below = folder.modifiedBelow(bornMillis, 0);
+    Optional<Sibling> same =
+        Stream.concat(beside.stream(), below.stream())
+            .filter(
+                it ->
+                    it.key().equals(key)
+                        ? folder.hasLogsStem(it.path())
+                        : place.headBytes() > 0
+                            && place.matchesHead(it.head())
+                            && folder.mayBeArchived(it.path()))
+            .findAny();
+    same.ifPresent(it -> folder.learnRotation(it.path()));
+    if (folder.isNamed(key)) {
+      return below.stream()
+          .filter(it -> !folder.isRotation(it.path()))
+          .anyMatch(it -> it.modifiedMillis() > bornMillis && folder.mayBeArchived(it.path()));
+    }
+    return same.filter(it -> folder.resemblesRotation(it.path())).isEmpty()
+        && Stream.concat(beside.stream(), below.stream())
+            .noneMatch(it -> folder.isRotation(it.path()));
+  }
+
+  Optional<LogFile> openIfReadable(Sibling sibling) throws RotatingException {
+    try {
+      return Optional.of(folder.open(sibling));
+    } catch (RotatingException rotating) {
+      throw rotating;
+    } catch (IOException failure) {
+      if (unreadable.add(sibling.key())) {
+        onLoss.accept(sibling.path() + " may have lines of it, and cannot be read: " + failure);
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<LogFile> ifSame(Optional<LogFile> file, Fingerprint place, String key)
+      throws IOException {
+    if (file.isPresent() && !(file.get().key().equals(key) && file.get().has(place))) {
+      file.get().close();
+      return Optional.empty();
+    }
+    return file;
+  }
+
+  /** A copy may have any name, unless the log is so short that another could begin alike. */
+  private Optional<LogFile> longest(Fingerprint place, String key, List<Sibling> siblings)
+      throws IOException {
+    LogFile longest = null;
+    for (Sibling sibling : siblings) {
+      if (place.matchesHead(sibling.head())
+          && (place.headBytes() >= DISTINCTIVE_BYTES
+              || sibling.key().equals(key)
+              || folder.isRotation(sibling.path())
+              || folder.mayBeArchived(sibling.path()))) {
+        LogFile copy = openIfReadable(sibling).orElse(null);
+        boolean isBetter =
+            copy != null && copy.has(place) && (longest == null || longest.isContinuedBy(copy));
+        if (isBetter) {
+          folder.learnRotation(sibling.path());
+        }
+        LogFile spare = isBetter ? longest : copy;
+        longest = isBetter ? copy : longest;
+        if (spare != null) {
+          spare.close();
+        }
+      }
+    }
+    return Optional.ofNullable(longest);
+  }
+}

@@ -1,0 +1,199 @@
+package io.ringstream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+/** Files that are written to after their rotation, and files that are hard to find again. */
+class RotatedFilesTest extends FollowedLogFixture {
+  @Test
+  void lateLinesAreSentOnceThroughRestartsAndFurtherRotations() throws IOException {
+    leaveAFile("a b\n", "c d\n");
+    append("log.1", "late 1\n");
+    assertThat(read()).containsExactly("late 1");
+
+    Files.move(dir.resolve("log.1"), dir.resolve("log.2"));
+    rename("log.1");
+    write("e f\n");
+    append("log.2", "late 2\n");
+    restart();
+    assertThat(read()).containsExactlyInAnyOrder("late 2", "e f");
+
+    restart();
+    assertThat(read()).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void lateLinesAreFoundInAFileThatWasCompressedMeanwhile() throws IOException {
+    leaveAFile("a b\n", "c d\n");
+    append("log.1", "late 1\n");
+    compress(dir.resolve("log.1"));
+
+    restart();
+    assertThat(read()).containsExactly("late 1");
+
+    rename("log.0");
+    write("e f\n");
+    assertThat(read()).containsExactly("e f");
+    restart();
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void lateRowsKeepTheHeaderOfTheirOwnFile() throws IOException {
+    leaveAFile("dst,src\na,b\n", "src,dst\n");
+    append("log.1", "late,1\n");
+    assertThat(read()).containsExactly("dst,src", "late,1");
+
+    restart();
+    append("log.1", "late,2\n");
+    assertThat(read()).containsExactly("dst,src", "late,2");
+    write("c,d\n");
+    assertThat(read()).containsExactly("src,dst", "c,d");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void writerThatNeverReopensDoesNotHoldUpTheNewFile() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.1");
+    write("c d\n");
+    var bodies = new ArrayList<String>();
+
+    for (int turn = 0; turn < 4; turn++) {
+      append("log.1", "late line\n");
+      log.poll();
+      bodies.add(new String(reader.next().orElseThrow().excerpt().body(), UTF_8));
+    }
+
+    assertThat(bodies).contains("c d\n");
+  }
+
+  @Test
+  void fileThatGetsTheLogsNameBackIsNotSentAgain() throws IOException {
+    leaveAFile("a b\n", "c d\n");
+    Files.move(path, dir.resolve("log.2"));
+    Files.move(dir.resolve("log.1"), path);
+    write("e f\n");
+
+    assertThat(read()).containsExactly("e f");
+  }
+
+  @Test
+  void neighbourWhoseNameDiffersInItsLastNumberIsReportedAndNotSent() throws IOException {
+    missAFile("fw-1.txt", "fw-2.txt");
+
+    assertThat(read()).containsExactly("e f");
+    assertThat(losses).singleElement().asString().contains("fw-2.txt is not sent", "--rotated");
+  }
+
+  @Test
+  void filesThatTheUserHasNamedAreRotationsWhereverTheyAre() throws IOException {
+    Files.createDirectories(dir.resolve("archive/monday"));
+    Files.createDirectories(dir.resolve("archive/tuesday"));
+    glob = new RotationGlob(dir.resolve("archive/*/fw-*.txt"));
+
+    missAFile("archive/monday/fw-1.txt", "archive/tuesday/fw-2.txt");
+
+    assertThat(read()).containsExactly("c d", "e f");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void folderOfRotationsIsRememberedAfterTheLastFileHasLeftIt() throws IOException {
+    Files.createDirectory(dir.resolve("old"));
+    write("a b\n");
+    rename("old/log.3");
+    write("c d\n");
+    read();
+    Files.delete(rename("old/log.2"));
+    write("e f\n");
+    rename("old/log.1");
+
+    restart();
+
+    assertThat(read()).containsExactly("e f");
+  }
+
+  @Test
+  void fileInAnotherDaysFolderIsReported() throws IOException {
+    Files.createDirectory(dir.resolve("2027-01-01"));
+    Files.createDirectory(dir.resolve("2027-01-02"));
+
+    missAFile("2027-01-01/log", "2027-01-02/log");
+
+    assertThat(read()).containsExactly("e f");
+    assertThat(losses).singleElement().asString().contains("2027-01-02/log is not sent");
+  }
+
+  @Test
+  void rotationOfALogThatWasEmptyToAnUnknownPlaceIsReported() throws IOException {
+    Files.createDirectories(dir.resolve("far/away"));
+    write("a b\n");
+    rename("far/away/log.1");
+    write("c d\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).singleElement().asString().contains("--rotated");
+  }
+
+  @Test
+  void copyInAnotherFolderIsReadAfterATruncation() throws IOException {
+    Files.createDirectory(dir.resolve("old"));
+    write("a b\n");
+    read();
+    write("c d\n");
+    copyAndEmpty("old/log.1");
+    write("the-new content\n");
+
+    assertThat(read()).containsExactly("c d", "the-new content");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void holeOfAWriterThatDoesNotAppendShowsWhatATruncationDestroyed() throws IOException {
+    write("a b\n");
+    read();
+    copyAndEmpty("log.1");
+    write("\0".repeat(8) + "e f\n");
+
+    assertThat(read()).containsExactly("e f");
+    assertThat(losses).singleElement().asString().startsWith("4 bytes were written just before");
+  }
+
+  @Test
+  void zeekMayTurnFromJsonToTsv() throws IOException {
+    write("{\"ts\":1,\"uid\":\"C\",\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\"}\n");
+    read();
+    rename("log.1");
+    write("#path\tdns\n#fields\tanswers\n10.0.0.3,10.0.0.4\n");
+
+    assertThat(read()).containsExactly("#path\tdns", "#fields\tanswers", "10.0.0.3,10.0.0.4");
+  }
+
+  private void leaveAFile(String first, String second) throws IOException {
+    write(first);
+    read();
+    rename("log.1");
+    write(second);
+    read();
+  }
+
+  private void missAFile(String last, String missed) throws IOException {
+    write("a b\n");
+    read();
+    rename(last);
+    write("c d\n");
+    rename(missed);
+    write("e f\n");
+    restart();
+  }
+}
