@@ -16,6 +16,11 @@ class HttpWebhookSenderTest {
   @CsvSource({
     "204, Content-Length: 2",
     "204, Transfer-Encoding: chunked",
+    "204, Content-Length: none",
+    "200, Served By: a script",
+    "200, Transfer-Encoding: chunked",
+    "302, Location: /elsewhere",
+    "401, WWW-Authenticate: Basic",
     "200, Content-Length: 2",
     "200, Connection: close",
     "503, Content-Length: 2"
