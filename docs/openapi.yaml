@@ -245,7 +245,7 @@ paths:
       tags: [questions]
       summary: One page of an entity's neighbours
       description: |
-        Each neighbour comes once, in the order of their names. A link from an entity to itself makes
+        Each neighbour comes once, in the byte order of their names. A link from an entity to itself makes
         it its own neighbour. All pages are of one watermark. A page may be short or empty while a busy
         entity's links are counted, and only a null `next` ends the listing.
       parameters:
@@ -1031,6 +1031,12 @@ paths:
         Removing a watch that does not exist changes nothing.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - name: abandon_alerts
+          in: query
+          description: |
+            If the status says that a job waits for the watches, removes the watch without a last
+            check. Its alerts that are due are then never raised. At other times it has no effect.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The watches that are left.

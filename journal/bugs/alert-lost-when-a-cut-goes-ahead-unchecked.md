@@ -17,8 +17,7 @@ If part of the serving forest is lost and watches are set, a replacement is buil
 We also weighed keeping the old generation after the switch until it was checked. That needs a third forest's room, delays the purge, and still
 has to stop the new ring at the switch.
 
-One loss remains, and only by a user's choice. A cut may be the only remedy for a forest that cannot answer, so after two minutes a user may remove the
-watches unchecked.
+A cut may be the only remedy for a forest that cannot answer, so a user may [order the last check to be skipped](removing-a-watch-loses-its-due-alerts.md).
 
 **Test:** `GenerationSwitchBarrierTest.onASlowNetworkAJobEndsAndEveryConnectionBeforeItAlerts` and `ForestRebuilderTest.aJobGivesWayToAReplacementOnlyIfWatchesNeedTheLostForest`.
 `BadNetworkIT` and the simulation no longer excuse any alert. The unit tests of the hold and of its exceptions went with them.

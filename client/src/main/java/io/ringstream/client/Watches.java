@@ -50,6 +50,15 @@ public final class Watches {
   }
 
   /**
+   * Like {@link #remove}, but without a last check if the status says that the watches hold up a
+   * job. The alerts that are due are then never raised.
+   */
+  public void removeAbandoningAlerts(String id) {
+    transport.call(
+        new Request("DELETE", PATH, id).query("abandon_alerts", true), Listing.class, timeout);
+  }
+
+  /**
    * The next page of alerts. Later answers are no older than these, so they show the paths. It is
    * refused if the cluster has never given the number {@code after}.
    */

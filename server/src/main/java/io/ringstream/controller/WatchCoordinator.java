@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.Definition;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
@@ -19,6 +20,7 @@ import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.platform.fair.TokenBuckets;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -60,7 +62,13 @@ final class WatchCoordinator implements WatchLog {
       "It was removed while the ring gave no answers, so its last matches may have raised no alert.";
   private static final int MAX_WEBHOOK_WARNINGS = 10;
 
+  /** An analyst may replace every watch twice over at once. */
+  static final int BURST_OF_CHANGES = 2_000;
+
+  static final long CHANGE_EVERY_MILLIS = 3_000;
+
   private final CommitBatcher rounds;
+  private final TokenBuckets quotas;
   private final LongReadPacer longReads;
   private final ChangeFence fence;
   private final WatchUploadPlanner planner;
@@ -82,6 +90,7 @@ final class WatchCoordinator implements WatchLog {
       WatchEnvironment world) {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
+    this.quotas = new TokenBuckets(BURST_OF_CHANGES, CHANGE_EVERY_MILLIS, loop::nowMillis);
     this.fence = fence;
     this.planner = new WatchUploadPlanner(calendar, world.random());
     this.loop = loop;
@@ -154,7 +163,7 @@ final class WatchCoordinator implements WatchLog {
     }
     if (holdsUpAJob()) {
       warnings.add(
-          "A job waits until the watches can be checked. If the ring cannot be repaired, remove all watches: the job then goes ahead, and their alerts that are due are lost.");
+          "A job waits until the watches can be checked. If the ring cannot be repaired, remove all watches with --abandon-alerts: the job then goes ahead, and their alerts that are due are never raised.");
     }
     if (state.alerts().isShortened()) {
       warnings.add(
@@ -172,7 +181,7 @@ final class WatchCoordinator implements WatchLog {
     return warnings;
   }
 
-  private CompletableFuture<Watch.Saved> put(PutWatch request) {
+  CompletableFuture<Watch.Saved> put(PutWatch request) {
     WatchChangeBarrier barrier = barrierFor(request.id(), request.lists());
     return inTurn(
         request.lists().bytes(),
@@ -184,6 +193,9 @@ final class WatchCoordinator implements WatchLog {
 
   private CompletableFuture<?> commitInOrder(
       PutWatch request, List<WatchLogRecord> changes, WatchChangeBarrier barrier) {
+    if (!changes.isEmpty()) {
+      requireQuota(request.by());
+    }
     // Even a request that changes nothing must overtake the earlier ones.
     CompletableFuture<?> done =
         changes.isEmpty()
@@ -196,6 +208,7 @@ final class WatchCoordinator implements WatchLog {
             pendingState.change(change);
             if (change instanceof WatchLogRecord.Put) {
               pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
+              quotas.charge(request.by(), 1);
             }
           };
       done =
@@ -206,6 +219,18 @@ final class WatchCoordinator implements WatchLog {
                       : decide(by(request.author(), decision), _ -> true));
     }
     return done;
+  }
+
+  /** Every change stays in the audit log for good. */
+  private void requireQuota(String token) {
+    if (quotas.waitMillis(token) > 0
+        && rounds.state().metadata().accessTokens().named(token).stream()
+            .anyMatch(known -> known.role() == Token.Role.ANALYST)) {
+      throw new Refusal(
+          Code.BACKPRESSURE,
+          "The token %s has changed watches too often. It may make one change every %d s."
+              .formatted(token, CHANGE_EVERY_MILLIS / 1_000));
+    }
   }
 
   private WatchChangeBarrier barrierFor(String id, @Nullable WatchLists next) {
@@ -269,19 +294,21 @@ final class WatchCoordinator implements WatchLog {
 
   /**
    * A job may be the only remedy for a forest that gives no answers, as on full disks. Whether it
-   * is worth the alerts that are due is for a user to decide, by removing the watches.
+   * is worth the alerts that are due is for a user to decide, so an ordinary removal never does.
    */
   private boolean holdsUpAJob() {
     return evaluator.stalledMillis() >= HELD_UP_MILLIS
         && rounds.state().metadata().currentJob().isPresent();
   }
 
-  private CompletableFuture<Watches> delete(DeleteWatch request) {
-    boolean isUnchecked = holdsUpAJob();
+  CompletableFuture<Watches> delete(DeleteWatch request) {
+    boolean isUnchecked = request.abandonsAlerts() && holdsUpAJob();
     Consumer<NextControllerState> deletion =
         pendingState -> {
           if (pendingState.watches().watches().containsKey(request.id())) {
+            requireQuota(request.by());
             pendingState.change(new WatchLogRecord.Delete(request.id()));
+            quotas.charge(request.by(), 1);
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
             if (isUnchecked) {
               pendingState

@@ -103,7 +103,14 @@ public final class Routes {
     add(GET, "/v1/watches", ASK, 200, LISTING, NONE, _ -> watches.list());
     add(PUT, "/v1/watches/{id}", OPERATE, 200, COSTLY, NONE, watches::put);
     add(GET, "/v1/watches/{id}", ASK, 200, COSTLY, NONE, watches::lists);
-    add(DELETE, "/v1/watches/{id}", OPERATE, 200, LISTING, NONE, watches::delete);
+    add(
+        DELETE,
+        "/v1/watches/{id}",
+        OPERATE,
+        200,
+        LISTING,
+        List.of("abandon_alerts"),
+        watches::delete);
     add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit"), watches::alerts);
     add(GET, "/v1/webhook-prefixes", ASK, 200, LISTING, NONE, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);

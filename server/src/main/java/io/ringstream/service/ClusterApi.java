@@ -197,7 +197,7 @@ public interface ClusterApi {
     CompletableFuture<List<Watch>> list();
 
     /** Returns the watches that are left. */
-    CompletableFuture<List<Watch>> delete(String id, Author author);
+    CompletableFuture<List<Watch>> delete(String id, boolean abandonsAlerts, Author author);
 
     CompletableFuture<Alert.Page> alerts(long after, int limit);
 

@@ -48,7 +48,7 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   }
 
   @Override
-  public CompletableFuture<List<Watch>> delete(String id, Author author) {
+  public CompletableFuture<List<Watch>> delete(String id, boolean abandonsAlerts, Author author) {
     return cluster.answer(List.of(), "delete", id, author.name());
   }
 

@@ -170,7 +170,7 @@ final class Watchers {
             persist(
                 node ->
                     (removes
-                            ? node.watches().delete(id, Author.cluster("analyst"))
+                            ? node.watches().delete(id, false, Author.cluster("analyst"))
                             : node.watches().put(id, emptied, Author.cluster("analyst")))
                         .thenApply(_ -> true),
                 () -> {});

@@ -72,12 +72,22 @@ public final class WatchCommand implements Callable<Integer> {
   }
 
   @Command(description = "Remove a watch. Its alerts stay.")
-  void remove(@Parameters(paramLabel = "ID") String id) throws IOException {
+  void remove(
+      @Parameters(paramLabel = "ID") String id,
+      @Option(
+              names = "--abandon-alerts",
+              description = "If the watches hold up a job, give up the alerts that are due.")
+          boolean abandonsAlerts)
+      throws IOException {
     try (Ringstream cluster = remote.connect()) {
       if (cluster.watches().list().stream().noneMatch(watch -> watch.id().equals(id))) {
         throw new Failure("There is no watch " + id + ": see ringstream watch list.");
       }
-      cluster.watches().remove(id);
+      if (abandonsAlerts) {
+        cluster.watches().removeAbandoningAlerts(id);
+      } else {
+        cluster.watches().remove(id);
+      }
       remote.show(Map.of("removed", id), terminal -> terminal.print("Removed " + id + "."));
     }
   }

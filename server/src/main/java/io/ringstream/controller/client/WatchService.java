@@ -78,8 +78,10 @@ public record WatchService(ControllerClient controller, EventLoop background)
   }
 
   @Override
-  public CompletableFuture<List<Watch>> delete(String id, Author author) {
-    return controller.call(new DeleteWatch(id, author), TIMEOUT_MILLIS).thenApply(Watches::watches);
+  public CompletableFuture<List<Watch>> delete(String id, boolean abandonsAlerts, Author author) {
+    return controller
+        .call(new DeleteWatch(id, abandonsAlerts, author), TIMEOUT_MILLIS)
+        .thenApply(Watches::watches);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.ringstream.controller.job;
 
-import java.util.HashMap;
-import java.util.Map;
+import io.ringstream.platform.fair.TokenBuckets;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,26 +15,19 @@ public final class JobSubmissionLimiter {
   /** A job is charged as one more job for each multiple of this size. */
   private static final int BYTES_PER_JOB = 4 << 10;
 
-  private final LongSupplier nowMillis;
-
-  /** When each bucket will be full again. Full buckets are left out. */
-  private final Map<String, Long> fullAtMillis = new HashMap<>();
+  private final TokenBuckets buckets;
 
   JobSubmissionLimiter(LongSupplier nowMillis) {
-    this.nowMillis = nowMillis;
+    this.buckets = new TokenBuckets(BURST, REFILL_MILLIS, nowMillis);
   }
 
   /** How long the token must wait before its next job, or 0. */
   long waitMillis(String token) {
-    long now = nowMillis.getAsLong();
-    return Math.max(0, fullAtMillis.getOrDefault(token, now) - now - (BURST - 1) * REFILL_MILLIS);
+    return buckets.waitMillis(token);
   }
 
   /** A large job may overdraw the bucket, and the token then waits longer. */
   void charge(String token, int bytes) {
-    long now = nowMillis.getAsLong();
-    fullAtMillis.values().removeIf(millis -> millis <= now);
-    long jobs = 1L + bytes / BYTES_PER_JOB;
-    fullAtMillis.put(token, fullAtMillis.getOrDefault(token, now) + jobs * REFILL_MILLIS);
+    buckets.charge(token, 1L + bytes / BYTES_PER_JOB);
   }
 }

@@ -29,7 +29,9 @@ public final class WatchMessages {
     }
   }
 
-  public record DeleteWatch(String id, Author author) implements Change<Watches> {}
+  /** {@code abandonsAlerts} skips the last check of a watch that holds up a job. */
+  public record DeleteWatch(String id, boolean abandonsAlerts, Author author)
+      implements Change<Watches> {}
 
   public record ListWatches() implements RpcRequest<Watches> {}
 

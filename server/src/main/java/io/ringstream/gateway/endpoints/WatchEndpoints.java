@@ -62,7 +62,11 @@ public record WatchEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Watches> delete(AdmittedRequest call) {
-    return cluster.watches().delete(call.id(), call.author()).thenApply(Watches::new);
+    boolean abandonsAlerts = call.query().isOn("abandon_alerts", "true", "false");
+    return cluster
+        .watches()
+        .delete(call.id(), abandonsAlerts, call.author())
+        .thenApply(Watches::new);
   }
 
   public CompletableFuture<Alert.Page> alerts(AdmittedRequest call) {
