@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
+import io.ringstream.model.search.NameOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ public final class Subgraph {
 
   private void count(String entity, String neighbor, Link link) {
     neighbors
-        .computeIfAbsent(entity, _ -> new TreeMap<>())
+        .computeIfAbsent(entity, _ -> new TreeMap<>(NameOrder::compare))
         .merge(
             neighbor,
             new Answer.Neighbor(neighbor, 1, link.time(), link.time()),

@@ -7,6 +7,7 @@ import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,13 @@ public final class SearchKeys {
   private static final byte[] HOST = "host:".getBytes(US_ASCII);
   private static final byte[] DOMAIN = "domain:".getBytes(US_ASCII);
   private static final byte[] ACCOUNT = "account:".getBytes(US_ASCII);
+
+  /**
+   * Either the first word is a group of an address itself, as when a port follows eight groups, or
+   * eight bytes follow it, which is how hardware addresses are written.
+   */
+  private static final Pattern NO_ADDRESS_AFTER_A_KIND =
+      Pattern.compile("\\p{XDigit}{0,4}:.*|[^:]*(:\\p{XDigit}{2}){8}", Pattern.DOTALL);
 
   private SearchKeys() {}
 
@@ -143,7 +151,7 @@ public final class SearchKeys {
     int zone = text.indexOf('%');
     text = zone < 0 ? text : text.substring(0, zone);
     byte[] address = address(text);
-    if (address == null && start == from) {
+    if (address == null && start == from && !NO_ADDRESS_AFTER_A_KIND.matcher(text).matches()) {
       address = address(text.substring(text.indexOf(':') + 1));
     }
     return address == null || address.length != 16

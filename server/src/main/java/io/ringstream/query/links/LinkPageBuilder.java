@@ -43,8 +43,7 @@ final class LinkPageBuilder {
         .thenApply(
             _ -> {
               links.sort(Comparator.comparing(Link::time));
-              return new ResultPage<>(
-                  links, unfinished().isEmpty() ? null : cursor.at(positions, ""));
+              return new ResultPage<>(links, unfinished().isEmpty() ? null : cursor.at(positions));
             });
   }
 

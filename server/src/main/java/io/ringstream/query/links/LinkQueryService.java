@@ -67,7 +67,9 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
                 options,
                 SEARCH_MILLIS,
                 (context, at) ->
-                    new NeighborPageBuilder(context, entity, options.limit(), at).fill(),
+                    new NeighborPageBuilder(
+                            context, entity, options.limit(), at, contexts.nowMillis())
+                        .fill(),
                 (at, page, next, unknown) ->
                     new Answer.Neighbors(
                         at.watermark(), at.stale(), at.mutes(), page, next, unknown)));

@@ -95,6 +95,11 @@ public final class LinkQueryStarter {
     return open(names, options, calendar.millis(), workMillis, work);
   }
 
+  /** The cluster's time of day. */
+  long nowMillis() {
+    return calendar.millis();
+  }
+
   /** Runs one page of a listing, at the snapshot of its first page. */
   <T, A> CompletableFuture<A> page(
       Listing listing,
@@ -260,7 +265,7 @@ public final class LinkQueryStarter {
         metadataCache.metadata().key(),
         String.join(
             "\n",
-            "\0" + listing.kind() + listing.names().size() + filter.muted(),
+            "\0" + LinkPageCursor.LAYOUT + listing.kind() + listing.names().size() + filter.muted(),
             String.join("\n", listing.names()),
             filter.where() == null ? "" : filter.where()));
   }

@@ -3,6 +3,7 @@ package io.ringstream.shard.scan;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
@@ -62,6 +63,17 @@ final class ExpiringCache<K, V> {
               .orElseGet(() -> Collections.max(entries.keySet(), seniorFirst)));
     }
     return entries.containsKey(key);
+  }
+
+  List<K> keys() {
+    return List.copyOf(entries.keySet());
+  }
+
+  /** The value stays, but no longer counts as in use. */
+  void release(K key) {
+    entries.computeIfPresent(
+        key,
+        (_, entry) -> new Entry<>(entry.value(), entry.putMillis(), entry.keepMillis(), false));
   }
 
   void remove(K key) {

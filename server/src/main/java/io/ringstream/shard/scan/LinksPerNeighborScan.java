@@ -1,6 +1,7 @@
 package io.ringstream.shard.scan;
 
 import io.ringstream.api.Answer;
+import io.ringstream.model.search.NameOrder;
 import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
@@ -22,7 +23,7 @@ final class LinksPerNeighborScan {
   private final LinkScan scan;
   private final String after;
   private final long maxBytes;
-  private final NavigableMap<String, Count> counts = new TreeMap<>();
+  private final NavigableMap<String, Count> counts = new TreeMap<>(NameOrder::compare);
   private long bytes;
   private int steps;
   private boolean interrupted;
@@ -76,7 +77,7 @@ final class LinksPerNeighborScan {
   /** Whether it has, or is on its way to, the neighbours that come right after that name. */
   boolean serves(String name) {
     return name.equals(after)
-        || (name.compareTo(after) > 0
+        || (NameOrder.compare(name, after) > 0
             && isDone()
             && (ceiling == null || counts.higherKey(name) != null));
   }
@@ -112,7 +113,8 @@ final class LinksPerNeighborScan {
   }
 
   private void add(String neighbor, long timeMillis) {
-    if (neighbor.compareTo(after) <= 0 || (ceiling != null && neighbor.compareTo(ceiling) >= 0)) {
+    if (NameOrder.compare(neighbor, after) <= 0
+        || (ceiling != null && NameOrder.compare(neighbor, ceiling) >= 0)) {
       return;
     }
     Count count = counts.computeIfAbsent(neighbor, _ -> new Count());

@@ -101,8 +101,13 @@ public final class ScanMessages {
   /** The link at {@code position} joins a neighbour to the request's name number {@code name}. */
   public record Edge(int name, String neighbor, long position) {}
 
-  /** Asks for the first neighbours of an entity whose names come after {@code after}. */
-  public record CountNeighbors(Scope scope, Budget budget, String entity, String after, int limit)
+  /**
+   * Asks for the first neighbours of an entity whose names come after {@code after}.
+   *
+   * @param waitingSinceMillis when the listing began, or last had rows
+   */
+  public record CountNeighbors(
+      Scope scope, Budget budget, String entity, String after, int limit, long waitingSinceMillis)
       implements Scan<CountedNeighbors> {}
 
   /**

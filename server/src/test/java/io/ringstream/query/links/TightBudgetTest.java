@@ -43,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Questions whose answers do not fit their budgets, which the simulation's small graphs never ask.
@@ -89,8 +88,7 @@ class TightBudgetTest {
   @Test
   void aHubsNeighboursComeOnceEachThoughEveryPageRunsOutOfTime() {
     stepMillis = 200;
-    List<List<Answer.Neighbor>> pages =
-        pages((context, at) -> new NeighborPageBuilder(context, HUB, 300, at).fill());
+    List<List<Answer.Neighbor>> pages = pages((context, at) -> neighborsOfHub(context, 300, at));
 
     assertThat(pages.getFirst()).isEmpty();
     assertThat(pages.stream().flatMap(List::stream).toList())
@@ -108,7 +106,7 @@ class TightBudgetTest {
         watermark = listing;
         LinkQueryContext context = context(0, 20_000);
         LinkPageCursor first = LinkPageCursor.first(context.snapshot(), 0, false);
-        pages.put(listing, new NeighborPageBuilder(context, HUB, 10, first).fill());
+        pages.put(listing, neighborsOfHub(context, 10, first));
       }
       while (!pages.values().stream().allMatch(CompletableFuture::isDone)) {
         loop.runFor(100);
@@ -120,7 +118,6 @@ class TightBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("A listing that has to count again keeps its seniority")
   void aNewListingOfAHubGetsRowsWhileManyOlderOnesGoOnPaging() {
     stepMillis = 200;
     var cursors = new HashMap<Long, LinkPageCursor>();
@@ -132,7 +129,7 @@ class TightBudgetTest {
         LinkQueryContext context = context(0, 20_000);
         LinkPageCursor at =
             cursors.getOrDefault(watermark, LinkPageCursor.first(context.snapshot(), 0, false));
-        pages.put(watermark, new NeighborPageBuilder(context, HUB, 1, at).fill());
+        pages.put(watermark, neighborsOfHub(context, 1, at));
       }
       while (!pages.values().stream().allMatch(CompletableFuture::isDone)) {
         loop.runFor(100);
@@ -142,6 +139,32 @@ class TightBudgetTest {
     }
 
     assertThat(isServed).isTrue();
+  }
+
+  @Test
+  void twoListingsOfOneHubAtOneWatermarkBothGetRows() {
+    stepMillis = 200;
+    LinkPageCursor first = LinkPageCursor.first(context(0, 0).snapshot(), 0, false);
+    var waiting = new ArrayList<>(List.of(first, first.afterNeighbor("host:10.0.5", 0)));
+    for (int round = 0; round < 300 && !waiting.isEmpty(); round++) {
+      waiting.removeIf(at -> !await(neighborsOfHub(context(0, 20_000), 1, at)).rows().isEmpty());
+    }
+
+    assertThat(waiting).isEmpty();
+  }
+
+  @Test
+  void neighboursComeInTheOrderOfTheirBytesAsSearchesDo() {
+    List<String> names = List.of("n:z", "n:\uff21", "n:\ud83d\ude00");
+    shards.append(0, linksOf(names));
+    shards.append(1, linksOf(names.subList(1, 3)));
+
+    List<List<Answer.Neighbor>> pages =
+        pages((context, at) -> new NeighborPageBuilder(context, "x", 1, at, 0).fill());
+
+    assertThat(pages.stream().flatMap(List::stream).map(Answer.Neighbor::entity).toList())
+        .isEqualTo(names)
+        .isEqualTo(await(search("n:", 5)).entities());
   }
 
   @Test
@@ -343,6 +366,13 @@ class TightBudgetTest {
   }
 
   @Test
+  void aNameThatOnlyEndsLikeAnIpv6AddressIsInNoNetwork() {
+    shards.append(0, linksOf(List.of("mac:00:11:22:33:44:55:66:77", "2001:db8:0:0:0:0:0:1:443")));
+
+    assertThat(await(search("::/0", 5)).entities()).isEmpty();
+  }
+
+  @Test
   void namesThatDifferInLengthAndFirstByteAreDistinctNeighbours() {
     List<String> names = List.of("200000000", "3000000000", "20000000000");
     shards.append(
@@ -405,6 +435,11 @@ class TightBudgetTest {
         .doesNotContain("victim", "attacker");
     assertThat(hubs.getFirst().neighbors() / (double) truth.neighborsOf(HUB).size())
         .isBetween(0.9, 1.1);
+  }
+
+  private CompletableFuture<ResultPage<Answer.Neighbor>> neighborsOfHub(
+      LinkQueryContext context, int limit, LinkPageCursor at) {
+    return new NeighborPageBuilder(context, HUB, limit, at, loop.nowMillis()).fill();
   }
 
   private CompletableFuture<Answer.Search> search(String pattern, int limit) {
