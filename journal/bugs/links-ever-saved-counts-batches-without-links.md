@@ -1,11 +1,14 @@
-# "Links ever saved" counts batches without links (open)
+# "Links ever saved" counted batches without links
 
 **Found by:** the project's own review of the console.
 
 **How it showed:** One link was saved, and then 50 batches whose records were all skipped. The status said 51.
 
-**Cause:** The status adds up the shards' positions, and an empty batch takes one, so that its retries get the same watermark.
+**Cause:** The status added up the shards' positions, and an empty batch takes one, so that its retries get the same watermark.
 
-**Fix:** None yet. Each shard would have to count its empty batches in its stored state, and report them to the controller.
+**Fix:** A shard remembers which positions without a watermark are empty (`EmptyBatchPositions`), and reports them. The controller counts each once, in the round that
+gives it its watermark, and the status subtracts that count. Batches from before the upgrade stay counted.
 
-**Test:** `KnownAnswerIssuesIT.linksEverSavedCountsOnlyLinks`, which is expected to fail.
+**Test:** `KnownAnswerIssuesIT.linksEverSavedCountsOnlyLinks`, and `ActiveControllerTest.aBatchWithoutLinksIsCountedOnceHoweverOftenItIsReported`.
+
+**Cost:** A new field in the controller's log, and a frame before a shard's snapshot.

@@ -21,7 +21,6 @@ class KnownAnswerIssuesIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   @Test
-  @ExpectedToFail("A batch without links takes a position, and the status adds up positions")
   void linksEverSavedCountsOnlyLinks() {
     Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
     client.save(line("a", "b"));

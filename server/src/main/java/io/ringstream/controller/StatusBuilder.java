@@ -63,7 +63,7 @@ record StatusBuilder(
         asker.node(),
         leader,
         state.ledger().watermark(),
-        saved,
+        saved - state.ledger().emptyBatches(),
         Math.max(0, saved - reached(metadata.serving()).fed()),
         throttle.credit() == 0,
         Stream.of(

@@ -94,6 +94,38 @@ class ActiveControllerTest {
   }
 
   @Test
+  void linksAreAcknowledgedWhileTheRingsAreFrozenForAJobsSwitch() {
+    report(0, 5);
+    commitFor(100);
+    // The freeze is made after this round's reconciliation, and the next comes 80 ms later.
+    controller.holds(
+        Author.cluster("test"), state -> state.freezeRings(state.metadata().serving()));
+    runRound();
+    log.commit();
+    var during = report(0, 9);
+    runRound();
+    log.commit();
+    loop.runFor(0);
+
+    assertThat(machine.state().ledger().freeze()).isNotNull();
+    assertThat(machine.state().ledger().ringPositions()[0]).isEqualTo(5);
+    assertThat(during.resultNow().stamps()).contains(new WatermarkRange(5, 9, 3));
+  }
+
+  @Test
+  void aBatchWithoutLinksIsCountedOnceHoweverOftenItIsReported() {
+    long[] empty = {1, 5, 9};
+    for (long end : new long[] {5, 5, 8}) {
+      controller.reached(
+          new ReportShardProgress(
+              0, 0, end, 0, new LogEntryId(1, end), 0, 0, DiskDemand.NONE, empty));
+      commitFor(200);
+    }
+
+    assertThat(machine.state().ledger().emptyBatches()).isEqualTo(2);
+  }
+
+  @Test
   void aChangeIsRefusedIfItsSecretWasRevokedEarlierInTheSameRound() {
     Author cluster = Author.cluster("test");
     controller.tokens(

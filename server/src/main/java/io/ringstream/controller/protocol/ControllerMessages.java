@@ -114,6 +114,7 @@ public final class ControllerMessages {
    * A progress report from a shard's leader. The reply comes once a watermark covers {@code end}.
    *
    * @param entry a committed entry of its log, at or after those that the other figures come from
+   * @param emptyBatches the positions without a watermark that batches without links have taken
    */
   public record ReportShardProgress(
       int node,
@@ -123,8 +124,22 @@ public final class ControllerMessages {
       LogEntryId entry,
       long waitingLinks,
       long storedBytes,
-      DiskDemand demand)
-      implements RpcRequest<ShardProgressResponse> {}
+      DiskDemand demand,
+      long[] emptyBatches)
+      implements RpcRequest<ShardProgressResponse> {
+    /** A report of a shard that has had no batch without links. */
+    public ReportShardProgress(
+        int node,
+        int shard,
+        long end,
+        long stampedThrough,
+        LogEntryId entry,
+        long waitingLinks,
+        long storedBytes,
+        DiskDemand demand) {
+      this(node, shard, end, stampedThrough, entry, waitingLinks, storedBytes, demand, new long[0]);
+    }
+  }
 
   /**
    * The reply to a progress report: the watermarks that the shard has not logged yet, and its

@@ -54,6 +54,7 @@ public record ControllerState(
    * @param acknowledged for each shard, an entry of its log that covers its position and every
    *     watermark range that the controller has discarded
    * @param freeze where the rings stand while a job's switch is being decided
+   * @param emptyBatches how many of the positions were taken by batches without links
    */
   public record Ledger(
       long watermark,
@@ -61,10 +62,22 @@ public record ControllerState(
       List<List<WatermarkRange>> stamps,
       Map<Long, RingCheckpoint> checkpoints,
       List<LogEntryId> acknowledged,
-      @Nullable RingFreeze freeze) {
+      @Nullable RingFreeze freeze,
+      long emptyBatches) {
     public Ledger {
       // A ledger that was stored before Raft epochs existed lacks this field.
       acknowledged = acknowledged.isEmpty() ? unknownEntries(positions.length) : acknowledged;
+    }
+
+    /** A ledger in which every position is a link's. */
+    public Ledger(
+        long watermark,
+        long[] positions,
+        List<List<WatermarkRange>> stamps,
+        Map<Long, RingCheckpoint> checkpoints,
+        List<LogEntryId> acknowledged,
+        @Nullable RingFreeze freeze) {
+      this(watermark, positions, stamps, checkpoints, acknowledged, freeze, 0);
     }
 
     public static Ledger empty(int shards) {

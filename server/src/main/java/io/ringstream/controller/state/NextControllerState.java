@@ -31,6 +31,7 @@ public final class NextControllerState {
   private WatchState watches;
   private ClusterMetadata metadata;
   private long watermark;
+  private long emptyBatches;
   private @Nullable RingFreeze freeze;
   private long auditArchived;
   private boolean changed;
@@ -43,6 +44,7 @@ public final class NextControllerState {
     this.watches = before.watches();
     this.audit = new AuditEntryBuilder(before.audit());
     this.watermark = before.ledger().watermark();
+    this.emptyBatches = before.ledger().emptyBatches();
     this.freeze = before.ledger().freeze();
     this.positions = before.ledger().positions().clone();
     this.unloggedWatermarks = new ArrayList<>(before.ledger().stamps());
@@ -191,6 +193,7 @@ public final class NextControllerState {
       unlogged.removeIf(range -> range.to() <= progress.stampedThrough());
       if (progress.end() > positions[shard]) {
         unlogged.add(new WatermarkRange(positions[shard], progress.end(), next));
+        emptyBatches += progress.emptyBatchesFrom(positions[shard]);
         positions[shard] = progress.end();
         watermark = next;
         changed = true;
@@ -230,7 +233,7 @@ public final class NextControllerState {
 
   private ControllerState.Ledger ledger() {
     return new ControllerState.Ledger(
-        watermark, positions, unloggedWatermarks, checkpoints, acknowledged, freeze);
+        watermark, positions, unloggedWatermarks, checkpoints, acknowledged, freeze, emptyBatches);
   }
 
   private MetadataUpdate revision(ClusterMetadata next) {

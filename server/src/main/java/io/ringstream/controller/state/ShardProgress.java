@@ -3,6 +3,7 @@ package io.ringstream.controller.state;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.RpcException;
+import java.util.stream.LongStream;
 
 /**
  * The furthest progress that a shard's leaders have reported, in the newest epoch that has reported
@@ -12,9 +13,19 @@ import io.ringstream.platform.rpc.RpcException;
  *     stampedThrough}
  * @param leader a node that has the links before {@code end}
  */
-public record ShardProgress(LogEntryId entry, long end, long stampedThrough, int leader) {
+public record ShardProgress(
+    LogEntryId entry, long end, long stampedThrough, int leader, long[] emptyBatches) {
   public static final ShardProgress NONE =
       new ShardProgress(LogEntryId.NONE, 0, 0, RpcException.NOBODY);
+
+  public ShardProgress(LogEntryId entry, long end, long stampedThrough, int leader) {
+    this(entry, end, stampedThrough, leader, new long[0]);
+  }
+
+  /** How many of the positions from {@code from} up to {@code end} hold no link. */
+  long emptyBatchesFrom(long from) {
+    return LongStream.of(emptyBatches).filter(at -> at >= from && at < end).count();
+  }
 
   public ShardProgress with(ControllerMessages.ReportShardProgress report) {
     // A later leader has all that an earlier one committed, unless disks have gone back. A late
@@ -27,6 +38,7 @@ public record ShardProgress(LogEntryId entry, long end, long stampedThrough, int
         report.entry().isAtLeast(known.entry) ? report.entry() : known.entry,
         Math.max(known.end, report.end()),
         Math.max(known.stampedThrough, report.stampedThrough()),
-        report.end() >= known.end ? report.node() : known.leader);
+        report.end() >= known.end ? report.node() : known.leader,
+        report.end() >= known.end ? report.emptyBatches() : known.emptyBatches);
   }
 }

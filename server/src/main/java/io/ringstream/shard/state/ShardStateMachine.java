@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * from the others afterwards.
  *
  * <pre>
- * snapshot = zstd(end i64 | stamped through i64 | producers | term history)
+ * snapshot = {@link EmptyBatchPositions} | zstd(end i64 | stamped through i64 | producers | term history)
  * </pre>
  */
 public final class ShardStateMachine implements ReplicatedStateMachine<List<AppendResult>> {
@@ -58,6 +58,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private final int shards;
   private final Object asideLock = new Object();
   private final ProducerDedupTable producers;
+  private final EmptyBatchPositions emptyBatches = new EmptyBatchPositions();
   private @Nullable LinkStore store;
   private @Nullable LinkIndex index;
   private @Nullable BatchFragment partial;
@@ -109,6 +110,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     return history;
   }
 
+  /** The positions from {@link #stampedThrough} on that batches without links have taken. */
+  public long[] emptyBatches() {
+    return emptyBatches.toArray();
+  }
+
   public long stampedThrough() {
     return stampedThrough;
   }
@@ -154,6 +160,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       if (range.from() == stampedThrough) {
         producers.assignWatermark(range);
         stampedThrough = range.to();
+        emptyBatches.forgetBefore(stampedThrough);
       }
     }
     if (entry.fragments().isEmpty()) {
@@ -178,6 +185,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   public synchronized byte[] snapshot() {
     closeSegment();
     var bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(emptyBatches.toFrame());
     try (var out =
         new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(bytes, 1), 1 << 16))) {
       out.writeLong(store().end());
@@ -286,6 +294,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       return new AppendResult.Incomplete();
     }
     if (!partialHasLinks) {
+      emptyBatches.add(store().end());
       store().skip();
     }
     store().commit();
@@ -359,6 +368,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   /** Takes a snapshot's state, and returns where its links end. */
   private long read(byte @Nullable [] snapshot) {
+    emptyBatches.read(snapshot == null ? new byte[0] : snapshot);
     if (snapshot == null) {
       stampedThrough = 0;
       producers.clear();

@@ -339,7 +339,8 @@ public final class ShardLeader {
             entry,
             appendQueue.links(),
             machine.store().bytes(),
-            disk.takeDemand());
+            disk.takeDemand(),
+            machine.emptyBatches());
     loop.when(
         controller.call(report, REPORT_TIMEOUT_MILLIS),
         covered -> {

@@ -77,6 +77,20 @@ class MergedBatchesTest {
   }
 
   @Test
+  void thePositionOfABatchWithoutLinksOutlastsASnapshot() {
+    apply(List.of(batch("a", 2)));
+    var empty = new BatchFragment(0, 0, true, new Batch.Origin("b", 0, 0), List.of());
+    machine.apply(
+        CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(empty))));
+
+    byte[] snapshot = machine.snapshot();
+    machine.open(snapshot);
+
+    assertThat(machine.emptyBatches()).containsExactly(2);
+    assertThat(ShardStateMachine.endOf(snapshot)).isEqualTo(3);
+  }
+
+  @Test
   void moreThanAChunkHoldsMakesSeveralWithinTheBytesAllowedForThem() {
     List<BatchFragment> batches =
         IntStream.range(0, 100).mapToObj(i -> batch("p" + i, 100)).toList();
