@@ -1,6 +1,7 @@
 """A client for Ringstream, for notebooks and playbooks. It needs only Python 3.9 or newer."""
 
 import collections.abc
+import contextlib
 import datetime
 import http.client
 import itertools
@@ -12,6 +13,7 @@ import re
 import secrets
 import socket
 import ssl
+import struct
 import threading
 import time
 import urllib.parse
@@ -477,6 +479,11 @@ class _Nodes:
             return response.status, wait, reply
         except (OSError, http.client.HTTPException) as silence:
             self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
+            if connection.sock and method in ("PUT", "DELETE"):
+                # Otherwise the kernel would go on sending a change that a newer one may replace.
+                with contextlib.suppress(OSError):
+                    no_linger = struct.pack("ii", 1, 0)
+                    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, no_linger)
             if isinstance(silence, socket.timeout):
                 self._upload_seconds = min(2 * seconds - _REPLY_SECONDS, _UPLOAD_SECONDS)
             if isinstance(silence, ssl.SSLCertVerificationError):

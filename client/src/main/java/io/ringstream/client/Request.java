@@ -50,6 +50,10 @@ final class Request {
     return this;
   }
 
+  boolean isChange() {
+    return method.equals("PUT") || method.equals("DELETE");
+  }
+
   int uploadBytes() {
     return uploadBytes;
   }

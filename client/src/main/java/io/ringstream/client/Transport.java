@@ -208,12 +208,15 @@ final class Transport implements AutoCloseable {
       throws InterruptedException {
     URI node = rotation.next(System.nanoTime());
     try {
-      HttpResponse<byte[]> reply = exchange(request.to(node), limitNanos);
+      HttpResponse<byte[]> first = exchange(request.to(node), limitNanos);
+      boolean isRepeated = request.isChange() && asksForNewConnection(first);
+      HttpResponse<byte[]> reply = isRepeated ? exchange(request.to(node), limitNanos) : first;
       int status = reply.statusCode();
       Optional<Outcome<T>> outcome =
           status / 100 == 2
               ? Replies.result(reply.body(), type).map(Outcome.Served::new)
               : Replies.refusal(status, reply.body())
+                  .map(refusal -> isRepeated ? refusal.afterDoubt() : refusal)
                   .map(refusal -> new Outcome.Refused<>(refusal, retryAfter(reply)));
       if (outcome.isEmpty()) {
         rotation.shun(node, System.nanoTime());
@@ -262,6 +265,15 @@ final class Transport implements AutoCloseable {
     } finally {
       reply.cancel(true);
     }
+  }
+
+  /**
+   * A node cannot tell a change on a long idle connection from one that the network held. The
+   * connections to the other nodes are as idle, so the same node is the one to try next.
+   */
+  private static boolean asksForNewConnection(HttpResponse<?> reply) {
+    return reply.statusCode() == Code.UNAVAILABLE.status()
+        && reply.headers().allValues("Connection").contains("close");
   }
 
   private static String explain(Exception silence) {

@@ -54,6 +54,18 @@ class RingstreamTest {
   }
 
   @Test
+  void aChangeThatWasRefusedForItsIdleConnectionGoesToTheSameNodeAgain() throws IOException {
+    var idle = new Reply(503, Map.of("Connection", "close"), Reply.problem(503, "{}").body());
+    Reply queued = Reply.ok("{'state':'queued','scope':9}");
+    try (var one = replying(idle, queued);
+        var other = replying(idle, queued);
+        var cluster = Ringstream.connect(List.of(one.url(), other.url()))) {
+      cluster.cut("c", "true");
+      assertThat(List.of(one.heard.size(), other.heard.size())).containsExactlyInAnyOrder(0, 2);
+    }
+  }
+
+  @Test
   void aWatermarkCountsWhicheverReplyShowsIt() throws IOException {
     try (var node =
             replying(

@@ -46,10 +46,11 @@ final class ChangeGate {
     tickNanos[0] = nowNanos.getAsLong();
   }
 
-  /** Completes on {@code loop}, once the request has its token. */
+  /** Completes on the connection's loop, once the request has its token. */
   CompletableFuture<?> pass(
-      AdmittedRequest call, ScheduledExecutorService loop, BooleanSupplier isAwaited) {
-    return fence(call.subject(), loop, isAwaited).thenAccept(call::fenced);
+      AdmittedRequest call, ClientConnection connection, BooleanSupplier isAwaited) {
+    return fence(call.subject(), connection.loop(), isAwaited)
+        .thenAccept(token -> call.fenced(token.olderBy(connection.maxRequestAgeMillis())));
   }
 
   CompletableFuture<FencingToken> fence(

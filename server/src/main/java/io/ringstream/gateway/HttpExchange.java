@@ -36,6 +36,7 @@ final class HttpExchange {
   private static final long MAX_DRAINED_BYTES = 8L * GatewayLimits.MAX_BODY_BYTES;
 
   private static final int FREE_REPLY_BYTES = 32 << 10;
+  private static final long OLD_CONNECTION_MILLIS = 250;
   private static final int DEADLINES_UNTIL_LOST = 12;
 
   private final HttpServerRequest request;
@@ -54,6 +55,7 @@ final class HttpExchange {
 
   private final long beganNanos = System.nanoTime();
   private boolean isBatch;
+  private boolean isChangeOnOldConnection;
   private long receivedBytes;
 
   /**
@@ -242,11 +244,11 @@ final class HttpExchange {
       call.claim().start();
       CompletableFuture<?> checked = call.reauthenticate(authenticator);
       if (call.route().isChange()) {
+        isChangeOnOldConnection = connection.maxRequestAgeMillis() > OLD_CONNECTION_MILLIS;
         checked =
             CompletableFuture.allOf(
                 checked,
-                changes.pass(
-                    call, connection.loop(), () -> written == null && connection.isOpen()));
+                changes.pass(call, connection, () -> written == null && connection.isOpen()));
       }
       Route.Endpoint endpoint = call.route().endpoint();
       return checked.isDone()
@@ -280,10 +282,22 @@ final class HttpExchange {
             write(answer(call, value)).onComplete(_ -> call.claim().close());
           } else {
             call.claim().close();
-            refuseWhenDue(failure);
+            refuseOutcome(failure);
           }
         },
         connection.loop());
+  }
+
+  /** A repeat on this connection could look as old again, and be overtaken for ever. */
+  private void refuseOutcome(Throwable failure) {
+    if (isChangeOnOldConnection
+        && written == null
+        && RpcException.cause(failure) instanceof Refusal refusal
+        && refusal.code() == Code.UNAVAILABLE) {
+      refuseAndClose(refusal);
+    } else {
+      refuseWhenDue(failure);
+    }
   }
 
   private void giveUp(AdmittedRequest call) {

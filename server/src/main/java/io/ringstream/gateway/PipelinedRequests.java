@@ -89,6 +89,10 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
     context.fireChannelInactive();
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   void replyWritten() {
     awaitsReply = false;
     if (!waiting.isEmpty()) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests about one hold reach the controller in another order than they were sent in. */
 class ChangeFenceTest {
@@ -76,8 +77,46 @@ class ChangeFenceTest {
   }
 
   @Test
+  void aLiftThatTheNetworkHeldDoesNotLiftTheNewerHoldButItsRepeatDoes() {
+    for (String setter : List.of("root", "other")) {
+      millis.addAndGet(8_000);
+      set(request(setter));
+      millis.addAndGet(1_000);
+
+      assertThatThrownBy(() -> lift(sentUpTo(9_000))).hasMessageContaining(OVERTAKEN);
+      set(request(setter));
+      lift(sentUpTo(100));
+      assertThat(state.metadata().holds()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRequestOnAnIdleConnectionGoesOnIfNobodyHasAskedAboutItsSubjectSince() {
+    set(request("root"));
+    millis.addAndGet(60_000);
+    changeOthers(10);
+
+    lift(sentUpTo(60_000));
+  }
+
+  @Test
+  void aNewActiveControllerTakesARequestFromBeforeItsTimeForOvertaken() {
+    assertThatThrownBy(() -> set(sentUpTo(9_000))).hasMessageContaining(OVERTAKEN);
+  }
+
+  @Test
+  @ExpectedToFail("A proxy that holds a request, and then opens a new connection, hides its age")
+  void aLiftThatAProxyHeldDoesNotLiftTheNewerHold() {
+    millis.addAndGet(8_000);
+    set(request("root"));
+    millis.addAndGet(1_000);
+
+    assertThatThrownBy(() -> lift(sentUpTo(1))).hasMessageContaining(OVERTAKEN);
+  }
+
+  @Test
   void aTokenOfAnotherTermChangesNothing() {
-    var foreign = new FencingToken("case", 7, Long.MAX_VALUE, 0);
+    var foreign = new FencingToken("case", 7, Long.MAX_VALUE, 0, 0);
 
     assertThatThrownBy(() -> set(new Author("root", "root", foreign)))
         .hasMessageContaining(OVERTAKEN);
@@ -103,6 +142,10 @@ class ChangeFenceTest {
 
   private Author request(String admin) {
     return new Author(admin, admin, fence.issue("case"));
+  }
+
+  private Author sentUpTo(long millisAgo) {
+    return new Author("root", "root", fence.issue("case").olderBy(millisAgo));
   }
 
   private void set(Author author) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.GatewayFixture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,20 @@ class ChangeGateTest extends GatewayFixture {
 
     await("the request's end", () -> gateway.heldBytes() == 0);
     assertThat(cluster.calls).isEmpty();
+  }
+
+  @Test
+  void aChangeIsAsOldAsTheSilenceOnItsConnectionWhichItsRefusalEnds() throws Exception {
+    start();
+    RawHttpClient client = connect();
+    client.get("/v1/holds");
+    Thread.sleep(Duration.ofSeconds(2));
+    cluster.gate = CompletableFuture.failedFuture(Refusal.unavailable("Overtaken."));
+
+    assertThat(client.call("DELETE /v1/holds/case", "").status()).isEqualTo(503);
+
+    assertThat(cluster.lastFence.sentAfterMillis()).isLessThan(-500);
+    assertThat(client.isHungUpOn()).isTrue();
   }
 
   @Test

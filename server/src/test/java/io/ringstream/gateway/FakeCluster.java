@@ -82,6 +82,7 @@ public final class FakeCluster
   public volatile Runnable duringSave = () -> {};
 
   public final List<String> fencedSubjects = new CopyOnWriteArrayList<>();
+  public volatile FencingToken lastFence;
   public volatile CompletableFuture<Void> fenceGate = CompletableFuture.completedFuture(null);
   public final List<Batch> batches = new CopyOnWriteArrayList<>();
   public final List<List<Object>> calls = new CopyOnWriteArrayList<>();
@@ -96,7 +97,7 @@ public final class FakeCluster
   @Override
   public CompletableFuture<FencingToken> fence(String subject) {
     fencedSubjects.add(subject);
-    return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1, 0));
+    return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1, 0, 0));
   }
 
   @Override
@@ -354,6 +355,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Holds> liftHold(String id, Author author) {
+    lastFence = author.fence();
     return answer(new Holds(Map.of(), List.of()), "liftHold", id, author.name());
   }
 
