@@ -80,6 +80,15 @@ final class FileFinder {
         : longest(place, key, siblings.stream().filter(taken.negate()).toList());
   }
 
+  /** Whether the log begins as that file did, with more than a header. */
+  boolean isHeadOfLog(Fingerprint place) throws IOException {
+    try (LogFile named = folder.openNamed().orElse(null)) {
+      return named != null
+          && place.headBytes() == Fingerprint.HEAD_BYTES
+          && named.headHash().equals(place.headHash());
+    }
+  }
+
   /** Learns where rotations go from a file that has lost the log's name, if it can be found. */
   boolean learnWhereItWent(LogFile file) throws IOException {
     long maxZeros = file.place().headOffset();

@@ -116,6 +116,12 @@ final class FollowedLog implements AutoCloseable {
         patiently(() -> finder.find(fingerprint, place.key(), place.bornMillis())).orElse(null);
     if (found == null) {
       remember(fingerprint.headHash());
+      if (patiently(() -> finder.isHeadOfLog(fingerprint))) {
+        onLoss.accept(
+            "it begins as it did, but was shortened or edited, so it is sent from its start. Those of its first %d bytes that it still has count twice."
+                .formatted(fingerprint.offset()));
+        return false;
+      }
       onLoss.accept(
           "the file that was being read has been deleted, moved or overwritten since the last run, and no copy lies beside it. Any lines after the last that was sent are lost, and so are any later files that went the same way."
               + nameThem(place.bornMillis()));

@@ -23,6 +23,7 @@ final class LogFile implements AutoCloseable {
   private byte[] head = NOTHING;
   private Fingerprint seen = Fingerprint.of(0, NOTHING, 0, NOTHING);
   private Fingerprint taken = seen;
+  private long syncedBytes;
   private boolean endsMidLine;
   private boolean isDestroyed;
   private long changedNanos = System.nanoTime();
@@ -101,6 +102,7 @@ final class LogFile implements AutoCloseable {
     if (!seen.matches(channel) || slice.withTail().length < to - Fingerprint.tailStart(from)) {
       return Optional.empty();
     }
+    sync(to);
     return Optional.of(slice);
   }
 
@@ -120,6 +122,7 @@ final class LogFile implements AutoCloseable {
     channel.close();
     channel = copy.channel;
     key = copy.key;
+    syncedBytes = 0;
     seen = place();
     look();
     long lacking = Math.max(0, seenBytes - seen.offset());
@@ -193,6 +196,18 @@ final class LogFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  /** Writers seldom sync, and a place that outlasts its lines in a power cut fits no file. */
+  private void sync(long upTo) {
+    if (upTo > syncedBytes && !key.equals(NO_KEY)) {
+      syncedBytes = seen.offset();
+      try {
+        channel.force(false);
+      } catch (IOException _) {
+        // Some file systems cannot sync. The lines are sent all the same.
+      }
+    }
   }
 
   private long endOfZeros(long size) throws IOException {

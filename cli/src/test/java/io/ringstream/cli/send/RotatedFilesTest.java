@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 
 /** Files that are written to after their rotation, and files that are hard to find again. */
@@ -177,6 +180,32 @@ class RotatedFilesTest extends FollowedLogFixture {
     write("#path\tdns\n#fields\tanswers\n10.0.0.3,10.0.0.4\n");
 
     assertThat(read()).containsExactly("#path\tdns", "#fields\tanswers", "10.0.0.3,10.0.0.4");
+  }
+
+  @Test
+  void linesAreSyncedBeforeTheirPlaceCanBeStored() throws IOException {
+    write("a b\n");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      read();
+      recording.dump(dir.resolve("events"));
+    }
+
+    assertThat(RecordingFile.readAllEvents(dir.resolve("events")))
+        .filteredOn(event -> event.hasField("path"))
+        .anyMatch(event -> path.toString().equals(event.getString("path")));
+  }
+
+  @Test
+  void logThatWasShortenedIsSaidToCountTwice() throws IOException {
+    write("a b\n".repeat(2000));
+    read();
+    Files.writeString(path, "a b\n".repeat(1500));
+
+    restart();
+
+    assertThat(losses).singleElement().asString().contains("count twice");
   }
 
   private void leaveAFile(String first, String second) throws IOException {
