@@ -14,6 +14,10 @@ final class JsonNesting {
   private boolean hasStray;
 
   private boolean hasHadStray;
+
+  /** Whether an object has ended on this line, and no quote has come since. */
+  private boolean followsObject;
+
   private byte previous;
   private byte lastMark;
 
@@ -30,6 +34,7 @@ final class JsonNesting {
       openArrays = lacksObject && hasHadStray ? 0 : openArrays;
       hasStray = false;
       hasHadStray = false;
+      followsObject = false;
     } else if (inString) {
       inString = escaped || next != '"';
       escaped = !escaped && next == '\\';
@@ -39,10 +44,18 @@ final class JsonNesting {
       hasStray |= depth == 0 && next != '{';
       hasHadStray |= hasStray;
       lacksObject &= next != '{';
+      followsObject = depth == 1 ? next == '}' : followsObject && next != '"';
       follow(next);
     }
     previous = sent == '\n' ? sent : next;
     return sent;
+  }
+
+  /** Whether stray bytes between two objects of a line end here. Ask before {@link #pass}. */
+  boolean endsStray(byte next) {
+    boolean ends = next == '{' && depth == 0 && hasStray && followsObject;
+    hasStray &= !ends;
+    return ends;
   }
 
   boolean isBetweenRecords() {

@@ -91,6 +91,11 @@ final class Splitter {
 
   synchronized void feed(byte[] bytes, int count) {
     for (int at = 0; at < count; at++) {
+      if (json != null && json.endsStray(bytes[at]) && inRecord) {
+        // They might begin a batch, and a node skips the whole line that begins with such bytes.
+        append((byte) '\n');
+        endRecord();
+      }
       accept(json == null ? bytes[at] : json.pass(bytes[at]), bytes[at] == '\n');
     }
   }
@@ -126,13 +131,7 @@ final class Splitter {
     if (!inRecord && !isSpace(next)) {
       beginRecord();
     }
-    if (length == buffer.length) {
-      if (length == excerptBytes + MAX_RECORD_BYTES) {
-        throw new Failure("Line " + line + " has a record of over 8 MiB: is --format right?");
-      }
-      buffer = Arrays.copyOf(buffer, Math.min(2 * length, excerptBytes + MAX_RECORD_BYTES));
-    }
-    buffer[length++] = next;
+    append(next);
     offset++;
     if (inRecord && (json == null ? next == '\n' : json.isBetweenRecords())) {
       endRecord();
@@ -141,9 +140,19 @@ final class Splitter {
     }
     line += endsLine ? 1 : 0;
     wholeLine = whole == length ? line : wholeLine;
-    if (whole >= excerptBytes || records == MAX_RECORDS) {
+    if (whole >= excerptBytes || records >= MAX_RECORDS) {
       flush();
     }
+  }
+
+  private void append(byte next) {
+    if (length == buffer.length) {
+      if (length == excerptBytes + MAX_RECORD_BYTES) {
+        throw new Failure("Line " + line + " has a record of over 8 MiB: is --format right?");
+      }
+      buffer = Arrays.copyOf(buffer, Math.min(2 * length, excerptBytes + MAX_RECORD_BYTES));
+    }
+    buffer[length++] = next;
   }
 
   private void beginRecord() {

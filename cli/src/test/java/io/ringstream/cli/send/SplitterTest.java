@@ -126,6 +126,21 @@ class SplitterTest {
   }
 
   @Example
+  void strayBytesBetweenObjectsCostNoOtherWhereverABatchEnds() {
+    String link = "{\"src\":\"a\",\"dst\":\"b\"}";
+    var skipping = new ParseOptions(BodyFormat.LINKS, true, "", null, List.of(), Set.of(), 0);
+
+    var excerpts = split(BodyFormat.LINKS, "%s%<sx%<s%<s;;%<s%<s".formatted(link), 40);
+
+    assertThat(
+            excerpts.stream()
+                .map(it -> new ByteArrayInputStream(it.body()))
+                .mapToInt(body -> new BodyParser().read(body, null, skipping, _ -> {}).links())
+                .sum())
+        .isEqualTo(6);
+  }
+
+  @Example
   void halfWrittenLineWaitsForItsEnd() {
     var excerpts = new ArrayList<Excerpt>();
     var splitter = new Splitter(BodyFormat.EDGES, false, 1000, excerpts::add);

@@ -23,6 +23,9 @@ final class JsonRecordSplitter {
   private final JsonObjectParser objects;
   private Place place = Place.OUTSIDE_ARRAY;
 
+  /** Whether a whole object has ended on this line, so that the line is no plain text. */
+  private boolean followsObject;
+
   JsonRecordSplitter(RecordBuffer window, ParsedBodyBuilder packer, JsonObjectParser objects) {
     this.window = window;
     this.packer = packer;
@@ -36,8 +39,9 @@ final class JsonRecordSplitter {
   /** {@code usual}, if there is one, gets the first try at each object outside an array. */
   void readAll(JsonObjectParser.Reader reader, @Nullable FastLinkParser usual) throws IOException {
     int line = window.line();
-    for (int next = window.skipSpace(); next != RecordBuffer.END; next = window.skipSpace()) {
+    for (int next = skipSpace(); next != RecordBuffer.END; next = skipSpace()) {
       if (usual != null && place == Place.OUTSIDE_ARRAY && window.offer(usual)) {
+        followsObject = !window.isAtLineStart();
         continue;
       }
       line = window.line();
@@ -56,6 +60,13 @@ final class JsonRecordSplitter {
     }
   }
 
+  private int skipSpace() throws IOException {
+    int line = window.line();
+    int next = window.skipSpace();
+    followsObject &= window.line() == line;
+    return next;
+  }
+
   private ByteBuffer item() throws IOException, BadRecordException {
     if (place == Place.AFTER_ITEM) {
       place = Place.AFTER_COMMA;
@@ -66,6 +77,7 @@ final class JsonRecordSplitter {
     }
     window.beginRecord();
     boolean closed = skipObject();
+    followsObject = closed;
     ByteBuffer record = window.endRecord();
     if (!closed) {
       throw new BadRecordException("broken JSON: the object is cut short");
@@ -82,19 +94,25 @@ final class JsonRecordSplitter {
     } else if (next == ']' && (place == Place.ARRAY_START || place == Place.AFTER_ITEM)) {
       place = Place.OUTSIDE_ARRAY;
     } else {
-      skipStray(next);
-      throw new BadRecordException("expected a JSON object");
+      throw new BadRecordException("expected a JSON object" + skipStray(next));
     }
   }
 
-  private void skipStray(int first) throws IOException {
-    if (place == Place.OUTSIDE_ARRAY) {
-      window.skipToLineEnd();
-    } else {
+  /** Returns what must be said of objects that are skipped too. */
+  private String skipStray(int first) throws IOException {
+    if (place != Place.OUTSIDE_ARRAY) {
       // A line that ends here was no array, but perhaps a message such as "[warn] disk is full".
       boolean goesOn = first != ']' && window.skipTo('{', '{') == '{';
       place = goesOn ? Place.AFTER_COMMA : Place.OUTSIDE_ARRAY;
+      return "";
     }
+    // After a quote or at a line's start, a brace may be inside a record that was cut or broken.
+    if (followsObject && first != '"' && window.skipTo('{', '"') != '"') {
+      return "";
+    }
+    boolean hasObject = window.skipTo('{', '{') == '{';
+    window.skipToLineEnd();
+    return hasObject ? ", so the rest of the line is skipped" : "";
   }
 
   /** False if the object is cut short: by the end, or by a brace that begins a line. */

@@ -114,6 +114,11 @@ final class RecordBuffer {
     return position > start;
   }
 
+  /** Only right after {@link #offer} has taken something. */
+  boolean isAtLineStart() {
+    return bytes[position - 1] == '\n';
+  }
+
   void beginRecord() {
     recordStart = position;
   }

@@ -30,6 +30,27 @@ class JsonLinksFormatTest {
   private static final String CD = json("{'src':'c','dst':'d'}");
 
   @Test
+  void strayBytesBetweenObjectsOnOneLineCostNoOther() {
+    String line = Bodies.json("%sx%<s, %<s}%<s".formatted("{'src':'a','dst':'b'}"));
+
+    assertThat(Bodies.read(Bodies.skippingErrors(), line).links()).isEqualTo(4);
+  }
+
+  @Test
+  void objectInsideABrokenRecordIsNoLinkAndItsLineIsSaidToBeSkipped() {
+    String lines =
+        Bodies.json(
+            "{'src':'a','dst':'b'},'old':{'src':'c','dst':'d'}}\n{'src':'a','dst':'b'}\n7,{'src':'e','dst':'f'}]}");
+
+    ParsedBody body = Bodies.read(Bodies.skippingErrors(), lines);
+
+    assertThat(Bodies.pairs(body)).containsExactly("a b", "a b");
+    assertThat(body.firstProblems())
+        .hasSize(2)
+        .allMatch(it -> it.detail().contains("rest of the line"));
+  }
+
+  @Test
   void keepsAllFiveFieldsAndIgnoresOthers() {
     String body =
         "{'x':{'src':[1,'}']},'tags':['z','y','z'],'dst':'\\ud83d\\ude00','src':'é\\'😀',"
