@@ -6,6 +6,9 @@
 
 **Cause:** Every failed write was taken for a reader that had gone, as after `| head`.
 
-**Fix:** Any other failure is reported on standard error.
+**Fix:** Any other failure is reported on standard error. `token create` and `token rotate` print the secret before the
+cluster gets its hash, so they change nothing if it cannot be written.
 
-**Test:** `StandardOutputTest`.
+**Test:** `StandardOutputTest` and `TokenCommandTest`.
+
+**Cost:** If the cluster then refuses the change, a secret has been printed that does not work. The exit code says so.

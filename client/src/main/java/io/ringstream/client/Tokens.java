@@ -7,6 +7,7 @@ import io.ringstream.api.Token;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The cluster's tokens, for an admin. Secrets are made here, and only their hashes are sent. */
 public final class Tokens {
@@ -36,15 +37,27 @@ public final class Tokens {
 
   /** Returns its secret, which nobody can find out again. */
   public String create(String name, Token.Role role) {
+    return create(name, role, _ -> {});
+  }
+
+  /** Hands the secret to {@code keep} first, and changes nothing if that throws. */
+  public String create(String name, Token.Role role, Consumer<String> keep) {
     String secret = Secrets.generate();
+    keep.accept(secret);
     set(name, Map.of("role", role, "sha256", Secrets.sha256(secret)));
     return secret;
   }
 
   /** Returns a new secret. The present one works too, until it is retired. */
   public String rotate(String name) {
+    return rotate(name, _ -> {});
+  }
+
+  /** Hands the secret to {@code keep} first, and changes nothing if that throws. */
+  public String rotate(String name, Consumer<String> keep) {
     Token token = find(name);
     String secret = Secrets.generate();
+    keep.accept(secret);
     set(
         name,
         Map.of(

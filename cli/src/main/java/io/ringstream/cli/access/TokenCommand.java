@@ -1,5 +1,7 @@
 package io.ringstream.cli.access;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
@@ -87,7 +89,12 @@ public final class TokenCommand implements Callable<Integer> {
           Token.Role role)
       throws IOException {
     try (Ringstream cluster = remote.connect()) {
-      reveal(name, cluster.tokens().create(name, role));
+      if (cluster.tokens().list().stream().anyMatch(token -> token.name().equals(name))) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "There is a token named " + name + " already: rotate it, or revoke it first.");
+      }
+      cluster.tokens().create(name, role, secret -> reveal(name, secret));
     }
   }
 
@@ -106,7 +113,7 @@ public final class TokenCommand implements Callable<Integer> {
   @Command(description = "Print a new secret for a token. The old one works until it is retired.")
   void rotate(@Parameters(paramLabel = "NAME") String name) throws IOException {
     try (Ringstream cluster = remote.connect()) {
-      reveal(name, cluster.tokens().rotate(name));
+      cluster.tokens().rotate(name, secret -> reveal(name, secret));
       remote.terminal().note("Once every client has it, run: ringstream token retire " + name);
     }
   }
@@ -129,6 +136,7 @@ public final class TokenCommand implements Callable<Integer> {
     }
   }
 
+  /** Before the cluster has the secret: output may fail, and a rotation cannot be undone. */
   private void reveal(String name, String secret) {
     remote.show(Map.of("name", name, "secret", secret), terminal -> terminal.print(secret));
   }
