@@ -76,8 +76,8 @@ class Refusal(Exception):
         self.status = status
         self.code = problem.get("code")
         self.problem = problem
-        # A token that is refused now may have been good then, but what is invalid always was.
-        self.is_in_doubt = status >= 500 or (after_doubt and status != 422)
+        # A token that is refused now may have been good then, and so may an invalid request.
+        self.is_in_doubt = status >= 500 or after_doubt
 
     @property
     def is_temporary(self):
@@ -442,7 +442,7 @@ class _Nodes:
             if status // 100 == 2:
                 return reply
             refusal = Refusal(status, reply, has_had_doubt)
-            has_had_doubt = refusal.is_in_doubt
+            has_had_doubt |= refusal.is_in_doubt and not reply.get("unsent")
             pause = retry_after + random.uniform(0, backoff)
             if not refusal.is_temporary or time.monotonic() + pause >= deadline:
                 raise refusal
@@ -490,7 +490,8 @@ class _Nodes:
                 self._untrusted.add(url)
                 if not self._has_had_reply and self._untrusted.issuperset(self._urls):
                     raise  # The client is set up wrongly, and waiting will not change that.
-            return _unavailable(url, silence)
+            status, wait, problem = _unavailable(url, silence)
+            return status, wait, problem | {"unsent": isinstance(silence, ConnectionRefusedError)}
         finally:
             connection.close()
 

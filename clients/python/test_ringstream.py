@@ -336,6 +336,22 @@ class ClientTest(unittest.TestCase):
             self.assertEqual((refusal.status, refusal.is_in_doubt), (401, in_doubt))
             self.assertEqual((refusal.links_saved, refusal.links_in_doubt), (0, in_doubt))
 
+    def test_a_frame_with_a_repeated_column_is_refused(self):
+        frame = pandas.DataFrame([[self.hub, "a", "b"]], columns=["src", "src", "dst"])
+
+        with self.assertRaisesRegex(ValueError, "two columns"):
+            self.client.send(frame)
+
+    def test_an_invalid_batch_is_in_doubt_only_after_a_try_that_may_have_arrived(self):
+        relay = self.relay(replies_to_lose=-1)
+        relay.own_replies = [(504, b"")]
+        late, closed = [f"http://127.0.0.1:{relay.server_port}"], ["http://127.0.0.1:1", NODE]
+        for urls in late, closed, closed, closed:
+            with self.assertRaises(Refusal) as refused:
+                Client(urls).send_body("no link", "links")
+            self.assertEqual(refused.exception.status, 422)
+            self.assertEqual(refused.exception.is_in_doubt, urls is late)
+
     def test_a_large_batch_gets_longer_on_a_slow_link(self):
         relay = self.relay()
         relay.delay_seconds = 1.5

@@ -36,10 +36,10 @@ public final class Refusal extends RuntimeException {
 
   /**
    * This refusal, of a request whose earlier try is in doubt. A token that is refused now may have
-   * been good then, but what is invalid always was.
+   * been good then, and what is invalid now may have been valid at that time or in that version.
    */
   public Refusal afterDoubt() {
-    return withDoubt(code.status() != 422);
+    return withDoubt(true);
   }
 
   /** A copy of this refusal that is, or is not, in doubt. */

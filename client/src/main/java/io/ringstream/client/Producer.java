@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -40,16 +42,38 @@ public final class Producer implements AutoCloseable {
   private final SequenceWindow window = new SequenceWindow();
   private final List<Unsaved> unsaved = new CopyOnWriteArrayList<>();
   private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
-  private final List<Link> gatheredLinks = new ArrayList<>();
+
+  /** The links of each batch, from the first that is gathered until the batch has an outcome. */
+  private final Set<Gathered> unsettled = ConcurrentHashMap.newKeySet();
+
+  private Gathered gatheredLinks = new Gathered();
   private boolean lingering;
   private boolean closed;
-  private volatile boolean hasThrownFailure;
+  private volatile int thrownFailures;
+  private volatile boolean wasWaitInterrupted;
 
   /** Links that {@link #send(Link)} accepted, and whose batch failed. */
   public record Unsaved(List<Link> links, RuntimeException failure) {
     /** Whether the links may have been saved all the same. */
     public boolean isInDoubt() {
       return !(failure instanceof Refusal refusal) || refusal.isInDoubt();
+    }
+  }
+
+  /** The links of one batch. Equal links in another batch are others, so it has no equals. */
+  private static final class Gathered {
+    private final List<Link> links = new ArrayList<>();
+
+    synchronized void add(Link link) {
+      links.add(link);
+    }
+
+    synchronized boolean isEmpty() {
+      return links.isEmpty();
+    }
+
+    synchronized List<Link> list() {
+      return List.copyOf(links);
     }
   }
 
@@ -93,7 +117,7 @@ public final class Producer implements AutoCloseable {
    */
   public synchronized CompletableFuture<Receipt> send(byte[] body, BodyOptions options) {
     requireOpen();
-    return dispatch(body, options, List.of());
+    return dispatch(body, options, new Gathered());
   }
 
   /** Waits for all that was sent so far. Returns a watermark that covers what was saved. */
@@ -103,9 +127,19 @@ public final class Producer implements AutoCloseable {
     return transport.watermark();
   }
 
-  /** After {@link #flush} or {@link #close} has thrown, every accepted link that is not saved. */
+  /**
+   * After {@link #flush} or {@link #close} has thrown, every accepted link that is not saved. If
+   * their wait was interrupted, the links that are still under way are listed as in doubt.
+   */
   public List<Unsaved> unsaved() {
-    return List.copyOf(unsaved);
+    synchronized (unsaved) {
+      var all = new ArrayList<>(unsaved);
+      if (wasWaitInterrupted) {
+        var cause = new CancellationException("The wait for these links was interrupted.");
+        unsettled.forEach(links -> all.add(new Unsaved(links.list(), cause)));
+      }
+      return List.copyOf(all);
+    }
   }
 
   /** Accepts nothing more, and flushes, even on a thread that was interrupted before. */
@@ -115,10 +149,10 @@ public final class Producer implements AutoCloseable {
     throwFirstFailure();
   }
 
-  /** The caller left this open, and must still hear of a failure once. */
+  /** The caller left this open, and must still hear of each failure once. */
   void closeWithClient() {
     finish();
-    if (!hasThrownFailure) {
+    if (unsaved.size() > thrownFailures) {
       throwFirstFailure();
     }
   }
@@ -140,10 +174,12 @@ public final class Producer implements AutoCloseable {
 
   /** Chained code must not wait for chained code, as that could be itself. */
   private void awaitOutcomes() {
-    dispatchGathered();
     try {
+      dispatchGathered();
       window.drain(!REPORTING.isBound());
-    } catch (InterruptedException interrupt) {
+      wasWaitInterrupted = false;
+    } catch (InterruptedException | CancellationException interrupt) {
+      wasWaitInterrupted = true;
       throw Transport.cancelled();
     }
   }
@@ -155,6 +191,9 @@ public final class Producer implements AutoCloseable {
     }
     gathered.writeBytes(line);
     gathered.write('\n');
+    if (gatheredLinks.isEmpty()) {
+      unsettled.add(gatheredLinks);
+    }
     gatheredLinks.add(link);
     if (!lingering) {
       lingering = true;
@@ -176,14 +215,14 @@ public final class Producer implements AutoCloseable {
 
   private synchronized void dispatchGathered() {
     if (gathered.size() > 0) {
-      var _ = dispatch(gathered.toByteArray(), BodyOptions.LINKS, List.copyOf(gatheredLinks));
+      var _ = dispatch(gathered.toByteArray(), BodyOptions.LINKS, gatheredLinks);
       gathered.reset();
-      gatheredLinks.clear();
+      gatheredLinks = new Gathered();
     }
   }
 
   /** {@code links} are those that were gathered into the body, if any. */
-  private CompletableFuture<Receipt> dispatch(byte[] body, BodyOptions options, List<Link> links) {
+  private CompletableFuture<Receipt> dispatch(byte[] body, BodyOptions options, Gathered links) {
     try {
       long sequence = window.enter(body.length);
       var future = new CompletableFuture<Receipt>();
@@ -197,15 +236,19 @@ public final class Producer implements AutoCloseable {
 
   /** Returns how to complete the future, which is done only once the batch has left the window. */
   private Consumer<CompletableFuture<Receipt>> deliver(
-      long sequence, byte[] body, BodyOptions options, List<Link> links) {
+      long sequence, byte[] body, BodyOptions options, Gathered links) {
     try {
       Set<Code> waitedOut = links.isEmpty() ? PASSING : ALL_BACKPRESSURE;
       Receipt receipt = transport.save(name, sequence, body, options, timeout, waitedOut);
+      unsettled.remove(links);
       return future -> future.complete(receipt);
     } catch (RuntimeException | Error thrown) {
       var failure = thrown instanceof RuntimeException it ? it : new IllegalStateException(thrown);
       if (!links.isEmpty()) {
-        unsaved.add(new Unsaved(links, failure));
+        synchronized (unsaved) {
+          unsaved.add(new Unsaved(links.list(), failure));
+          unsettled.remove(links);
+        }
       }
       return future -> future.completeExceptionally(failure);
     } finally {
@@ -241,7 +284,7 @@ public final class Producer implements AutoCloseable {
     if (unsaved.isEmpty()) {
       return;
     }
-    hasThrownFailure = true;
+    thrownFailures = unsaved.size();
     RuntimeException first = unsaved.getFirst().failure();
     throw first instanceof Refusal refusal
         ? refusal.withDoubt(unsaved.stream().anyMatch(Unsaved::isInDoubt))

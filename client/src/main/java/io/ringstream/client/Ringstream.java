@@ -359,7 +359,7 @@ public final class Ringstream implements AutoCloseable {
     return call(new Request("DELETE", "/v1/policies", id), Policies.class).policies();
   }
 
-  /** Close its producers first, or what they have under way is abandoned. */
+  /** Closes its producers first, which waits for their links and may throw. */
   @Override
   public void close() {
     transport.close();

@@ -51,7 +51,12 @@ final class Transport implements AutoCloseable {
   private sealed interface Outcome<T> {
     record Served<T>(T reply) implements Outcome<T> {}
 
-    record Refused<T>(Refusal refusal, Duration retryAfter) implements Outcome<T> {}
+    /** {@code hasLeft} is false if the request surely reached no node. */
+    record Refused<T>(Refusal refusal, Duration retryAfter, boolean hasLeft) implements Outcome<T> {
+      Refused(Refusal refusal, Duration retryAfter) {
+        this(refusal, retryAfter, true);
+      }
+    }
   }
 
   Transport(
@@ -88,7 +93,7 @@ final class Transport implements AutoCloseable {
             saw(Replies.watermarkOf(reply));
             return reply;
           }
-          case Outcome.Refused<T>(Refusal refusal, Duration retryAfter) -> {
+          case Outcome.Refused<T>(Refusal refusal, Duration retryAfter, boolean hasLeft) -> {
             Duration pause =
                 retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(backoffMillis));
             boolean isWaitedOut = waitedOut.contains(refusal.code());
@@ -98,7 +103,7 @@ final class Transport implements AutoCloseable {
                 || (!isWaitedOut && pause.toNanos() >= deadline.leftNanos())) {
               throw hasHadDoubt ? refusal.afterDoubt() : refusal;
             }
-            hasHadDoubt |= refusal.isInDoubt();
+            hasHadDoubt |= hasLeft && refusal.isInDoubt();
             onRetry.accept(refusal);
             Thread.sleep(pause);
             backoffMillis = Math.min(2 * backoffMillis, LONGEST_BACKOFF_MILLIS);
@@ -192,7 +197,8 @@ final class Transport implements AutoCloseable {
       long startNanos = System.nanoTime();
       Outcome<T> outcome = attempt(request, type, limitNanos);
       long tookNanos = System.nanoTime() - startNanos;
-      Code code = outcome instanceof Outcome.Refused<T>(Refusal refusal, _) ? refusal.code() : null;
+      Code code =
+          outcome instanceof Outcome.Refused<T>(Refusal refusal, _, _) ? refusal.code() : null;
       if (code == Code.REQUEST_TIMEOUT || (code != null && tookNanos >= limitNanos)) {
         uploads.timedOut(tookNanos);
       } else if (code == null || code.status() == 429) {
@@ -233,7 +239,10 @@ final class Transport implements AutoCloseable {
       if (isUntrusted(silence)) {
         rotation.untrusted(node);
       }
-      return new Outcome.Refused<>(Refusal.unavailable(node + explain(silence)), Duration.ZERO);
+      return new Outcome.Refused<>(
+          Refusal.unavailable(node + explain(silence)),
+          Duration.ZERO,
+          !(silence.getCause() instanceof ConnectException));
     }
   }
 

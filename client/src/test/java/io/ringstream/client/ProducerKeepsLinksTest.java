@@ -10,6 +10,7 @@ import io.ringstream.client.FakeNode.Reply;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -94,6 +95,32 @@ class ProducerKeepsLinksTest {
       assertThat(Thread.interrupted()).isTrue();
       assertThat(node.heard).hasSize(1);
       assertThatIllegalStateException().isThrownBy(() -> cluster.producer().send(LINK));
+    }
+  }
+
+  @Test
+  void linksUnderWayAreListedWhenTheWaitForThemIsInterrupted() throws Exception {
+    var never = new CountDownLatch(1);
+    FakeNode.Script silent =
+        _ -> {
+          never.await();
+          return SAVED;
+        };
+    try (var node = new FakeNode(silent)) {
+      var cluster = Ringstream.connect(List.of(node.url()));
+      Producer producer = cluster.producer();
+      producer.send(LINK);
+      Thread.currentThread().interrupt();
+
+      assertThatThrownBy(producer::flush).isInstanceOf(CancellationException.class);
+
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(producer.unsaved())
+          .singleElement()
+          .matches(it -> it.isInDoubt() && it.links().equals(List.of(LINK)));
+      never.countDown();
+      cluster.close();
+      assertThat(producer.unsaved()).isEmpty();
     }
   }
 

@@ -8,6 +8,7 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.client.FakeNode.Heard;
 import io.ringstream.client.FakeNode.Reply;
+import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,8 +85,20 @@ class ProducerTest {
       assertThat(refusalOfABatch(producer).isInDoubt()).as("503, then 401").isTrue();
       assertThat(refusalOfABatch(producer).isInDoubt()).as("401 at once").isFalse();
       assertThat(refusalOfABatch(producer).isInDoubt()).as("429, then 401").isFalse();
-      assertThat(refusalOfABatch(producer).isInDoubt()).as("503, then 422").isFalse();
+      assertThat(refusalOfABatch(producer).isInDoubt()).as("503, then 422").isTrue();
       assertThat(statuses).isEmpty();
+    }
+  }
+
+  @Test
+  void nodeThatAcceptsNoConnectionLeavesNoDoubt() throws Exception {
+    try (var node = new FakeNode(_ -> Reply.problem(422, "{}"))) {
+      for (int turn = 0; turn < 8; turn++) {
+        try (var cluster =
+            Ringstream.connect(List.of(URI.create("http://127.0.0.1:1"), node.url()))) {
+          assertThat(refusalOfABatch(cluster.producer()).isInDoubt()).isFalse();
+        }
+      }
     }
   }
 

@@ -208,7 +208,7 @@ final class Follower {
         return receipt;
       } catch (Refusal refusal) {
         if (!refusal.code().isTemporary()) {
-          throw hasHadDoubt ? refusal.withDoubt(true) : refusal;
+          throw hasHadDoubt ? refusal.afterDoubt() : refusal;
         }
         hasHadDoubt |= refusal.isInDoubt();
         Thread.sleep(RETRY_PAUSE);
