@@ -136,7 +136,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
     this.ringProgress = new HeadReportTracker(loop::nowMillis);
     var directory = new DirectoryReconciler(liveness, config.replaceAfter());
-    this.ring = new RingReconciler(liveness, ringProgress, directory);
+    this.ring = new RingReconciler(liveness, ringProgress, directory, loop::nowMillis);
     this.rebuilder =
         new ForestRebuilder(
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
@@ -421,6 +421,7 @@ final class ActiveController implements CommitBatcher.Listener {
             progress ->
                 throttle.ringMoves(progress.fed(), state.ledger().saved(), loop.nowMillis()),
             throttle::ringStands);
+    throttle.catchUp().committed(state, ringProgress, loop.nowMillis());
     polls.releaseDue(state);
   }
 

@@ -247,6 +247,9 @@ public final class ControllerReplica {
   }
 
   public Optional<NodeReport.ReplicaStatus> nodeReport() {
+    if (replicaHandle.isLeaving()) {
+      return Optional.of(NodeReport.ReplicaStatus.closed(ClusterMetadata.CONTROLLER_GROUP));
+    }
     return replicaHandle
         .taken()
         .map(

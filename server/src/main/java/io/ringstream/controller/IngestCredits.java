@@ -31,6 +31,7 @@ final class IngestCredits {
 
   private final long[] claims;
   private final BurstLimit burst = new BurstLimit();
+  private final CatchUpCredit catchUp = new CatchUpCredit();
   private long lastFed = -1;
   private long lastSaved;
   private long lastMillis;
@@ -45,7 +46,11 @@ final class IngestCredits {
 
   /** Returns the credit of all shards together. */
   long credit() {
-    return credit;
+    return Math.min(credit, catchUp.credit());
+  }
+
+  CatchUpCredit catchUp() {
+    return catchUp;
   }
 
   /**
@@ -54,7 +59,7 @@ final class IngestCredits {
    * wait longest for as long as the ring is behind.
    */
   long creditOf(int shard) {
-    return (long) Math.ceil((double) credit * claims[shard] / LongStream.of(claims).sum());
+    return (long) Math.ceil((double) credit() * claims[shard] / LongStream.of(claims).sum());
   }
 
   void waiting(int shard, long links) {

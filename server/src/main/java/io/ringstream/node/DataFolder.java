@@ -39,6 +39,8 @@ final class DataFolder {
   /** A stage's journal and export take three times its memory, and a node hosts up to four. */
   private static final int MARGIN_STAGES = 3 * MemoryBudget.STAGES_PER_NODE;
 
+  private static final int MARGINS_PER_DISK = 10;
+  private static final long MIN_STAGE_BYTES = MemoryBudget.MIB;
   private static final NodeReport.Disk UNMEASURED = new NodeReport.Disk(0, false);
 
   private final NodeConfig config;
@@ -80,6 +82,15 @@ final class DataFolder {
               + "): fix that, and start the node again.");
     }
     maintenance.every(MEASURE_EVERY_MILLIS, () -> disk = measure(data.toFile(), config));
+  }
+
+  /** A stage's memory, lowered on a small disk until the margin holds the stages' files. */
+  static long stageBytes(NodeConfig config) {
+    long size = askAgainIfZero(config.data().toFile()::getTotalSpace);
+    long total = Math.min(config.diskLimitBytes(), size == 0 ? Long.MAX_VALUE : size);
+    return Math.min(
+        config.budget().stageBytes(),
+        Math.max(MIN_STAGE_BYTES, total / MARGINS_PER_DISK / MARGIN_STAGES));
   }
 
   NodeReport.Disk disk() {
@@ -162,7 +173,9 @@ final class DataFolder {
     }
     free -= cutReserve(new ForestFolders(config.data()).forest().toFile());
     long margin =
-        Math.min(total / 10, MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
+        Math.min(
+            total / MARGINS_PER_DISK,
+            MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
     return new NodeReport.Disk(
         Math.clamp(1 - (double) free / total, 0, 1), free < margin, free, margin, List.of());
   }

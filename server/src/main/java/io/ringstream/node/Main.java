@@ -72,7 +72,7 @@ public final class Main {
             new HttpWebhookSender(),
             machine(folder),
             peers.counters(),
-            forestLimits(config.budget()));
+            forestLimits(config));
     Gateway.start(config, tls, new Node(config, world), peers.counters());
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
@@ -100,9 +100,10 @@ public final class Main {
     }
   }
 
-  private static ForestMemoryLimits forestLimits(MemoryBudget budget) {
+  private static ForestMemoryLimits forestLimits(NodeConfig config) {
+    MemoryBudget budget = config.budget();
     return new ForestMemoryLimits(
-        Stage.capacityOf(budget.stageBytes()),
+        Stage.capacityOf(DataFolder.stageBytes(config)),
         budget.filterCacheBytes(),
         budget.labelCacheBytes(),
         FEED_LABELS);

@@ -51,6 +51,9 @@ public final class LocalShardReplicas {
   private static final long FLOOR_TIMEOUT_MILLIS = 1_000;
   private static final long FLOOR_RETRY_MILLIS = 50;
 
+  /** Two seconds, which an ordinary election does not take. */
+  private static final int LEADERLESS_TICKS = 10;
+
   private final NodeConfig config;
   private final long incarnation;
   private final LoopRpc main;
@@ -70,6 +73,7 @@ public final class LocalShardReplicas {
     RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> maintained;
     @Nullable ReplicaMaintenance maintenance;
     @Nullable ShardLeader shardLeader;
+    int leaderlessTicks;
 
     Replica(RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle) {
       this.replicaHandle = replicaHandle;
@@ -206,6 +210,7 @@ public final class LocalShardReplicas {
         .ifPresent(
             taken -> {
               reconfigure(shard, placement, taken.log());
+              applyAcknowledged(shard, replica, taken.log());
               if (replica.maintained != taken) {
                 replica.maintained = taken;
                 fetchFloor(shard, replica, taken);
@@ -253,6 +258,19 @@ public final class LocalShardReplicas {
               controller.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
               taken.log()::learnFloor,
               _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(shard, replica, taken)));
+    }
+  }
+
+  /** A shard without a majority takes no links, but its last replica can still feed the ring. */
+  private void applyAcknowledged(int shard, Replica replica, ReplicatedLog<?> log) {
+    if (log.leader() != RpcException.NOBODY) {
+      replica.leaderlessTicks = 0;
+    } else if (++replica.leaderlessTicks % LEADERLESS_TICKS == 0) {
+      main.loop()
+          .when(
+              controller.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
+              log::commitThrough,
+              _ -> {});
     }
   }
 

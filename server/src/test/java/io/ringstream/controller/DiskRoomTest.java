@@ -121,6 +121,24 @@ class DiskRoomTest {
     assertThat(metadata.groups()).allMatch(group -> metadata.placement(group).isAtRest());
   }
 
+  @Test
+  void aNodeThatCannotHoldWhatItLacksStopsOnlyItsOwnShards() {
+    metadata =
+        metadata.with(
+            metadata.serving().with(new DirectoryAssignment(List.of(List.of(1, 2, 3)), 0, 0)));
+    beat(9_000 * MB, 0, 1, 2);
+    var emptyAndSmall = new NodeReport.Disk(0, false, 500 * MB, 100 * MB, List.of());
+    liveness.heard(
+        3,
+        new NodeReport(
+            3, 1, emptyAndSmall, 1, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+
+    for (int shard = 0; shard < 4; shard++) {
+      assertThat(room().credit(shard, DiskCredit.NONE).covers(MB, 1_000))
+          .isEqualTo(!shardsOf(3).contains(shard));
+    }
+  }
+
   private void loseNode3(long freeBytes) {
     nowMillis += 60_000;
     beat(freeBytes, 0, 1, 2);

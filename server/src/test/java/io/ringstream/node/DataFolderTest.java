@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataFolderTest {
   @Test
@@ -60,7 +59,6 @@ class DataFolderTest {
 
   /** A stage's journal and export take three times its memory, and nothing counts them ahead. */
   @Test
-  @ExpectedToFail("On a small disk, the margin does not hold the stages that are in the ring")
   void theMarginOfASmallDiskHoldsTheStagesOfItsNode(@TempDir Path data) {
     var config =
         new NodeConfig(
@@ -77,7 +75,7 @@ class DataFolderTest {
             new SecurityConfig(null, null, false));
 
     assertThat(DataFolder.measure(new HalfFull(-1), config).marginBytes())
-        .isGreaterThanOrEqualTo(3 * MemoryBudget.STAGES_PER_NODE * config.budget().stageBytes());
+        .isGreaterThanOrEqualTo(3 * MemoryBudget.STAGES_PER_NODE * DataFolder.stageBytes(config));
   }
 
   @SuppressWarnings("serial")

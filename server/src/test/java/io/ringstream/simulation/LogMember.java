@@ -164,6 +164,17 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void commitThrough(LogEntryId acknowledged) {
+    int index = (int) acknowledged.index();
+    if (!closed
+        && index > disk.trimmed
+        && index <= disk.held()
+        && disk.idOf(index).equals(acknowledged)) {
+      learnCommitted(index);
+    }
+  }
+
+  @Override
   public boolean isReadableIn(int wanted) {
     return epoch.number() >= wanted && snapshotCheck.isSettled(disk.idOf(applied));
   }

@@ -70,7 +70,10 @@ public final class MembershipReconciler {
               metadata.members(),
               Stream.concat(metadata.draining().stream(), Stream.of(id)).toList());
       requireCapacity(next, id);
-      requireNoFullDisk(next, id);
+      // Cuts are not purged until a lost member is removed. Its replicas go only where they fit.
+      if (!liveness.isDown(id)) {
+        requireNoFullDisk(next, id);
+      }
       if (!liveness.isDown(id)
           && next.workers().stream().filter(node -> !liveness.isDown(node)).count()
               < ClusterMetadata.REPLICAS) {

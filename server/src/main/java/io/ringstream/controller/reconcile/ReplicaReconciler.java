@@ -125,6 +125,14 @@ public final class ReplicaReconciler {
             .anyMatch(node -> liveness.isUp(node) && !liveness.hasCompleteReplica(node, shard));
   }
 
+  /**
+   * A node that has just left a group may be about to delete its log. If it joined again now, it
+   * could do so after it had become a member and acknowledged entries.
+   */
+  private boolean hasReplicaToDelete(ReplicaPlacement placement, int group, int node) {
+    return !placement.holders().contains(node) && liveness.replica(node, group).isPresent();
+  }
+
   /** A better target, if a member must go or there are too few. It differs by one node. */
   private Optional<List<Integer>> repaired(ClusterMetadata metadata, int group) {
     ReplicaPlacement placement = metadata.placement(group);
@@ -144,6 +152,7 @@ public final class ReplicaReconciler {
     var room = new DiskRoom(liveness, metadata);
     return metadata.workers().stream()
         .filter(node -> liveness.isUp(node) && !target.contains(node))
+        .filter(node -> !hasReplicaToDelete(placement, group, node))
         .filter(node -> group == ClusterMetadata.CONTROLLER_GROUP || room.fitsShard(node, group))
         .min(
             Comparator.<Integer, Boolean>comparing(metadata::isSlow)
@@ -186,6 +195,7 @@ public final class ReplicaReconciler {
             shard ->
                 metadata.placement(shard).target().contains(fullest)
                     && !metadata.placement(shard).target().contains(emptiest)
+                    && !hasReplicaToDelete(metadata.placement(shard), shard, emptiest)
                     && room.fitsShard(emptiest, shard))
         .min(Comparator.comparingInt(shard -> metadata.placement(shard).target().indexOf(fullest)))
         .ifPresent(

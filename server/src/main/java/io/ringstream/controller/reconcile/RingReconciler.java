@@ -14,6 +14,7 @@ import io.ringstream.platform.rpc.RpcException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,12 +33,21 @@ public final class RingReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(RingReconciler.class);
   private static final long FOLLOWER_AWAY_MILLIS = 10_000;
 
+  /** A ring that has just needed a slow host would need one again in its next epoch. */
+  static final long KEEP_SLOW_HOST_MILLIS = 30_000;
+
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
+  private final LongSupplier clock;
+  private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
 
   public RingReconciler(
-      NodeLiveness liveness, HeadReportTracker ringProgress, DirectoryReconciler directory) {
+      NodeLiveness liveness,
+      HeadReportTracker ringProgress,
+      DirectoryReconciler directory,
+      LongSupplier clock) {
+    this.clock = clock;
     this.liveness = liveness;
     this.ringProgress = ringProgress;
     this.directory = directory;
@@ -59,7 +69,8 @@ public final class RingReconciler {
             generation,
             pendingState.checkpoint(generation),
             "a node has left the ring");
-      } else if (hasSlowHost(metadata, generation)) {
+      } else if (clock.getAsLong() >= keepSlowHostsUntilMillis
+          && hasSlowHost(metadata, generation)) {
         layOut(
             pendingState,
             generation,
@@ -82,6 +93,9 @@ public final class RingReconciler {
           StagePlacer.host(metadata, liveness, generation, stage)
               .filter(_ -> generation.ring().stages().size() < metadata.maxStages())
               .orElseThrow(() -> Refusal.unavailable("a stage must retire before another opens"));
+      if (metadata.isSlow(assignment.host())) {
+        keepSlowHostsUntilMillis = clock.getAsLong() + KEEP_SLOW_HOST_MILLIS;
+      }
       pendingState.revise(
           metadata.with(generation.with(generation.ring().with(stage, assignment))));
     }

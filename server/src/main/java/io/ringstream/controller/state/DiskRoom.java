@@ -47,6 +47,10 @@ public final class DiskRoom {
   private static final class Account {
     final NodeReport.Disk disk;
     long promisedBytes;
+
+    /** Whether it is full, or will be before its replicas have all that they lack. */
+    boolean runsOutOfRoom;
+
     int shards;
     double forestShare;
 
@@ -67,6 +71,10 @@ public final class DiskRoom {
       countShard(shard);
     }
     countPartitions(metadata.serving());
+    for (Account account : accounts.values()) {
+      account.runsOutOfRoom =
+          account.disk.full() || account.promisedBytes > account.disk.freeBytes();
+    }
   }
 
   /** Also counts the links on their way to the directory. */
@@ -188,7 +196,7 @@ public final class DiskRoom {
     long links = Long.MAX_VALUE;
     for (Account account : accounts.values()) {
       // Stages retire without a replica that is out of room, and its own shards take no links.
-      if (account.forestShare > 0 && !account.disk.full()) {
+      if (account.forestShare > 0 && !account.runsOutOfRoom) {
         long room = account.disk.freeBytes() - (lessPromised ? account.promisedBytes : 0);
         long all = (long) (room / (LINK_BYTES * account.forestShare));
         links =

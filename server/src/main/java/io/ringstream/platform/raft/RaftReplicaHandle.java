@@ -90,6 +90,11 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     return vacated && !changing;
   }
 
+  /** Whether it has begun to leave. Until it is through, the old log may still answer a leader. */
+  public boolean isLeaving() {
+    return vacated && changing;
+  }
+
   public void take(List<Integer> members, RecoveryEpoch epoch) {
     take(members, false, epoch);
   }

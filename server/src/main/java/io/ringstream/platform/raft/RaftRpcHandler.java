@@ -132,6 +132,27 @@ final class RaftRpcHandler {
     }
   }
 
+  /** By log matching, a log that has a committed entry has the same entries before it. */
+  void commitThrough(LogEntryId committed) {
+    if (!following.tryAcquire()) {
+      return;
+    }
+    try {
+      RaftServer.Division member = division.get();
+      if (member.getInfo().isAlive()
+          && !member.getInfo().isLeader()
+          && machine.getLifeCycleState() == LifeCycle.State.RUNNING
+          && committed.index() > member.getRaftLog().getLastCommittedIndex()
+          && committed.equals(logged(committed.index()))) {
+        RatisInternals.commit(member, committed);
+      }
+    } catch (IOException | IllegalStateException | IllegalArgumentException closed) {
+      // The log has closed meanwhile. Its next instance asks again.
+    } finally {
+      following.release();
+    }
+  }
+
   private RaftReply handleAlone(RaftCall call) throws IOException {
     MessageLite reply =
         switch (call.verb()) {

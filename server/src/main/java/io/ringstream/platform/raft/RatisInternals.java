@@ -15,8 +15,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The private methods of Ratis that {@link MembershipElections} needs. Callers hold the member's
- * monitor, as Ratis does when it calls them.
+ * The private methods of Ratis that elections and {@link RaftRpcHandler} need. Callers hold the
+ * member's monitor, as Ratis does when it calls them.
  */
 final class RatisInternals {
   private static final Method GET_STATE = method("RaftServerImpl", "getState");
@@ -27,6 +27,7 @@ final class RatisInternals {
   private static final Method GET_VOTED_FOR = method("ServerState", "getVotedFor");
   private static final Method GRANT_VOTE = method("ServerState", "grantVote");
   private static final Method PERSIST_VOTE = method("ServerState", "persistMetadata");
+  private static final Method COMMIT = method("ServerState", "updateCommitIndex");
   private static final Method PUT_CONFIGURATION =
       method("ConfigurationManager", "addRaftConfigurationImpl");
   private static final Field CONFIGURATIONS = field("ServerState", "configurationManager");
@@ -52,6 +53,13 @@ final class RatisInternals {
     call(CHANGE_TO_FOLLOWER, member, term, false, "candidate:" + candidate);
     call(GRANT_VOTE, state(member), candidate);
     call(PERSIST_VOTE, state(member));
+  }
+
+  /**
+   * Commits as a leader would, so only if the entry at that index has that term. Needs no monitor.
+   */
+  static void commit(RaftServer.Division member, LogEntryId entry) throws IOException {
+    call(COMMIT, state(member), entry.index(), entry.term(), true);
   }
 
   /** Replaces the configuration of the same index, in memory only. */

@@ -215,6 +215,11 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void commitThrough(LogEntryId acknowledged) {
+    blocking.execute(() -> responder.commitThrough(acknowledged));
+  }
+
+  @Override
   public boolean isReadableIn(int wanted) {
     return epoch.number() >= wanted && snapshotCheck.isSettled(machine.lastApplied());
   }

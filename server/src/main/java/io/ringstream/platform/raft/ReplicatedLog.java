@@ -40,6 +40,12 @@ public interface ReplicatedLog<R> {
    */
   default void learnFloor(LogEntryId acknowledged) {}
 
+  /**
+   * Applies the log through that entry, if it has it. The witness knows that it was committed,
+   * which a member that has lost its leader may never have heard.
+   */
+  default void commitThrough(LogEntryId acknowledged) {}
+
   /** Whether all that the state machine holds is known to belong to the log of that epoch. */
   boolean isReadableIn(int epoch);
 

@@ -64,4 +64,15 @@ class MembershipReconcilerTest {
     reconciler.drain(pendingState, 3);
     assertThat(pendingState.metadata().draining()).containsExactly(3);
   }
+
+  @Test
+  void aLostNodeMayBeDrainedBesideAFullDisk() {
+    var full = new NodeReport.Disk(0.99, true);
+    liveness.heard(
+        1, new NodeReport(1, 1, full, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+    liveness.refused(3);
+
+    reconciler.drain(pendingState, 3);
+    assertThat(pendingState.metadata().draining()).containsExactly(3);
+  }
 }

@@ -10,11 +10,14 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.SlowNode;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.watch.WatchState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RingReconcilerTest {
   private long nowMillis;
@@ -23,7 +26,8 @@ class RingReconcilerTest {
       new RingReconciler(
           liveness,
           new HeadReportTracker(() -> nowMillis),
-          new DirectoryReconciler(liveness, Duration.ofDays(1)));
+          new DirectoryReconciler(liveness, Duration.ofDays(1)),
+          () -> nowMillis);
   private final NextControllerState pendingState =
       new NextControllerState(
           new ControllerState(
@@ -45,6 +49,39 @@ class RingReconcilerTest {
     nowMillis += 60_000;
     beat();
     assertThat(StagePlacer.host(metadata, liveness, serving, 1).orElseThrow().host()).isNotIn(0, 3);
+  }
+
+  @Test
+  void aStageThatHadToGoToASlowNodeDoesNotRollTheRingBackAtOnce() {
+    beat();
+    pendingState.revise(
+        pendingState.metadata().withSlow(List.of(new SlowNode(4, SlowNode.Cause.CPU))));
+    List.of(0, 1, 2, 3).forEach(liveness::suspect);
+    RingEpochId epoch = pendingState.metadata().serving().ringEpochId();
+    reconciler.extend(pendingState, epoch, 1);
+    assertThat(pendingState.metadata().serving().ring().assignment(1).host()).isEqualTo(4);
+
+    nowMillis += 6_000;
+    beat();
+    reconciler.reconcile(pendingState);
+    assertThat(pendingState.metadata().serving().ringEpochId()).isEqualTo(epoch);
+
+    nowMillis += RingReconciler.KEEP_SLOW_HOST_MILLIS;
+    beat();
+    reconciler.reconcile(pendingState);
+    assertThat(pendingState.metadata().serving().ringEpochId()).isNotEqualTo(epoch);
+  }
+
+  @Test
+  @ExpectedToFail("a node with little bandwidth is not marked as slow, so it keeps its leaderships")
+  void aNodeWhoseMessagesAreTooSlowForEveryPeerIsMarked() {
+    var detector = new SlowNodeDetector(liveness, () -> nowMillis);
+    for (int second = 0; second < 60; second++, nowMillis += 1_000) {
+      beat();
+      liveness.suspectSlowLink(3, second % 3);
+      detector.reconcile(pendingState);
+    }
+    assertThat(pendingState.metadata().isSlow(3)).isTrue();
   }
 
   private void beat() {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The known issues in which two faults at once stop a group of three. */
+/** Two faults at once in a group of three. */
 @Timeout(120)
 class TwoFaultsTest {
   private static final long SEVERAL_ELECTIONS_MILLIS = 4_000;
@@ -33,17 +33,38 @@ class TwoFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("a shard's last replica does not serve links of whose commit it has not heard")
   void theLastMemberAppliesWhatWasAcknowledged(@TempDir Path folder) throws Exception {
     try (var group = new InProcessGroup(folder)) {
       LogEntryId first = group.found();
       int leader = group.leaderAmong(FOUNDERS);
       int last = (leader + 1) % 3;
-      group.network = (_, to, request) -> to != last || commitIndexIn(request) <= first.index();
+      group.network = (_, to, request) -> to == last && commitIndexIn(request) <= first.index();
       LogEntryId acknowledged = group.append(FOUNDERS, "second");
       group.network = (_, _, _) -> false;
-      group.log(last).learnFloor(acknowledged);
-      Thread.sleep(SEVERAL_ELECTIONS_MILLIS);
+
+      group.log(last).commitThrough(new LogEntryId(acknowledged.term() + 1, acknowledged.index()));
+      Thread.sleep(500);
+      assertThat(group.text(last)).isEqualTo("first ");
+
+      InProcessGroup.await(
+          () -> {
+            group.log(last).commitThrough(acknowledged);
+            return group.text(last).equals("first second");
+          });
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a shard's last replica cannot serve links that only the two lost ones had")
+  void theLastMemberServesWhatTheOtherTwoAcknowledged(@TempDir Path folder) throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      int last = (group.leaderAmong(FOUNDERS) + 1) % 3;
+      group.network = (_, to, _) -> to != last;
+      LogEntryId acknowledged = group.append(FOUNDERS, "second");
+      group.network = (_, _, _) -> false;
+      group.log(last).commitThrough(acknowledged);
+      Thread.sleep(500);
 
       assertThat(group.text(last)).isEqualTo("first second");
     }
