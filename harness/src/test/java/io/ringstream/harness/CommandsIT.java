@@ -249,7 +249,7 @@ class CommandsIT {
   void hostileNamesAreDisarmed() throws IOException {
     Files.writeString(dir.resolve("links"), "{\"src\":\"@é\",\"dst\":\"f\\u202egpj.exe\"}");
     ok("ringstream send links");
-    assertThat(ok("LC_ALL=C ringstream members $'@\\xc3\\xa9'")).contains("f\\u202egpj.exe", "@é");
+    assertThat(ok("LC_ALL=C ringstream members $'@\\xc3\\xa9'")).contains("f‹U+202E›gpj.exe", "@é");
     assertThat(ok("LC_ALL= LANG=xx_XX.UTF-8 ringstream members $'@\\xc3\\xa9'")).contains("@é");
   }
 

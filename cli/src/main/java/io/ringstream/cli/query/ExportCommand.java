@@ -38,8 +38,8 @@ public final class ExportCommand extends Question {
     ExportFormat chosen = format == null ? usual : format;
     Answer.Group group =
         tree
-            ? cluster.exportTree(entity, chosen, terminal::print)
-            : cluster.exportMembers(entity, chosen, terminal::print);
+            ? cluster.exportTree(entity, chosen, terminal.linesOf(chosen))
+            : cluster.exportMembers(entity, chosen, terminal.linesOf(chosen));
     String extent =
         group.group() == null
             ? unknown(cluster, group, entity)

@@ -63,6 +63,6 @@ public final class LinksCommand extends ListingQuestion<Answer.Links, Link> {
 
   @Override
   void export(ExportFormat format, Stream<Link> rows, Terminal terminal) {
-    format.writeLinks(rows, terminal::print);
+    format.writeLinks(rows, terminal.linesOf(format));
   }
 }

@@ -60,6 +60,6 @@ public final class NeighborsCommand extends ListingQuestion<Answer.Neighbors, An
 
   @Override
   void export(ExportFormat format, Stream<Answer.Neighbor> rows, Terminal terminal) {
-    format.writeNeighbors(entity, rows, terminal::print);
+    format.writeNeighbors(entity, rows, terminal.linesOf(format));
   }
 }

@@ -38,7 +38,7 @@ public final class PathCommand extends LinkQuestion {
     if (export.format == null) {
       show(chain, terminal -> draw(cluster, chain, terminal));
     } else {
-      export.format.writeLinks(chain.links().stream(), remote.terminal()::print);
+      export.format.writeLinks(chain.links().stream(), remote.terminal().linesOf(export.format));
       chain.unknown().forEach(name -> remote.terminal().note(unknown(cluster, chain, name)));
       remote.terminal().note((chain.truncated() ? "The chain is longer. " : "") + standing(chain));
     }

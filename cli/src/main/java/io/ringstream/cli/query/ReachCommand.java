@@ -43,7 +43,7 @@ public final class ReachCommand extends LinkQuestion {
         queries(cluster).reach(entity, hops, maxDegree, export.limit(limit, 1_000, 10_000));
     Terminal terminal = remote.terminal();
     if (export.format != null) {
-      export.format.writeReach(reach.entities(), terminal::print);
+      export.format.writeReach(reach.entities(), terminal.linesOf(export.format));
     } else {
       remote.show(reach, out -> reach.entities().forEach(row -> print(row, out)));
     }

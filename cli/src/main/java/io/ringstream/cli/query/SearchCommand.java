@@ -36,7 +36,7 @@ public final class SearchCommand extends LinkQuestion {
     Answer.Search found = queries(cluster).search(pattern, export.limit(limit, 100, 10_000));
     Terminal terminal = remote.terminal();
     if (export.format != null) {
-      export.format.writeNames(found.entities(), terminal::print);
+      export.format.writeNames(found.entities(), terminal.linesOf(export.format));
     } else {
       remote.show(found, out -> found.entities().forEach(out::print));
     }

@@ -1,9 +1,13 @@
 package io.ringstream.cli.terminal;
 
+import static java.util.stream.Collectors.joining;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /** How things are spelled for people. */
@@ -19,20 +23,32 @@ public final class Formatting {
   private Formatting() {}
 
   /**
-   * Spells out every character that could command a terminal, reorder text or hide in it. The
-   * escapes are JSON's, so compact JSON still means the same afterwards.
+   * Spells out every character that could command a terminal, reorder text or hide in it, as the
+   * console does: ‹U+202E›. The opening mark is spelled out too, so no text looks like another's
+   * spelling.
    */
   public static String disarm(String text) {
+    return spellOut(text, point -> point != '‹' && isVisible(point), "‹U+%04X›"::formatted);
+  }
+
+  /** The same with JSON's escapes, so that compact JSON still means the same afterwards. */
+  public static String disarmJson(String text) {
+    return spellOut(
+        text,
+        Formatting::isVisible,
+        point ->
+            Character.toString(point).chars().mapToObj("\\u%04x"::formatted).collect(joining()));
+  }
+
+  private static String spellOut(String text, IntPredicate stays, IntFunction<String> spelling) {
     var safe = new StringBuilder(text.length());
     text.codePoints()
         .forEach(
             point -> {
-              if (isVisible(point)) {
+              if (stays.test(point)) {
                 safe.appendCodePoint(point);
               } else {
-                for (char unit : Character.toChars(point)) {
-                  safe.append("\\u%04x".formatted((int) unit));
-                }
+                safe.append(spelling.apply(point));
               }
             });
     return safe.toString();

@@ -2,6 +2,7 @@ package io.ringstream.cli.terminal;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ringstream.api.Json;
+import io.ringstream.client.ExportFormat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -10,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 
 /** Results go to standard output, and all else to standard error. Any thread may call it. */
@@ -28,7 +30,18 @@ public final class Terminal {
     this.err = command.getErr();
   }
 
-  public synchronized void print(String line) {
+  public void print(String line) {
+    printDisarmed(Formatting.disarm(line));
+  }
+
+  /** Prints an export's lines. Only CSV needs the spelling for people, which a node can undo. */
+  public Consumer<String> linesOf(ExportFormat format) {
+    return format == ExportFormat.CSV
+        ? this::print
+        : line -> printDisarmed(Formatting.disarmJson(line));
+  }
+
+  private synchronized void printDisarmed(String line) {
     write(out, line);
     if (out.checkError()) {
       throw new CancellationException("Nothing reads the output any more.");
@@ -37,7 +50,7 @@ public final class Terminal {
 
   public void json(Object value) {
     try {
-      print(Json.MAPPER.writeValueAsString(value));
+      printDisarmed(Formatting.disarmJson(Json.MAPPER.writeValueAsString(value)));
     } catch (JsonProcessingException bug) {
       throw new IllegalArgumentException(bug);
     }
@@ -57,12 +70,12 @@ public final class Terminal {
         String cell = Formatting.disarm(row.get(column));
         line.append(cell).repeat(' ', widths[column] - cell.length() + 2);
       }
-      print(line.toString().stripTrailing());
+      printDisarmed(line.toString().stripTrailing());
     }
   }
 
   public synchronized void note(String line) {
-    write(err, line);
+    write(err, Formatting.disarm(line));
   }
 
   /** A line that the next one replaces. Logs and pipes are spared it. */
@@ -97,7 +110,7 @@ public final class Terminal {
 
   private void write(PrintWriter writer, String line) {
     endProgress();
-    writer.println(Formatting.disarm(line));
+    writer.println(line);
     writer.flush();
   }
 }

@@ -31,10 +31,6 @@ final class CsvFormat implements LineSplitter.Reader {
   private static final Pattern DATE_WITHOUT_SEPARATORS =
       Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6})?");
 
-  /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
-  private static final Pattern GUARD =
-      Pattern.compile("(^|[;\\t\\r])'(?=[\\p{Z}\\p{C}\"]*+['=+\\-@＝＋－＠])");
-
   private final ParsedBodyBuilder packer;
   private final long nowMillis;
   private final LinkFieldBuffer src = LinkFieldBuffer.name("src");
@@ -83,11 +79,11 @@ final class CsvFormat implements LineSplitter.Reader {
       throw new BadRecordException(
           "the row has " + cells.size() + " columns, and the header names " + header.size());
     }
-    List<String> exportedTags = asJsonList(unguarded(cell(cells, "tags")));
+    List<String> exportedTags = asJsonList(ExportedCell.restore(cell(cells, "tags")));
     if (exportedTags == null) {
       link(cells, separated(cell(cells, "tags")));
     } else {
-      link(cells.stream().map(CsvFormat::unguarded).toList(), exportedTags);
+      link(cells.stream().map(ExportedCell::restore).toList(), exportedTags);
     }
   }
 
@@ -138,10 +134,6 @@ final class CsvFormat implements LineSplitter.Reader {
     } catch (IOException _) {
       return null;
     }
-  }
-
-  private static String unguarded(String cell) {
-    return cell.indexOf('\'') < 0 ? cell : GUARD.matcher(cell).replaceAll("$1");
   }
 
   private List<String> checked(List<String> tags) throws BadRecordException {
