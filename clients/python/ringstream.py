@@ -20,7 +20,7 @@ import urllib.parse
 import warnings
 import weakref
 
-__all__ = ["Client", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
+__all__ = ["Client", "Listing", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
 
 _BATCH_BYTES = 1 << 20
 _REPLY_SECONDS = 8  # A node needs at most 5.
@@ -83,6 +83,43 @@ class Refusal(Exception):
     def is_temporary(self):
         """Whether the same request may succeed later."""
         return self.status == 429 or self.status >= 500
+
+
+class Listing:
+    """An iterator over the rows of an answer that has pages.
+
+    `watermark`, `stale` and `mutes` hold for all its rows. Reading one asks for the first page.
+    """
+
+    def __init__(self, pages, field):
+        self._pages = pages
+        self._field = field
+        self._rows = None
+        self._attrs = {}
+
+    watermark = property(lambda self: self._begin()["watermark"])
+    stale = property(lambda self: self._begin()["stale"])
+    mutes = property(lambda self: self._begin()["mutes"])
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        self._begin()
+        return next(self._rows)
+
+    def _as_frame(self, columns):
+        table = _frame(self, columns)
+        table.attrs.update(self._attrs)
+        return table
+
+    def _begin(self):
+        if self._rows is None:
+            first = next(self._pages)
+            self._attrs = {name: it for name, it in first.items() if name not in (self._field, "next")}
+            pages = itertools.chain([first], self._pages)
+            self._rows = (row for page in pages for row in page[self._field])
+        return self._attrs
 
 
 class Client:
@@ -169,12 +206,12 @@ class Client:
     def members(self, entity, *, page_size=1000, frame=False, **options):
         """Yields every member of the entity's group, all as of one watermark."""
         names = self._listing("members", "members", entity=entity, limit=page_size, **options)
-        return _frame(names, ("entity",)) if frame else names
+        return names._as_frame(("entity",)) if frame else names
 
     def tree(self, entity, *, page_size=1000, frame=False, **options):
         """Yields stored links that join all members of the entity's group."""
         links = self._listing("tree", "links", entity=entity, limit=page_size, **options)
-        return _frame(links, _LINK) if frame else links
+        return links._as_frame(_LINK) if frame else links
 
     def neighbors(self, entity, *, page_size=1000, frame=False, **options):
         """Yields each neighbour once, with its number of links and their first and last time.
@@ -182,13 +219,13 @@ class Client:
         Like all questions about links, it takes `where`, a CEL predicate, and `muted=True`.
         """
         rows = self._listing("neighbors", "neighbors", entity=entity, limit=page_size, **options)
-        return _frame(rows, ("entity", "links", "first", "last")) if frame else rows
+        return rows._as_frame(("entity", "links", "first", "last")) if frame else rows
 
     def links(self, entity=None, other=None, *, page_size=1000, frame=False, **options):
         """Yields the stored links of an entity, of a pair, or, with only `where`, all that match."""
         query = {"entity": entity, "other": other, "limit": page_size, **options}
         links = self._listing("links", "links", **query)
-        return _frame(links, _LINK) if frame else links
+        return links._as_frame(_LINK) if frame else links
 
     def reach(self, entity, hops=2, *, frame=False, **options):
         """What lies within some hops, not going on from entities with over `max_degree` neighbours.
@@ -212,7 +249,7 @@ class Client:
     def small_groups(self, max_size, *, page_size=1000, frame=False, **options):
         """Yields every group that has at most so many members."""
         groups = self._listing("groups", "groups", max_size=max_size, limit=page_size, **options)
-        return _frame(groups, _GROUP) if frame else groups
+        return groups._as_frame(_GROUP) if frame else groups
 
     def histogram(self, *, frame=False, **options):
         columns = ("min_size", "max_size", "groups")
@@ -356,15 +393,18 @@ class Client:
         return order
 
     def _listing(self, question, field, **query):
+        return Listing(self._pages(question, field, query), field)
+
+    def _pages(self, question, field, query):
         """A page may be empty, so only a `next` of None ends it."""
         page = self.ask(question, **query)
         is_empty = not page[field]
-        yield from page[field]
+        yield page
         while page["next"] is not None:
             later = {"cursor": page["next"], "min_watermark": page["watermark"]}
             page = self.ask(question, **(query | later))
             is_empty &= not page[field]
-            yield from page[field]
+            yield page
         names = [query[end] for end in ("entity", "other") if query.get(end) is not None]
         if is_empty and names and "unknown" not in page:  # Pages of links do not say.
             found = self.lookup(names, allow_stale=query.get("allow_stale"))["entities"]

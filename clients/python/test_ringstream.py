@@ -74,6 +74,18 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(self.client.connected(names[0], names[-1]))
         self.assertFalse(self.client.connected(self.hub, "nobody"))
 
+    def test_a_listing_says_which_graph_it_is_of(self):
+        self.client.send([(self.hub, self.hub + "a"), (self.hub, self.hub + "b")])
+        saved = self.client.watermark
+
+        members = self.client.members(self.hub, page_size=1)
+        frame = self.client.neighbors(self.hub, allow_stale=True, frame=True)
+
+        self.assertGreaterEqual(members.watermark, saved)
+        self.assertFalse(members.stale)
+        self.assertEqual(len(list(members)), 3)
+        self.assertLessEqual({"watermark", "stale"}, set(frame.attrs))
+
     def test_a_time_in_seconds_is_warned_of(self):
         with self.assertWarnsRegex(UserWarning, "look like seconds"):
             self.client.send([{"src": self.hub, "dst": self.hub, "time": 1767225600}])
