@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.platform.loop.EventLoop;
@@ -24,6 +25,17 @@ record JobArchiveReader(JobAndAuditArchive archive, EventLoop loop) {
         .lookUpIfAbsent(kind, id)
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> loop.submitReadOnly(() -> completedFuture(archive.lookUp(kind, id))));
+  }
+
+  /** A list is cut short by its size, but a mute that still hides links must always be in it. */
+  static List<JobRecord> withOlderMutesInForce(List<JobRecord> listed, ClusterMetadata metadata) {
+    return listed.isEmpty()
+        ? listed
+        : Stream.concat(
+                metadata.mutes(metadata.placedJobs()).stream()
+                    .filter(mute -> mute.number() < listed.getFirst().number()),
+                listed.stream())
+            .toList();
   }
 
   /** The newest retired jobs of that kind, and then those that the controller has listed. */

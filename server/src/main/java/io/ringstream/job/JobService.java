@@ -272,6 +272,12 @@ public final class JobService implements ClusterApi.Jobs {
             reply ->
                 archive
                     .withRetired(kind, reply)
+                    .thenApply(
+                        all ->
+                            kind == Job.Kind.MUTE
+                                ? JobArchiveReader.withOlderMutesInForce(
+                                    all, metadataCache.metadata())
+                                : all)
                     .thenApply(all -> all.stream().map(job -> describe(job, reply)).toList()));
   }
 
