@@ -13,11 +13,18 @@ const USUAL_TRIES = 3;
 const RETRY_MILLIS = 1000;
 
 export class Refusal extends Error {
-  constructor(problem) {
+  /** `afterDoubt`: an earlier try of the same change may have had its effect. */
+  constructor(problem, afterDoubt = false) {
     super(problem.detail);
-    this.problem = problem;
+    Object.assign(this, { problem, afterDoubt });
   }
 }
+
+/** These are posted, but change nothing. */
+const POSTED_QUESTION = /^(lookup|dry-runs)\b/;
+
+/** The changes that have had a try with an unknown outcome, and no success since. */
+const inDoubt = new Set();
 
 /** The newest watermark answered so far. Another token may be another cluster's, so it starts over. */
 let newest = { token: null, watermark: 0 };
@@ -43,13 +50,23 @@ export function call(method, path, body, tries = USUAL_TRIES) {
   return request(method, () => path, body, tries);
 }
 
-/** Saves a file as one batch. It has a producer of its own, so that a retry counts once. */
-export function upload(file, format) {
+/**
+ * Saves a file as one batch. It has a producer of its own until it is saved, so that it counts once
+ * however often it is tried or dropped, and even if the page is loaded again.
+ */
+export async function upload(file, format) {
+  const key = `upload ${format} ${file.size} ${file.lastModified} ${file.name}`;
   // The producer is also the sensor of links that name none, so it begins with the file's name.
   const [unique] = crypto.getRandomValues(new BigUint64Array(1));
-  const producer = `${file.name.replace(/[^!-~]/g, "_").slice(0, 100)}~${unique.toString(36)}`;
+  const producer =
+    sessionStorage.getItem(key) ??
+    `${file.name.replace(/[^!-~]/g, "_").slice(0, 100)}~${unique.toString(36)}`;
+  sessionStorage.setItem(key, producer);
   const headers = { "ringstream-producer": producer, "ringstream-sequence": 0 };
-  return request("POST", () => `links?format=${format}`, new Upload(file, headers), USUAL_TRIES);
+  const body = new Upload(file, headers);
+  const receipt = await request("POST", () => `links?format=${format}`, body, USUAL_TRIES, key);
+  sessionStorage.removeItem(key);
+  return receipt;
 }
 
 class Upload {
@@ -70,12 +87,16 @@ function pause(millis) {
   return new Promise((resolve) => setTimeout(resolve, millis));
 }
 
-async function request(method, path, body, tries) {
+/** `change` is the same for all tries of one change, including those that a user asks for. */
+async function request(method, path, body, tries, change = `${method} ${path()}`) {
   await signedIn();
+  const isChange = method !== "GET" && !POSTED_QUESTION.test(path());
   for (;;) {
     const used = token();
     const { status, json } = await exchange(method, path(), body, used);
+    if (isChange && (!status || status >= 500)) inDoubt.add(change);
     if (status < 300) {
+      inDoubt.delete(change);
       // The status is polled unasked, and says how far the ring is behind. It is no answer.
       if (used === token() && !("whole" in json)) see(json.watermark ?? 0);
       return json;
@@ -86,7 +107,7 @@ async function request(method, path, body, tries) {
     } else if (PASSING.includes(json.code) && --tries > 0) {
       await pause(RETRY_MILLIS);
     } else {
-      throw new Refusal(json);
+      throw new Refusal(json, inDoubt.has(change));
     }
   }
 }
@@ -106,6 +127,6 @@ async function exchange(method, path, body, bearer) {
     });
     return { status: reply.status, json: await reply.json() };
   } catch {
-    throw new Refusal({ code: "no_reply", detail: `No reply came from ${location.host}.` });
+    return { json: { code: "no_reply", detail: `No reply came from ${location.host}.` } };
   }
 }

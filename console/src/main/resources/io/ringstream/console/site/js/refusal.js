@@ -30,11 +30,15 @@ const MEANINGS = {
   forbidden: ["Your token may not do this", "Nothing was done."],
 };
 
+const IN_DOUBT =
+  "It may have been done all the same, by this try or an earlier one. It is safe to send it again unchanged.";
+
 /** Anything but a Refusal is a bug, and is thrown on. */
 export function explain(refusal, retry) {
   if (!(refusal instanceof Refusal)) throw refusal;
   const { code, status, title, detail } = refusal.problem;
-  const [heading, meaning] = MEANINGS[code] ?? [title];
+  const [heading, usual] = MEANINGS[code] ?? [title];
+  const meaning = refusal.afterDoubt && code !== "no_reply" ? IN_DOUBT : usual;
   return el(
     "div.refusal",
     { role: "alert", "data-code": code },

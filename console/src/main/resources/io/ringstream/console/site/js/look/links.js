@@ -36,7 +36,7 @@ export function linksPanel(links, { point = () => {}, everyLink = () => links, a
     JSON.stringify(link.tags),
     link.kind,
     link.sender,
-    link.received,
+    link.received ?? "",
   ];
   const header = ["src", "dst", "time", "sensor", "tags", "kind", "sender", "received"];
   const file = csvButton("links.csv", async () => [header].concat((await everyLink()).map(cells)));

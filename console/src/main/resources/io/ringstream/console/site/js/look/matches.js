@@ -7,13 +7,22 @@ import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
 import { count, number } from "../text.js";
 import { answered } from "./answered.js";
 import { investigate } from "./listing.js";
-import { PREFIXED, indicatorsIn, isDomain, isPattern, refang, spellings } from "./spellings.js";
+import {
+  PREFIXED,
+  indicatorsIn,
+  isDomain,
+  isPattern,
+  namesToWatch,
+  otherReadingsOf,
+  refang,
+  spellings,
+} from "./spellings.js";
 
 const MOST_MATCHES = 1000;
 const OUT_OF_TIME = "The search ran out of time, so entities may match all the same. Try again.";
 
-/** Each may be asked about in four spellings, and a lookup takes 10,000 names. */
 const MOST_INDICATORS = 2500;
+const NAMES_A_LOOKUP = 10_000;
 
 export function matches(q, freshness) {
   return answered("Search", () => matchesPanel(q, freshness));
@@ -39,13 +48,18 @@ export async function matchesPanel(q, freshness, instead = () => null) {
   const other = instead(found.entities);
   if (other) return other;
   const groups = found.entities.length > 0 ? await lookup(found.entities, freshness) : found;
-  const rows = groups.entities;
+  // A job that took effect between the two answers may have removed some of the names.
+  const rows = groups.entities.filter((row) => row.group);
   return panel(
     `${found.complete ? "" : "At least "}${count(rows.length, "matching entity")}`,
     stamp(found),
     rows.length > 0
       ? table([["Entity", (row) => entity(row.entity)], ...groupColumns(rows)], rows)
       : found.complete && note("No entity matches ", name(q), "."),
+    groups.watermark !== found.watermark &&
+      note(
+        `The names were found at watermark ${number(found.watermark)}, and their groups are those at ${number(groups.watermark)}.`,
+      ),
     !found.complete && note(rows.length > 0 ? "Narrow the search to see the others." : OUT_OF_TIME),
   );
 }
@@ -56,12 +70,12 @@ export function indicators(text, freshness) {
       indicatorsIn(text),
       isPattern,
     );
-    const checked = pasted.slice(0, MOST_INDICATORS);
-    const asked = [...new Set(checked.flatMap(spellings))];
-    if (asked.length === 0)
+    const surely = pasted.slice(0, MOST_INDICATORS);
+    if (surely.length === 0)
       return panel("Indicators", null, notChecked(patterns) || note("The list has no names."));
-    const answer = await lookup(asked, freshness);
-    const known = new Map(answer.entities.filter((it) => it.group).map((it) => [it.entity, it]));
+    const readings = otherReadingsOf(text).slice(0, 4 * MOST_INDICATORS);
+    const { answer, known } = await lookUpAll([...surely, ...readings], freshness);
+    const checked = withKnownReadings(surely, readings, known);
     const rows = checked
       .flatMap((indicator) => {
         const hits = spellings(indicator).filter((spelling) => known.has(spelling));
@@ -71,20 +85,29 @@ export function indicators(text, freshness) {
       })
       .sort((a, b) => b.size - a.size || (a.group ?? "").localeCompare(b.group ?? ""));
     const seen = new Set(rows.filter((row) => row.group).map((row) => row.indicator)).size;
+    const isMuting = answer.mutes.length > 0;
+    const absent = isMuting ? "no unmuted link" : "not seen";
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
       el("span.stamp", {}, indicatorActions(rows), stamp(answer)),
       notChecked(patterns),
-      checked.length < pasted.length &&
+      isMuting &&
+        seen < checked.length &&
         el(
           "p.warning",
           {},
-          `Only the first ${number(checked.length)} of ${number(pasted.length)} were checked. Paste the others next.`,
+          `Links muted by ${answer.mutes.join(", ")} were left out, so other indicators may have been seen too. "ringstream links NAME --muted" shows them.`,
+        ),
+      surely.length < pasted.length &&
+        el(
+          "p.warning",
+          {},
+          `Only the first ${number(surely.length)} of ${number(pasted.length)} were checked. Paste the others next.`,
         ),
       table(
         [
           ["Indicator", (row) => name(row.indicator)],
-          ["", (row) => (row.group ? badge("warn", "known") : badge("plain", "not seen"))],
+          ["", (row) => (row.group ? badge("warn", "known") : badge("plain", absent))],
           ["Entity", (row) => row.group && entity(row.entity)],
           ...groupColumns(rows),
         ],
@@ -95,6 +118,27 @@ export function indicators(text, freshness) {
       ),
     );
   });
+}
+
+/** Each lookup is at least as new as the first, whose answer is returned. */
+async function lookUpAll(indicators, freshness) {
+  const asked = [...new Set(indicators.flatMap(spellings))];
+  const answers = [];
+  do answers.push(await lookup(asked.splice(0, NAMES_A_LOOKUP), freshness));
+  while (asked.length > 0);
+  const found = answers.flatMap((answer) => answer.entities).filter((it) => it.group);
+  return { answer: answers[0], known: new Map(found.map((it) => [it.entity, it])) };
+}
+
+/** The indicators, and the other readings that find an entity which none of those does. */
+function withKnownReadings(indicators, readings, known) {
+  const covered = new Set(indicators.flatMap(spellings));
+  const findsMore = (reading) => {
+    const more = spellings(reading).filter((it) => known.has(it) && !covered.has(it));
+    more.forEach((it) => covered.add(it));
+    return more.length > 0;
+  };
+  return [...indicators, ...readings.filter(findsMore)];
 }
 
 /** A lookup would call a network "not seen" whatever is in it, so each gets a link to its search. */
@@ -125,7 +169,8 @@ export async function entityMeant(text) {
 
 function indicatorActions(rows) {
   const cells = (row) => [row.indicator, row.entity, row.group ?? "", String(row.size)];
-  const names = rows.map((row) => row.entity).join("\n");
+  const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
+  const names = [...new Set(rows.flatMap(toWatch))].join("\n");
   return el(
     "span.actions",
     {},

@@ -8,6 +8,7 @@ const IPV6 = String.raw`[\da-f]*:[\da-f]*:[\da-f:.]*`;
 const DOMAIN = String.raw`(?:[\p{L}\d_-]+\.)+\p{L}[\p{L}\d-]+`;
 const ADDRESS = new RegExp(`^(?:${IPV4}|${IPV6})$`, "i");
 const PATTERN = new RegExp(String.raw`^\*\.|^(?:[\d.]+|${IPV6})/\d{1,3}$`, "i");
+const SEPARATOR = /[,;|\t]/;
 const ACCOUNT = /.[@\\]./;
 const AUTHORITY = /^[a-z]+:\/\/(?:[^/?#]*@)?([^/?#]+).*/i;
 const HOST = new RegExp(
@@ -34,15 +35,36 @@ export function refang(text) {
  * and its other words are dropped. Any other line is one name, since names may hold spaces and commas.
  */
 export function indicatorsIn(text) {
+  return [...new Set(linesOf(text).flatMap(indicatorsOfLine).map(rearm))];
+}
+
+/**
+ * Where a name ends cannot be told from its line, so these are looked up too: the whole line, each
+ * cell and each word, if it could be a name. They count only if they are known.
+ */
+export function otherReadingsOf(text) {
+  const readings = (line) => [line, ...line.split(SEPARATOR), ...wordsOf(line)];
+  const all = linesOf(text)
+    .flatMap(readings)
+    .map((it) => it.trim());
+  const mayBeName = (it) => PREFIXED.test(it) || hostIn(it) || /.[@\\/]./.test(it);
+  return [...new Set(all.filter((it) => mayBeName(it) && !isPattern(it)).map(rearm))];
+}
+
+function linesOf(text) {
   const lines = text.split(/[\r\n]+/).map((line) => line.trim());
-  const all = lines.filter((line) => line && !line.startsWith("#")).flatMap(indicatorsOfLine);
-  return [...new Set(all.map(rearm))];
+  return lines.filter((line) => line && !line.startsWith("#"));
+}
+
+function isSure(field) {
+  return hostIn(field) || isPattern(field) || PREFIXED.test(field);
 }
 
 function indicatorsOfLine(line) {
-  const cells = cellsOf(line);
-  const fields = cells.flatMap((cell) => (isOneName(cell, cells) ? cell : wordsOf(cell)));
-  const isSure = (field) => hostIn(field) || isPattern(field) || PREFIXED.test(field);
+  const isQuoted = /\t|(^|[,;] ?)"/.test(line);
+  const cells = isQuoted ? quotedCellsOf(line) : plainCellsOf(line);
+  const isWhole = (cell) => (isQuoted && cells.length > 1 && PREFIXED.test(cell)) || isOneName(cell);
+  const fields = cells.flatMap((cell) => (isWhole(cell) ? cell : wordsOf(cell)));
   if (fields.some(isSure)) return fields.filter((it) => isSure(it) || ACCOUNT.test(it));
   return cells.length > 1 && fields.some((it) => ACCOUNT.test(it))
     ? fields.filter((it) => ACCOUNT.test(it))
@@ -51,9 +73,14 @@ function indicatorsOfLine(line) {
       : line;
 }
 
+/** A line is a row if one of its cells is plainly an indicator. */
+function plainCellsOf(line) {
+  const cells = line.split(SEPARATOR).map((cell) => cell.trim());
+  return cells.some((cell) => isSure(cell) || ACCOUNT.test(cell)) ? cells.filter(Boolean) : [line];
+}
+
 /** No name has a tab, and a quote that begins a field of CSV is no part of its name. */
-function cellsOf(line) {
-  if (!/\t|(^|[,;] ?)"/.test(line)) return [line];
+function quotedCellsOf(line) {
   return [...line.matchAll(/"((?:[^"]|"")*)"|[^\t,;"]+/g)]
     .map(([cell, quoted]) => quoted?.replaceAll('""', '"') ?? cell.trim())
     .filter(Boolean);
@@ -61,15 +88,16 @@ function cellsOf(line) {
 
 /**
  * A name with a prefix runs to the end of its cell, unless an address ends sooner or another field
- * follows. A space does not end an account, as in account:system@nt authority.
+ * follows. A space does not end an account, as in account:system@nt authority or CORP\John Smith.
  */
-function isOneName(cell, cells) {
+function isOneName(cell) {
   const [first, ...others] = cell.split(/[\s,;]+/);
   const endsSooner =
     (others.length > 0 && hostIn(first.replace(PREFIXED, ""))) ||
     others.some((word) => PREFIXED.test(word) || ADDRESS.test(word)) ||
     (ACCOUNT.test(first) && others.some((word) => hostIn(word) || ACCOUNT.test(word)));
-  return PREFIXED.test(cell) && (cells.length > 1 || !endsSooner);
+  const isWindowsAccount = /^[\w.-]+\\./.test(first) && !others.some(isSure);
+  return (PREFIXED.test(cell) || isWindowsAccount) && !endsSooner;
 }
 
 /** Lists in code and in prose put quotes or brackets around their items. */
@@ -79,28 +107,42 @@ function wordsOf(cell) {
     .map((word) => (hostIn(word) ? word : word.replace(/^['`‘“(<[]+|['`’”)>\]]+$/g, "")));
 }
 
-/** The names that an indicator may stand for: at most four, the likeliest first. */
+/** The names that an indicator may stand for, the likeliest first. */
 export function spellings(indicator) {
   const text = refang(indicator);
   const [lower, host] = [text.toLowerCase(), hostIn(indicator)];
   const [, kind, rest] = lower.match(/^(host|domain|account):(.*)/s) ?? [];
   const plain = (prefix) => `${prefix}:${prefix === "account" ? lower : (host ?? lower)}`;
+  // What follows a whole account may be the rest of its name, or a remark.
+  const [first] = text.split(/[\s,;]/);
+  const shorter = first !== text && ACCOUNT.test(first) ? spellings(first) : [];
   let names;
   if (kind) {
-    const logged = { host: asLoggedHost, account: asLoggedAccount }[kind]?.(rest);
-    // What follows a whole account may be the rest of its realm, or a remark.
-    const [first] = text.split(/[\s,;]/);
-    names = [text, first !== text && ACCOUNT.test(first) ? first : lower, logged ?? lower];
+    const logged = {
+      host: () => asLoggedHost(hostIn(rest) ?? rest),
+      domain: () => `domain:${hostIn(rest) ?? rest}`,
+      account: () => asLoggedAccount(rest),
+    }[kind]();
+    names = [logged, text, lower];
   } else if (ADDRESS.test(host ?? "")) {
     names = [asLoggedHost(host), plain("host"), plain("domain")];
   } else if (!host && /[@\\]/.test(text)) {
     names = [asLoggedAccount(lower), plain("account"), plain("host")];
   } else {
     names = ["domain", "host", "account"].map(plain);
+    if (!host && text.includes("/")) names.unshift(asLoggedAccount(lower));
   }
-  return [...new Set([...names, indicator])].filter(
+  return [...new Set([...names, ...shorter, indicator])].filter(
     (it) => new TextEncoder().encode(it).length <= MOST_NAME_BYTES,
   );
+}
+
+/** The names to watch for an indicator that is not known yet: its spellings of the likeliest kind. */
+export function namesToWatch(indicator) {
+  const [likeliest, ...others] = spellings(indicator);
+  if (!likeliest) return [];
+  const [kind] = likeliest.match(PREFIXED) ?? [likeliest];
+  return [likeliest, ...others.filter((it) => it.startsWith(kind))];
 }
 
 /** As the log formats spell it: by RFC 5952, without a zone, and a mapped address as IPv4. */

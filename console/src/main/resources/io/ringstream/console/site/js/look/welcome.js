@@ -61,16 +61,16 @@ function dropPanel() {
     el("option", { value: "" }, "Tell from the file"),
     Object.entries(FORMATS).map(([value, title]) => el("option", { value }, title)),
   );
+  const offerGraph = () =>
+    fill(
+      next,
+      button("Show the graph", () => go(location.hash), { class: "primary", id: "show-graph" }),
+    );
   const take = async (files) => {
     for (const file of files) {
       const row = el("div", {}, el("p.hint", {}, "Sending ", name(file.name), "…"));
       results.append(row);
-      if (await send(file, format.value, row)) {
-        fill(
-          next,
-          button("Show the graph", () => go(location.hash), { class: "primary", id: "show-graph" }),
-        );
-      }
+      await send(file, format.value, row, offerGraph);
     }
   };
   const onchange = () => {
@@ -97,18 +97,18 @@ function dropPanel() {
   );
 }
 
-/** Shows the outcome in `row`, and says whether links were saved. */
-async function send(file, chosen, row) {
+/** Shows the outcome in `row`, and calls `onSaved` if links were saved. */
+async function send(file, chosen, row, onSaved) {
   const say = (tone, ...words) =>
     fill(row, el(`div.${tone}`, {}, el("p", {}, name(file.name), words)));
   if (file.size > MAX_FILE_BYTES) {
     say("warning", " is over 16 MiB. ", el("code", {}, "ringstream send"), " takes any size.");
-    return false;
+    return;
   }
   const format = chosen || guessFormat(await headOf(file).catch(() => ""));
   if (!format) {
     say("warning", " does not show its format. Choose one, and drop it again.");
-    return false;
+    return;
   }
   try {
     const receipt = await upload(file, format);
@@ -121,10 +121,10 @@ async function send(file, chosen, row) {
       el("strong", {}, count(receipt.links, "link")),
       skipped ? `. Skipped: ${skipped}.` : ".",
     );
-    return receipt.links > 0;
+    if (receipt.links > 0) onSaved();
   } catch (refusal) {
-    fill(row, el("p", {}, name(file.name)), explain(refusal));
-    return false;
+    const retry = () => send(file, format, row, onSaved);
+    fill(row, el("p", {}, name(file.name)), explain(refusal, retry));
   }
 }
 
