@@ -105,7 +105,14 @@ public final class BatchRouter implements ClusterApi.Links {
     CompletableFuture<Saved> reply =
         wayTo(shard)
             .coalescer()
-            .send(node, new Save(shard, sender, fragments.getFirst(), leftMillis(deadlineMillis)));
+            .send(
+                node,
+                new Save(
+                    shard,
+                    sender,
+                    fragments.getFirst(),
+                    leftMillis(deadlineMillis),
+                    fragments.stream().mapToLong(BatchFragment::links).sum()));
     if (fragments.size() == 1) {
       return reply;
     }

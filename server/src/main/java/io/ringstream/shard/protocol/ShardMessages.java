@@ -21,9 +21,17 @@ public final class ShardMessages {
 
   /**
    * Asks the leader to save a fragment. Only the reply to a batch's last fragment has a watermark.
+   *
+   * @param linksLeft those of this fragment and of its batch's later ones
    */
-  public record Save(int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis)
+  public record Save(
+      int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis, long linksLeft)
       implements RpcRequest<Saved> {
+    /** For a batch's last fragment. */
+    public Save(int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis) {
+      this(shard, sender, fragment, timeoutMillis, fragment.links());
+    }
+
     @Override
     public boolean bulk() {
       return fragment.bytes() > BULK_BYTES;

@@ -24,7 +24,10 @@ public final class TokenRateLimiter {
 
   private record Bucket(double links, long atMillis) {}
 
-  /** Charges the fragment to its token, or throws the refusal of its batch. */
+  /**
+   * Charges a whole batch to its token at its first fragment, or throws its refusal. Many batches
+   * could otherwise begin on the credit for their first fragments.
+   */
   public void admit(Save save, ClusterMetadata metadata, long nowMillis) {
     String token = save.sender().token();
     Long rate =
@@ -33,7 +36,7 @@ public final class TokenRateLimiter {
             .named(token)
             .map(known -> known.limits().linksPerSecond())
             .orElse(null);
-    if (rate == null) {
+    if (rate == null || save.fragment().index() > 0) {
       return;
     }
     double perSecond = (double) rate / metadata.shards().size();
@@ -44,12 +47,12 @@ public final class TokenRateLimiter {
     } else {
       links = Math.min(links, last.links() + perSecond * (nowMillis - last.atMillis()) / 1_000);
     }
-    if (links < 0 && save.fragment().index() == 0) {
+    if (links < 0) {
       throw new Refusal(
           Code.RATE_LIMITED,
           "The token %s may send %d links a second. Nothing was saved: send the batch again later."
               .formatted(token, rate));
     }
-    buckets.put(token, new Bucket(links - save.fragment().links(), nowMillis));
+    buckets.put(token, new Bucket(links - save.linksLeft(), nowMillis));
   }
 }

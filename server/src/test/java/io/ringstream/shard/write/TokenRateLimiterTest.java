@@ -58,17 +58,29 @@ class TokenRateLimiterTest {
   @Test
   void aBatchThatHasBegunMayFinishAndIsChargedWhole() {
     for (int fragment = 0; fragment < 40; fragment++) {
-      assertThat(admits("branch", fragment, 0)).isTrue();
+      assertThat(admits("branch", fragment, 50 * (40 - fragment), 0)).isTrue();
     }
 
     assertThat(admits("branch", 0, 9_900)).isFalse();
     assertThat(admits("branch", 0, 10_100)).isTrue();
   }
 
+  @Test
+  void onlyOneOfManyLargeBatchesThatBeginTogetherOverdrawsTheBucket() {
+    assertThat(admits("branch", 0, 2_000, 0)).isTrue();
+
+    assertThat(admits("branch", 0, 2_000, 0)).isFalse();
+  }
+
   private boolean admits(String token, int index, long millis) {
+    return admits(token, index, 50, millis);
+  }
+
+  private boolean admits(String token, int index, int linksLeft, long millis) {
     var fragment = new BatchFragment(1, index, true, null, List.of(LINKS));
     try {
-      limiter.admit(new Save(0, new ClientKey(token, "client"), fragment, 0), METADATA, millis);
+      limiter.admit(
+          new Save(0, new ClientKey(token, "client"), fragment, 0, linksLeft), METADATA, millis);
       return true;
     } catch (Refusal refusal) {
       assertThat(refusal.code()).isEqualTo(Code.RATE_LIMITED);
