@@ -20,6 +20,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,6 +105,10 @@ public final class Gateway implements AutoCloseable {
   /** The memory that requests hold at this moment. */
   public long heldBytes() {
     return admission.heldBytes();
+  }
+
+  public Executor eventLoop() {
+    return task -> vertx.runOnContext(_ -> task.run());
   }
 
   public Routes routes() {

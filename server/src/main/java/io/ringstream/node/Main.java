@@ -58,6 +58,7 @@ public final class Main {
     var watchdog = new ThreadEventLoop("watchdog");
     EventLoopWatchdog.watch(loops.main(), watchdog);
     loops.besidesMain().forEach(loop -> EventLoopWatchdog.watchForSpinning(loop, watchdog));
+    EventLoopWatchdog.watchForDeadlocks(watchdog);
     var folder = new DataFolder(config, loops.maintenance());
     var peers = new TcpRpc(config, tls);
     var logs = new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk());
@@ -73,7 +74,8 @@ public final class Main {
             machine(folder),
             peers.counters(),
             forestLimits(config));
-    Gateway.start(config, tls, new Node(config, world), peers.counters());
+    Gateway gateway = Gateway.start(config, tls, new Node(config, world), peers.counters());
+    EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
   }

@@ -1,7 +1,10 @@
 package io.ringstream.platform.loop;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +23,8 @@ public final class EventLoopWatchdog {
   private static final long SPIN_TICK_MILLIS = 10_000;
   private static final Duration MAX_SPIN = Duration.ofMinutes(10);
 
+  private static final int MAX_DEADLOCK_TICKS = 6;
+
   private EventLoopWatchdog() {}
 
   /** {@code own} must be a loop that does nothing else. */
@@ -36,10 +41,30 @@ public final class EventLoopWatchdog {
   }
 
   /**
+   * Stops the node once any of its threads have waited for each other's locks for a minute. A
+   * thread that waits for a slow disk is in no such cycle.
+   */
+  public static void watchForDeadlocks(EventLoop own) {
+    var ticks = new AtomicInteger();
+    own.every(
+        SPIN_TICK_MILLIS,
+        () -> {
+          ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+          long[] stuck = threads.findDeadlockedThreads();
+          if (stuck == null) {
+            ticks.set(0);
+          } else if (ticks.incrementAndGet() > MAX_DEADLOCK_TICKS) {
+            throw new IllegalStateException(
+                "threads are deadlocked: " + Arrays.toString(threads.getThreadInfo(stuck, 8)));
+          }
+        });
+  }
+
+  /**
    * Stops the node once {@code watched} has spun for minutes without getting to a new task. It goes
    * by the thread's CPU time, so a loop that is starved, paused or waits for a slow disk is safe.
    */
-  public static void watchForSpinning(EventLoop watched, EventLoop own) {
+  public static void watchForSpinning(Executor watched, EventLoop own) {
     watched.execute(
         () -> {
           long thread = Thread.currentThread().threadId();
@@ -52,7 +77,7 @@ public final class EventLoopWatchdog {
   }
 
   static void watchForSpinning(
-      String name, EventLoop watched, EventLoop own, LongSupplier cpuNanos) {
+      String name, Executor watched, EventLoop own, LongSupplier cpuNanos) {
     var asked = new AtomicBoolean();
     var askedAtNanos = new AtomicLong();
     own.every(
