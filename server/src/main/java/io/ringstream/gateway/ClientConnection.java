@@ -170,6 +170,14 @@ final class ClientConnection extends ChannelDuplexHandler {
     }
   }
 
+  void bodyIsMalformed(Throwable fault) {
+    if (arriving == null) {
+      close();
+    } else {
+      arriving.refuseMalformed(fault);
+    }
+  }
+
   void replyWritten() {
     unwrittenReplies--;
     if (pipelined.isEmpty()) {

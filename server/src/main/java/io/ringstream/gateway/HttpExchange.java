@@ -82,15 +82,7 @@ final class HttpExchange {
 
   void begin(Routes routes, AdmissionControl admission) {
     if (request.decoderResult().isFailure()) {
-      Throwable fault = request.decoderResult().cause();
-      refuseAndClose(
-          new Refusal(
-              Code.INVALID_REQUEST,
-              fault instanceof TooLongHttpLineException
-                  ? "A URL may have %d KiB once it is escaped. Shorten its 'where'."
-                      .formatted(BoundedRequestDecoder.MAX_REQUEST_LINE_BYTES >> 10)
-                  : "This is not valid HTTP: "
-                      + Ascii.truncate(String.valueOf(fault.getMessage()), 256, "...")));
+      refuseMalformed(request.decoderResult().cause());
       return;
     }
     request.handler(this::receive).endHandler(_ -> end());
@@ -109,6 +101,18 @@ final class HttpExchange {
     } catch (RuntimeException e) {
       turnAway(e);
     }
+  }
+
+  /** Nothing more can be read from a connection after a fault in its HTTP. */
+  void refuseMalformed(Throwable fault) {
+    refuseAndClose(
+        new Refusal(
+            Code.INVALID_REQUEST,
+            fault instanceof TooLongHttpLineException && request.decoderResult().isFailure()
+                ? "A URL may have %d KiB once it is escaped. Shorten its 'where'."
+                    .formatted(BoundedRequestDecoder.MAX_REQUEST_LINE_BYTES >> 10)
+                : "This is not valid HTTP: "
+                    + Ascii.truncate(String.valueOf(fault.getMessage()), 256, "...")));
   }
 
   /** Replies to a request whose head alone decides the reply. */
@@ -369,7 +373,9 @@ final class HttpExchange {
   }
 
   private void refuseAndClose(RuntimeException why) {
-    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    if (written == null) {
+      request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    }
     refuse(why).onComplete(_ -> connection.closeSoon());
   }
 

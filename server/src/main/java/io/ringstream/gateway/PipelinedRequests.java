@@ -102,14 +102,20 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
 
   private void release() {
     ChannelHandlerContext context = requireNonNull(place);
+    if (waiting.isEmpty() || !isDue(waiting.element())) {
+      return;
+    }
+    // Before the messages, because Vert.x may stop the reading for one of them, and must prevail.
+    context.channel().config().setAutoRead(true);
     while (!waiting.isEmpty() && isDue(waiting.element())) {
       Object message = waiting.remove();
       budget.charge(this, -bytesOf(message));
-      if (waiting.isEmpty()) {
-        discard();
-        context.channel().config().setAutoRead(true);
-      }
       passOn(context, message);
+    }
+    if (waiting.isEmpty()) {
+      discard();
+    } else {
+      context.channel().config().setAutoRead(false);
     }
     context.fireChannelReadComplete();
   }
@@ -120,7 +126,15 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
 
   private void passOn(ChannelHandlerContext context, Object message) {
     awaitsReply |= message instanceof HttpRequest;
-    context.fireChannelRead(message);
+    if (message instanceof HttpContent content
+        && !(message instanceof HttpRequest)
+        && content.decoderResult().isFailure()) {
+      // Vert.x would close the connection without a reply.
+      connection.bodyIsMalformed(content.decoderResult().cause());
+      content.release();
+    } else {
+      context.fireChannelRead(message);
+    }
   }
 
   /** A new queue, because an emptied one keeps its array. */

@@ -65,14 +65,22 @@ public final class TlsHandshakeLimiter {
     }
   }
 
-  /** Holds a client's first bytes, on the heap, until its turn. */
+  /**
+   * Holds a client's first bytes, on the heap, until its turn. So it does with each later part of a
+   * handshake record, because a client may split its hello, or be asked for a second.
+   */
   private final class Handshake extends ChannelInboundHandlerAdapter {
-    private final ByteBuf bytes = Unpooled.buffer(0);
+    private final TlsRecordScanner records = new TlsRecordScanner();
+    private ByteBuf bytes = Unpooled.buffer(0);
     private @Nullable ChannelHandlerContext place;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       var read = (ByteBuf) message;
+      if (!records.hasHandshake(read) && place != null && !bytes.isReadable()) {
+        context.fireChannelRead(read);
+        return;
+      }
       bytes.writeBytes(read);
       read.release();
       place = context;
@@ -95,8 +103,9 @@ public final class TlsHandshakeLimiter {
 
     void passOn() {
       ChannelHandlerContext context = requireNonNull(place);
-      context.pipeline().remove(this);
-      context.fireChannelRead(bytes).fireChannelReadComplete();
+      ByteBuf held = bytes;
+      bytes = Unpooled.buffer(0);
+      context.fireChannelRead(held).fireChannelReadComplete();
     }
   }
 }

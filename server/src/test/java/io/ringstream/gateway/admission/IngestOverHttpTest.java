@@ -21,6 +21,19 @@ class IngestOverHttpTest extends GatewayFixture {
   private static final String LARGE = LINK.repeat(20_000);
 
   @Test
+  void aBrokenChunkGetsARefusal() throws Exception {
+    start();
+    RawHttpClient wire = connect().head("POST /v1/links", "Transfer-Encoding: chunked");
+
+    wire.chunk(LINK).write("no size\r\n");
+
+    assertThat(wire.read().code()).isEqualTo("invalid_request");
+    assertThat(wire.isHungUpOn()).isTrue();
+    assertThat(cluster.batches).isEmpty();
+    await("its memory is free", () -> gateway.heldBytes() == 0);
+  }
+
+  @Test
   void aNewcomerIsParsedBeforeTheBacklogOfAFloodAndQuestionsDoNotWait() throws Exception {
     start();
     CompletableFuture<Void> shards = closeTheWindow();

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsHandshakeLimiterTest {
   private long nowNanos;
@@ -71,13 +70,26 @@ class TlsHandshakeLimiterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A second hello, which a client sends when it is asked for another curve, is not paced")
   void aSecondHelloWaitsForItsTurnToo() {
     nextTurn();
     first.writeInbound(Unpooled.wrappedBuffer(new byte[] {22, 3, 3, 0, 4, 1, 0, 0, 0}));
 
     assertThat(greeted).containsExactly("first");
+    nextTurn();
+    assertThat(greeted).hasSize(2);
+  }
+
+  @Test
+  void theRestOfASplitHelloWaitsAndEncryptedDataDoesNot() {
+    nextTurn();
+    first.writeInbound(Unpooled.wrappedBuffer(new byte[] {22, 3, 3, 0}));
+    nextTurn();
+    first.writeInbound(Unpooled.wrappedBuffer(new byte[] {2, 1, 0}));
+    assertThat(greeted).hasSize(2);
+
+    nextTurn();
+    first.writeInbound(Unpooled.wrappedBuffer(new byte[] {23, 3, 3, 0, 2, 22, 22}));
+    assertThat(greeted).hasSize(4);
   }
 
   private void nextTurn() {

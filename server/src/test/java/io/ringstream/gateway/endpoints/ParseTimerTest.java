@@ -12,8 +12,10 @@ import io.ringstream.ingest.format.ParseOptions;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParseTimerTest {
   private long leftMillis = 4_500;
@@ -21,6 +23,17 @@ class ParseTimerTest {
   private boolean isRepeat;
   private final ParseTimer timer =
       new ParseTimer(() -> leftMillis, 4_500, () -> isRepeat, () -> cpuMillis * 1_000_000);
+
+  @Test
+  @ExpectedToFail("A body that a busy node cannot parse in time never gets a final refusal")
+  void aBodyThatIsTooSlowAgainOnHalfACoreIsRefusedForGood() {
+    isRepeat = true;
+    leftMillis = 0;
+    cpuMillis = 2_250;
+
+    assertThat(catchThrowableOfType(Refusal.class, timer::requireTimeLeft).code())
+        .isEqualTo(Code.TOO_LARGE);
+  }
 
   @ParameterizedTest
   @CsvSource({"4400, true, TOO_LARGE", "4400, false, BACKPRESSURE", "1000, true, BACKPRESSURE"})
