@@ -163,6 +163,31 @@ class BackupIT {
   }
 
   @Test
+  void aRestoreReplacesNoHoldOrWatchAndBringsNoWithdrawnPrefixBack() {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    String hook = "http://127.0.0.1:1/hooks/";
+    old.client().save(Handmade.line("a", "b"));
+    old.client().send(Request.put("/v1/holds/retention", Map.of("keep", "src == 'old'")));
+    old.client().send(Request.put("/v1/webhook-prefixes", Map.of("prefixes", List.of(hook))));
+    old.client().send(Request.put("/v1/watches/feed", Map.of("a", List.of("old"))));
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    Client client = fresh.client();
+    client.send(Request.put("/v1/holds/retention", Map.of("keep", "src == 'new'")));
+
+    assertThat(restore(fresh).output()).contains("add --resume to keep this one");
+    resume(fresh).requireSuccess();
+    assertThat(client.send(Request.get("/v1/webhook-prefixes")).body()).contains(hook);
+    client.send(Request.put("/v1/webhook-prefixes", Map.of("prefixes", List.of())));
+    client.send(Request.put("/v1/watches/feed", Map.of("a", List.of("old", "new"))));
+    resume(fresh).requireSuccess();
+
+    assertThat(client.send(Request.get("/v1/holds")).body()).contains("'new'");
+    assertThat(client.send(Request.get("/v1/backup/watches/feed")).body()).contains("new");
+    assertThat(client.send(Request.get("/v1/webhook-prefixes")).body()).doesNotContain(hook);
+  }
+
+  @Test
   void costlyMutesAndAHoldThatNoLongerCompilesDoNotSpoilARestore() {
     LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
     Client client = old.client();
@@ -218,6 +243,10 @@ class BackupIT {
 
   private Command restore(LocalCluster cluster) {
     return Script.run("restore", "--from", folder(), "--dir", cluster.dir());
+  }
+
+  private Command resume(LocalCluster cluster) {
+    return Script.run("restore", "--from", folder(), "--dir", cluster.dir(), "--resume");
   }
 
   private static Reply page(Client client, Backup point) {

@@ -4,6 +4,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
+import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.admin.BackupFolder.Contents;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -76,11 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
         terminal.note(
             "The command of version 0.1 made this backup, so it has no holds or watches.");
       }
-      noteOtherHolds(cluster, contents.point(), terminal);
-      boolean allHolds = true;
-      for (Map.Entry<String, String> hold : contents.point().holds().entrySet()) {
-        allHolds &= restoreHold(cluster, hold.getKey(), hold.getValue(), terminal);
-      }
+      boolean allHolds = restoreHolds(cluster, contents.point().holds(), terminal);
       // The mutes come before the links, while they cost nothing, and since the forest may not fit
       // without.
       boolean allMutes = true;
@@ -92,6 +90,9 @@ public final class RestoreCommand implements Callable<Integer> {
         terminal.note(
             "The links are restored, but the groups differ without those mutes, so no watch is set. Order mutes with the same ids in their place, and run this again with --resume.");
         return Exit.NO;
+      }
+      if (!withoutWebhooks && !hasSetPrefixesSince(cluster, lastRestore(cluster))) {
+        watches.addPrefixesTo(cluster);
       }
       watches.restore(cluster, !withoutWebhooks, terminal);
       int exit = compare(contents, cluster.summary(), terminal);
@@ -137,24 +138,51 @@ public final class RestoreCommand implements Callable<Integer> {
         : job.state() != Job.State.CANCELLED && job.state() != Job.State.FAILED;
   }
 
-  /** Lifting them is the operator's choice, because a hold too many deletes nothing. */
-  private static void noteOtherHolds(Ringstream cluster, Backup point, Terminal terminal) {
-    for (String id : cluster.holds().holds().keySet()) {
-      if (!point.holds().containsKey(id)) {
+  /** Never replaces a hold of the cluster's own, which may be the newer and the stronger one. */
+  private boolean restoreHolds(Ringstream cluster, Map<String, String> holds, Terminal terminal) {
+    var missing = new TreeMap<>(holds);
+    for (Map.Entry<String, Holds.Hold> own : cluster.holds().holds().entrySet()) {
+      String id = own.getKey();
+      String keep = missing.remove(id);
+      if (keep == null) {
         terminal.note("This cluster has the hold " + id + ", which the backup lacks. It stays.");
+      } else if (!keep.equals(own.getValue().keep())) {
+        String difference =
+            "This cluster's hold %s keeps %s, and the backup's keeps %s."
+                .formatted(id, own.getValue().keep(), keep);
+        if (!resume) {
+          throw new Failure(
+              difference + " Lift it to get the backup's, or add --resume to keep this one.");
+        }
+        terminal.note(difference + " This cluster's stays.");
       }
     }
+    boolean all = true;
+    for (Map.Entry<String, String> hold : missing.entrySet()) {
+      all &= restoreHold(cluster, hold.getKey(), hold.getValue(), terminal);
+    }
+    return all;
+  }
+
+  /** An admin may have withdrawn one of the backup's prefixes after an earlier try had set it. */
+  private static boolean hasSetPrefixesSince(Ringstream cluster, @Nullable AuditEntry begun) {
+    return auditAfter(cluster, begun == null ? 0 : begun.number())
+        .anyMatch(entry -> entry.action().equals("webhook-prefixes.set"));
   }
 
   private static @Nullable AuditEntry lastRestore(Ringstream cluster) {
-    return Stream.iterate(
-            cluster.audit(0),
-            page -> !page.isEmpty(),
-            page -> cluster.audit(page.getLast().number()))
-        .flatMap(List::stream)
+    return auditAfter(cluster, 0)
         .filter(entry -> entry.action().equals(Backup.Restoring.AUDIT_ACTION))
         .reduce((_, later) -> later)
         .orElse(null);
+  }
+
+  private static Stream<AuditEntry> auditAfter(Ringstream cluster, long number) {
+    return Stream.iterate(
+            cluster.audit(number),
+            page -> !page.isEmpty(),
+            page -> cluster.audit(page.getLast().number()))
+        .flatMap(List::stream);
   }
 
   /** A hold that no longer compiles spares every link, as it did in the old cluster. */

@@ -6,6 +6,7 @@ import io.ringstream.api.Watch;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
 import io.ringstream.platform.codec.StoredFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,21 +34,42 @@ record WatchBackup(List<String> prefixes, Map<String, Watch.Definition> watches)
     return new WatchBackup(cluster.watches().webhookPrefixes(), watches);
   }
 
-  /** A webhook that the admin had stopped, by withdrawing its prefix, is left out. */
-  void restore(Ringstream cluster, boolean withWebhooks, Terminal terminal) {
-    if (withWebhooks && !prefixes.isEmpty()) {
-      cluster.watches().setWebhookPrefixes(prefixes);
+  void addPrefixesTo(Ringstream cluster) {
+    var all = new LinkedHashSet<>(cluster.watches().webhookPrefixes());
+    if (all.addAll(prefixes)) {
+      cluster.watches().setWebhookPrefixes(List.copyOf(all));
     }
+  }
+
+  /**
+   * A webhook that an admin has stopped, by withdrawing its prefix, is left out. A watch that the
+   * cluster has with other names or another webhook is newer than the backup's, and stays.
+   */
+  void restore(Ringstream cluster, boolean withWebhooks, Terminal terminal) {
+    List<String> allowed = cluster.watches().webhookPrefixes();
+    List<String> present = cluster.watches().list().stream().map(Watch::id).toList();
     watches.forEach(
         (id, watch) -> {
+          if (present.contains(id) && !isCopy(cluster.backups().watch(id), watch)) {
+            terminal.note("This cluster's watch " + id + " differs from the backup's. It stays.");
+            return;
+          }
           String url = watch.webhook();
           boolean posts =
-              withWebhooks && url != null && prefixes.stream().anyMatch(url::startsWith);
+              withWebhooks && url != null && isUnder(prefixes, url) && isUnder(allowed, url);
           if (withWebhooks && url != null && !posts) {
             terminal.note(
                 "The watch " + id + " gets no webhook, because its prefix was withdrawn.");
           }
           cluster.watches().set(id, posts ? watch : watch.withoutWebhook());
         });
+  }
+
+  private static boolean isCopy(Watch.Definition own, Watch.Definition watch) {
+    return own.equals(watch) || own.equals(watch.withoutWebhook());
+  }
+
+  private static boolean isUnder(List<String> prefixes, String url) {
+    return prefixes.stream().anyMatch(url::startsWith);
   }
 }
