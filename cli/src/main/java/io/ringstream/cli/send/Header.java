@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.CsvLines;
+import io.ringstream.ingest.format.CsvQuotes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ final class Header {
   private final BodyFormat format;
   private final Map<String, String> lines = new LinkedHashMap<>();
   private final CsvLines csv = new CsvLines();
+  private final List<String> undecided = new ArrayList<>();
+  private CsvQuotes quotes = new CsvQuotes();
   private CsvLines.Kind lastKind = CsvLines.Kind.ROW;
   private boolean isInherited;
 
@@ -23,21 +27,33 @@ final class Header {
     this.format = format;
   }
 
-  /** Whether this line describes rows and is none. To be asked once about each line, in order. */
-  boolean claims(byte[] bytes, int from, int to) {
+  /**
+   * Whether this line describes rows and is none. To be asked once about each line, in order.
+   *
+   * @param endBatch ends the batch before this line
+   */
+  boolean claims(byte[] bytes, int from, int to, Runnable endBatch) {
     if (format == BodyFormat.CSV) {
-      String line = text(bytes, from, to);
-      if (isInherited) {
-        inheritUnlessHeader(line);
-      }
-      lastKind = csv.next(line);
-      if (lastKind == CsvLines.Kind.ROW && csv.hasBegun()) {
-        lines.putIfAbsent("columns", csv.marker());
-      }
-      return lastKind != CsvLines.Kind.ROW;
+      return claimsCsv(text(bytes, from, to), endBatch);
     }
     boolean hasMark = bytes[from] == (byte) 0xef && text(bytes, from, to).startsWith("#");
     return format == BodyFormat.ZEEK && (bytes[from] == '#' || hasMark);
+  }
+
+  /** Whether the next line may belong to the last one's quoted cell. */
+  boolean hasOpenQuote() {
+    return quotes.isOpen();
+  }
+
+  /** A node takes a quote that is open at the end of a batch for a stray one. */
+  void batchEnded() {
+    for (String line : undecided) {
+      if (csv.next(line) == CsvLines.Kind.HEADER) {
+        lines.put("columns", line);
+      }
+    }
+    undecided.clear();
+    quotes = new CsvQuotes();
   }
 
   void add(byte[] bytes, int from, int to) {
@@ -69,6 +85,33 @@ final class Header {
 
   String text() {
     return lines.isEmpty() ? "" : String.join("\n", lines.values()) + "\n";
+  }
+
+  private boolean claimsCsv(String line, Runnable endBatch) {
+    switch (quotes.next(line)) {
+      case UNDECIDED -> {
+        undecided.add(line);
+        return false;
+      }
+      case CLOSING -> {
+        undecided.clear();
+        return false;
+      }
+      case OUTSIDE -> {
+        if (!undecided.isEmpty()) {
+          endBatch.run(); // One of those lines may be a header.
+          return claimsCsv(line, endBatch);
+        }
+      }
+    }
+    if (isInherited) {
+      inheritUnlessHeader(line);
+    }
+    lastKind = csv.next(line);
+    if (lastKind == CsvLines.Kind.ROW && csv.hasBegun()) {
+      lines.putIfAbsent("columns", csv.marker());
+    }
+    return lastKind != CsvLines.Kind.ROW;
   }
 
   private void inheritUnlessHeader(String line) {

@@ -109,6 +109,7 @@ final class Splitter {
       recordsBefore += records;
       var end = new Excerpt.End(offset - (length - whole), wholeLine, recordsBefore, sharesLines);
       sink.accept(new Excerpt(body, header.text(), firstLine, lastLine, records, end));
+      header.batchEnded();
     }
     System.arraycopy(buffer, whole, buffer, 0, length - whole);
     length -= whole;
@@ -140,7 +141,8 @@ final class Splitter {
     }
     line += endsLine ? 1 : 0;
     wholeLine = whole == length ? line : wholeLine;
-    if (whole >= excerptBytes || records >= MAX_RECORDS) {
+    if ((whole >= excerptBytes && (records == 0 || !header.hasOpenQuote()))
+        || records >= MAX_RECORDS) {
       flush();
     }
   }
@@ -166,7 +168,7 @@ final class Splitter {
 
   private void endRecord() {
     inRecord = false;
-    if (header.claims(buffer, whole, length)) {
+    if (header.claims(buffer, whole, length, this::flush)) {
       flush();
       header.add(buffer, 0, length);
       length = 0;

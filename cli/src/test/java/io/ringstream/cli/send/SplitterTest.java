@@ -53,6 +53,21 @@ class SplitterTest {
   }
 
   @Example
+  void noBatchEndsInACsvCellThatSpansLinesAndItsTextIsNoHeader() {
+    String row = "a,b,\"x\ndst,src,note\ny\"\n";
+    assertThat(split(BodyFormat.CSV, "src,dst,note\n" + row + "c,d,z\n", 1))
+        .extracting(SplitterTest::text)
+        .containsExactly("src,dst,note\n" + row, "src,dst,note\nc,d,z\n");
+  }
+
+  @Example
+  void csvHeaderAfterAStrayQuoteHoldsForTheLaterBatches() {
+    assertThat(split(BodyFormat.CSV, "src,dst\na,\"b\ndst,src\nd,c\n\"f\",e\n", 1))
+        .extracting(SplitterTest::text)
+        .containsExactly("src,dst\na,\"b\ndst,src\nd,c\n", "dst,src\n\"f\",e\n");
+  }
+
+  @Example
   void lineThatIsCutShortDoesNotSwallowTheRest() {
     assertThat(split(BodyFormat.SURICATA, "{\"a\":{\"b\":\"x\n{\"c\":1}\n{\"d\":2}\n", 1))
         .extracting(SplitterTest::text)

@@ -108,7 +108,7 @@ public final class BodyParser {
         case SURICATA -> json.readAll(asLog(new SuricataFormat(), rules));
         case OCSF -> json.readAll(asLog(new OcsfFormat(), rules));
         case ECS -> json.readAll(asLog(new EcsFormat(), rules));
-        case CSV -> lines.readAll(new CsvFormat(packer, reading.nowMillis()));
+        case CSV -> lines.readAllCsv(new CsvFormat(packer, reading.nowMillis()));
         case EDGES -> lines.readAll(new EdgeListFormat(packer, reading.nowMillis()));
       }
     }

@@ -55,6 +55,9 @@ final class CsvFormat implements LineSplitter.Reader {
           "a comment may only come first, and a name like one needs quotes");
     }
     List<String> cells = cells(line);
+    if (lines.header() == null && line.indexOf('\r') >= 0) {
+      throw new BadRecordException("a line must end with LF or CRLF, and not with CR alone");
+    }
     if (lines.mayBeHeader(cells)) {
       throw new BadRecordException(
           "this may be a header or a link: name the columns src and dst, or give the row a time");
@@ -169,11 +172,17 @@ final class CsvFormat implements LineSplitter.Reader {
     return comma < 0 ? line.length() : comma;
   }
 
-  private static int endOfQuoted(String line, int start) throws BadRecordException {
-    int quote = line.indexOf('"', start + 1);
+  /** The first quote that is not doubled, or -1. */
+  static int closingQuote(String line, int from) {
+    int quote = line.indexOf('"', from);
     while (quote >= 0 && line.startsWith("\"\"", quote)) {
       quote = line.indexOf('"', quote + 2);
     }
+    return quote;
+  }
+
+  private static int endOfQuoted(String line, int start) throws BadRecordException {
+    int quote = closingQuote(line, start + 1);
     if (quote < 0 || endOfPlain(line, quote) != quote + 1) {
       throw new BadRecordException("a quoted cell must end with a quote, on the same line");
     }

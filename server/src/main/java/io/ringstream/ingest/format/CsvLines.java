@@ -141,6 +141,9 @@ public final class CsvLines {
     if (line.equals(headerLine)) {
       return true;
     }
+    if (line.indexOf('\r') >= 0) {
+      return false; // A whole file whose lines end with CR.
+    }
     if (!hasBegun) {
       return (!fitsDefaultColumns(cells) || timeIn(cells).isEmpty())
           && CsvHeader.columnsOf(cells) != null;

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.ingest.format.field.BadRecordException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /** Splits a body into records, one on each line. Blank lines are skipped. */
@@ -25,6 +27,27 @@ final class LineSplitter {
     readUntil(_ -> false, reader);
   }
 
+  /** Keeps the lines inside a quoted cell from the reader, and reports them as unreadable. */
+  void readAllCsv(Reader reader) throws IOException {
+    var quotes = new CsvQuotes();
+    var undecided = new LinkedHashMap<Integer, String>();
+    readAll(
+        line -> {
+          switch (quotes.next(line)) {
+            case OUTSIDE -> {
+              release(undecided, reader);
+              reader.read(line);
+            }
+            case UNDECIDED -> undecided.put(window.line(), line);
+            case CLOSING -> {
+              undecided.put(window.line(), line);
+              release(undecided, LineSplitter::refuseInCell);
+            }
+          }
+        });
+    release(undecided, reader);
+  }
+
   /** Stops at the end, or before a line whose first byte passes the test. */
   void readUntil(IntPredicate stop, Reader reader) throws IOException {
     while (window.peek() != RecordBuffer.END && !stop.test(window.peek())) {
@@ -41,6 +64,21 @@ final class LineSplitter {
       }
       window.take();
     }
+  }
+
+  private void release(Map<Integer, String> lines, Reader reader) {
+    for (Map.Entry<Integer, String> line : lines.entrySet()) {
+      try {
+        reader.read(line.getValue());
+      } catch (BadRecordException e) {
+        packer.unreadable(line.getKey(), e.detail());
+      }
+    }
+    lines.clear();
+  }
+
+  private static void refuseInCell(String line) throws BadRecordException {
+    throw new BadRecordException("this line is part of a quoted cell, which may not span lines");
   }
 
   private static String text(ByteBuffer line) {

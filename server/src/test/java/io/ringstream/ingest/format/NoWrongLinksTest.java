@@ -159,6 +159,30 @@ class NoWrongLinksTest {
   }
 
   @Test
+  void textOfACellThatSpansLinesIsNeitherARowNorAHeader() {
+    String cell = "\"Mail to:\nx,y,z\ndst,src,note\nsaid \"\"so\"\"\",\"and\nv,w,z\n\"";
+    assertThat(csv("src,dst,note\na,b," + cell + "\nc,d,ok\n")).containsExactly("c d");
+  }
+
+  @Test
+  void strayQuoteCostsOnlyItsRow() {
+    assertThat(csv("a,\"b\nc,d\n\"e\",f\ng,\"h\ni,j\n")).containsExactly("c d", "e f", "i j");
+    assertThat(csv("a,\"b\n" + "c,d\n".repeat(5_000))).hasSize(5_000);
+  }
+
+  @Test
+  @ExpectedToFail("A quote that is open for over 4,096 lines passes for a stray one")
+  void textOfAVeryLongCellIsNoRow() {
+    assertThat(csv("a,b\nc,\"d\n" + "x,y\n".repeat(5_000) + "\"\n")).containsExactly("a b");
+  }
+
+  @Test
+  void csvWhoseLinesEndWithCrIsNoHeader() {
+    assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\ra,b,7\rc,d,7\r"))
+        .hasMessageContaining("CR alone");
+  }
+
+  @Test
   void byteOrderMarkOfAJoinedMessageIsNoPartOfAName() {
     assertThat(csv("\ufeffa,b\n\ufeffb,c\n")).containsExactly("a b", "b c");
   }
