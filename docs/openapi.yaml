@@ -2278,4 +2278,7 @@ components:
         field: {type: string, description: "The parameter, header or body field at fault."}
         line: {type: integer, description: "In the body or the predicate, from 1."}
         column: {type: integer}
+        sensor_prefix: {type: string, description: "The token's limit, if a batch is refused for it."}
+        tags: {type: array, items: {type: string}, description: "Likewise."}
+        links_per_second: {type: integer, description: "Likewise."}
         allow: {type: string, description: "With 405, the methods that the path takes."}

@@ -6,9 +6,16 @@ package io.ringstream.cli.kafka;
  * @param lastEpoch the leader's epoch of the last of them. If a broker has lost the end of its log,
  *     these offsets may hold other messages, and those have a later epoch.
  * @param token a fingerprint of the secret that the batch is sent with
+ * @param madeMillis when it was first sent, or 0 if that was not recorded
  */
 record BatchIntent(
-    String producer, long sequence, long first, long end, int lastEpoch, String token) {
+    String producer,
+    long sequence,
+    long first,
+    long end,
+    int lastEpoch,
+    String token,
+    long madeMillis) {
   static final int ANY_EPOCH = Integer.MAX_VALUE;
 
   /** Whether the message is one of this batch's, and not one that has taken its offset. */

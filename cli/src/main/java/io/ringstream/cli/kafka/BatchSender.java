@@ -1,27 +1,33 @@
 package io.ringstream.cli.kafka;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.cli.kafka.MessageValidator.Sorted;
-import io.ringstream.client.BodyOptions;
-import io.ringstream.client.Ringstream;
+import io.ringstream.cli.send.Retries;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiFunction;
 
 /** Takes each batch to the cluster and its dead letters to their topic, however long that takes. */
 final class BatchSender {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  private final Ringstream cluster;
-  private final BodyOptions options;
+  private final BiFunction<BatchIntent, byte[], Receipt> cluster;
+  private final MessageValidator validator;
   private final DeadLetters deadLetters;
   private final Totals totals;
 
-  BatchSender(Ringstream cluster, BodyOptions options, DeadLetters deadLetters, Totals totals) {
+  BatchSender(
+      BiFunction<BatchIntent, byte[], Receipt> cluster,
+      MessageValidator validator,
+      DeadLetters deadLetters,
+      Totals totals) {
     this.cluster = cluster;
-    this.options = options;
+    this.validator = validator;
     this.deadLetters = deadLetters;
     this.totals = totals;
   }
@@ -30,25 +36,46 @@ final class BatchSender {
     var delivery =
         new FutureTask<>(
             () -> {
-              // First, so that a saved batch shows that its other messages are dead letters.
-              deadLetters.post(batch.deadLetters());
-              save(intent, batch.body());
-              totals.delivered(batch.count(), batch.deadLetters().size());
+              totals.delivered(batch.count(), send(intent, batch));
               return intent;
             });
     Thread.startVirtualThread(delivery);
     return delivery;
   }
 
+  /** Returns how many messages became dead letters. */
+  private int send(BatchIntent intent, Sorted batch) throws InterruptedException {
+    // First, so that a saved batch shows that its other messages are dead letters.
+    deadLetters.post(batch.deadLetters());
+    try {
+      save(intent, batch.body());
+      return batch.deadLetters().size();
+    } catch (Refusal refusal) {
+      Token.Limits passed = Json.MAPPER.convertValue(refusal.where(), Token.Limits.class);
+      Sorted allowed = validator.within(passed).sortAll(batch.readable());
+      if (allowed.deadLetters().isEmpty()) {
+        throw refusal;
+      }
+      // The rest keeps the sequence, so it counts once even if an earlier try was saved.
+      return batch.deadLetters().size() + send(intent, allowed);
+    }
+  }
+
   private void save(BatchIntent intent, byte[] body) throws InterruptedException {
+    boolean wasTooOld = Retries.isTooOld(intent.madeMillis());
     while (body.length > 0 && !trySave(intent, body)) {
       Thread.sleep(PAUSE);
+    }
+    if (!wasTooOld && Retries.isTooOld(intent.madeMillis())) {
+      totals.gap(
+          "Offsets %d to %d of a partition".formatted(intent.first(), intent.end() - 1)
+              + Retries.TOO_OLD);
     }
   }
 
   private boolean trySave(BatchIntent intent, byte[] body) {
     try {
-      Receipt receipt = cluster.save(intent.producer(), intent.sequence(), body, options);
+      Receipt receipt = cluster.apply(intent, body);
       totals.saved(receipt);
       return true;
     } catch (Refusal refusal) {

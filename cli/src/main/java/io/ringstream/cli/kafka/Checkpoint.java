@@ -3,6 +3,7 @@ package io.ringstream.cli.kafka;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * no batch open:  topic-id OFFSET TOPIC_ID
- * a batch open:   ringstream-2 FIRST TOPIC_ID PRODUCER SEQUENCE END LAST_EPOCH TOKEN
+ * a batch open:   ringstream-2 FIRST TOPIC_ID PRODUCER SEQUENCE END LAST_EPOCH TOKEN MADE_MILLIS
  * version 0.2:    ringstream-1 PRODUCER SEQUENCE FIRST END
  * </pre>
+ *
+ * TOPIC_ID is the id of the Kafka cluster and a slash, if that is known, and then the topic's own.
  */
 record Checkpoint(
     long offset, Optional<Integer> epoch, String topicId, @Nullable BatchIntent intent) {
@@ -24,7 +27,7 @@ record Checkpoint(
   private static final Pattern CLOSED = Pattern.compile("topic-id (\\d{1,18}) (\\S+)");
   private static final Pattern OPEN =
       Pattern.compile(
-          "ringstream-2 (\\d{1,18}) (\\S+) (\\S+) (\\d{1,18}) (\\d{1,18}) (\\d{1,10}) (\\S+)");
+          "ringstream-2 (\\d{1,18}) (\\S+) (\\S+) (\\d{1,18}) (\\d{1,18}) (\\d{1,10}) (\\S+)(?: (\\d{1,18}))?");
   private static final Pattern OPEN_IN_VERSION_1 =
       Pattern.compile("ringstream-1 (\\S+) (\\d{1,18}) (\\d{1,18}) (\\d{1,18})");
 
@@ -45,17 +48,34 @@ record Checkpoint(
               offset,
               number(open, 5),
               (int) number(open, 6),
-              open.group(7));
+              open.group(7),
+              open.group(8) == null ? 0 : number(open, 8));
       return new Checkpoint(offset, epoch, open.group(2), intent);
     }
     Matcher old = OPEN_IN_VERSION_1.matcher(committed.metadata());
     if (old.matches() && number(old, 3) == offset) {
       var intent =
           new BatchIntent(
-              old.group(1), number(old, 2), offset, number(old, 4), BatchIntent.ANY_EPOCH, UNKNOWN);
+              old.group(1),
+              number(old, 2),
+              offset,
+              number(old, 4),
+              BatchIntent.ANY_EPOCH,
+              UNKNOWN,
+              0);
       return new Checkpoint(offset, epoch, UNKNOWN, intent);
     }
     return new Checkpoint(offset, epoch, UNKNOWN, null);
+  }
+
+  /** The topic in which the metadata was written, even if the offset has been moved since. */
+  static String topicIdIn(OffsetAndMetadata committed) {
+    return Stream.of(CLOSED, OPEN)
+        .map(pattern -> pattern.matcher(committed.metadata()))
+        .filter(Matcher::matches)
+        .map(words -> words.group(2))
+        .findFirst()
+        .orElse(UNKNOWN);
   }
 
   static Checkpoint at(long offset, String topicId) {
@@ -70,7 +90,7 @@ record Checkpoint(
     String metadata =
         intent == null
             ? "topic-id " + offset + " " + topicId
-            : "ringstream-2 %s %s %s %s %s %s %s"
+            : "ringstream-2 %s %s %s %s %s %s %s %s"
                 .formatted(
                     offset,
                     topicId,
@@ -78,7 +98,8 @@ record Checkpoint(
                     intent.sequence(),
                     intent.end(),
                     intent.lastEpoch(),
-                    intent.token());
+                    intent.token(),
+                    intent.madeMillis());
     return new OffsetAndMetadata(offset, epoch, metadata);
   }
 

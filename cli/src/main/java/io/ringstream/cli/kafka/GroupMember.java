@@ -3,6 +3,7 @@ package io.ringstream.cli.kafka;
 import static io.ringstream.cli.kafka.Positions.BROKER_LIMIT;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -183,6 +185,8 @@ final class GroupMember implements ConsumerRebalanceListener {
           String id = topicIds.get(partition.topic());
           if (id != null && !id.equals(worker.topicId())) {
             jump(partition, worker, positions.afterRecreation(partition, id));
+          } else if (id != null) {
+            Optional.ofNullable(records.nextOffsets().get(partition)).ifPresent(worker::fetchedTo);
           }
         });
   }
@@ -193,7 +197,8 @@ final class GroupMember implements ConsumerRebalanceListener {
   private Map<String, String> topicIdsAfter(ConsumerRecords<byte[], byte[]> records) {
     var topicIds = new HashMap<String, String>();
     try {
-      records.partitions().forEach(it -> topicIds.computeIfAbsent(it.topic(), positions::topicId));
+      Sets.union(records.partitions(), records.nextOffsets().keySet())
+          .forEach(it -> topicIds.computeIfAbsent(it.topic(), positions::topicId));
     } catch (KafkaException failure) {
       requirePassing(failure);
     }
@@ -261,7 +266,11 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
     Set<TopicPartition> overtaken = committer.commit(offsets, limit);
     if (overtaken.isEmpty()) {
-      workers.values().forEach(worker -> worker.committed(delivery));
+      workers.forEach(
+          (partition, worker) -> {
+            worker.toCommit().ifPresent(done -> positions.committed(partition, done));
+            worker.committed(delivery);
+          });
     } else {
       // They are opened again at the group's offsets, unless the next poll takes them away.
       onPartitionsLost(overtaken);

@@ -3,9 +3,11 @@ package io.ringstream.cli.kafka;
 import com.google.common.base.Throwables;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.send.Labels;
+import io.ringstream.cli.send.Retries;
 import io.ringstream.cli.terminal.CtrlC;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Home;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.ingest.format.BodyFormat;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -60,11 +63,7 @@ public final class KafkaCommand implements Callable<Integer> {
       description = "Where unreadable messages go. Default: ringstream-dead-letters.")
   private String deadLetterTopic = "ringstream-dead-letters";
 
-  @Option(
-      names = "--resend-open-batches",
-      description =
-          "Send a batch that was left open under another secret. It may count twice, unless both"
-              + " secrets are of one token.")
+  @Option(names = Retries.OPTION, description = Retries.DESCRIPTION)
   private boolean resendOpenBatches;
 
   @Mixin private KafkaOptions kafka;
@@ -92,16 +91,23 @@ public final class KafkaCommand implements Callable<Integer> {
   private void consume(Ringstream cluster, Totals totals) throws IOException {
     BodyOptions options =
         labels.options(format, true).withDefaultSensor("kafka:" + String.join(",", topics));
-    var workers =
-        new Workers(
-            new MessageValidator(reading(options)), remote.secretFingerprint(), resendOpenBatches);
+    var validator = new MessageValidator(reading(options));
+    var workers = new Workers(validator, remote.secretFingerprint(), resendOpenBatches);
     Admin admin = kafka.admin();
     try (var producer = kafka.producer();
         var consumer = kafka.consumer()) {
       topics.forEach(topic -> requireExists(topic, consumer));
       var sender =
-          new BatchSender(cluster, options, new DeadLetters(producer, deadLetterTopic), totals);
-      var positions = new Positions(consumer, name -> topicId(name, admin), kafka.reset(), totals);
+          new BatchSender(
+              (intent, body) -> cluster.save(intent.producer(), intent.sequence(), body, options),
+              validator,
+              new DeadLetters(producer, deadLetterTopic),
+              totals);
+      String prefix = clusterPrefix(admin);
+      var seen = new SeenOffsets(Home.folder().resolve("kafka"), kafka.group());
+      var positions =
+          new Positions(
+              consumer, name -> prefix + topicId(name, admin), kafka.reset(), seen, totals);
       var member = new GroupMember(consumer, positions, workers::open, sender::deliver);
       try (var _ = CtrlC.calls(member::stop)) {
         member.consume(topics).forEach(this::warnOfOpenBatch);
@@ -123,9 +129,23 @@ public final class KafkaCommand implements Callable<Integer> {
 
   private static String topicId(String topic, Admin admin) {
     var limit = new DescribeTopicsOptions().timeoutMs((int) Positions.BROKER_LIMIT.toMillis());
+    var described = await(admin.describeTopics(List.of(topic), limit).allTopicNames());
+    return described.values().iterator().next().topicId().toString();
+  }
+
+  /** Empty if Kafka does not say which cluster it is. */
+  private static String clusterPrefix(Admin admin) {
     try {
-      var described = admin.describeTopics(List.of(topic), limit).allTopicNames().get();
-      return described.values().iterator().next().topicId().toString();
+      String id = await(admin.describeCluster().clusterId());
+      return id == null ? "" : id.replaceAll("[\\s/]", "_") + "/";
+    } catch (KafkaException refused) {
+      return "";
+    }
+  }
+
+  private static <T> T await(Future<T> reply) {
+    try {
+      return reply.get();
     } catch (ExecutionException failure) {
       throw new KafkaException(failure.getCause());
     } catch (InterruptedException interrupt) {

@@ -62,6 +62,10 @@ final class KafkaOptions {
     return properties().getProperty(RESET, "").strip();
   }
 
+  String group() throws IOException {
+    return properties().getProperty("group.id", "");
+  }
+
   Admin admin() throws IOException {
     return Admin.create(properties());
   }

@@ -3,16 +3,19 @@ package io.ringstream.cli.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
-import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.ingest.format.AccessTokenLimitCheck;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.CsvLines;
 import io.ringstream.ingest.format.ParseOptions;
+import io.ringstream.ingest.format.ParsedBody;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -31,7 +34,7 @@ final class MessageValidator {
   record DeadLetter(Message message, String reason) {}
 
   /** What the first {@code count} of some messages come to. */
-  record Sorted(int count, byte[] body, List<DeadLetter> deadLetters) {}
+  record Sorted(int count, List<Message> readable, byte[] body, List<DeadLetter> deadLetters) {}
 
   MessageValidator(ParseOptions reading) {
     this.reading = reading;
@@ -41,22 +44,46 @@ final class MessageValidator {
     var readable = new ArrayList<Message>();
     var deadLetters = new ArrayList<DeadLetter>();
     bisect(messages, readable, deadLetters);
-    return new Sorted(messages.size(), join(readable), deadLetters);
+    return new Sorted(messages.size(), readable, join(readable), deadLetters);
   }
 
-  /** At least one. Some are readable alone but not side by side, as Zeek's JSON and its TSV. */
+  /**
+   * At least one. Some are readable alone but not side by side, as Zeek's JSON and its TSV, or give
+   * more links together than every token may send in one batch.
+   */
   Sorted sortSome(List<Message> messages) {
-    if (fault(messages).isEmpty()) {
-      return new Sorted(messages.size(), join(messages), List.of());
+    boolean isAlone = messages.size() == 1;
+    long maxLinks = isAlone ? Long.MAX_VALUE : AccessTokenLimitCheck.ALWAYS_ALLOWED_LINKS;
+    if (fault(messages, maxLinks).isEmpty()) {
+      return new Sorted(messages.size(), List.copyOf(messages), join(messages), List.of());
     }
     Sorted all = sortAll(messages);
-    return messages.size() == 1 || fault(all.body()).isEmpty()
+    return isAlone || fault(all.body(), maxLinks).isEmpty()
         ? all
         : sortSome(messages.subList(0, messages.size() / 2));
   }
 
+  /**
+   * One that also refuses what a message itself has beyond these limits. The command's own sensor
+   * and tags pass, as no message is to blame for those.
+   */
+  MessageValidator within(Token.Limits limits) {
+    String allowedSensor = Objects.requireNonNullElse(limits.sensorPrefix(), "");
+    return new MessageValidator(
+        new ParseOptions(
+            reading.format(),
+            false,
+            allowedSensor,
+            reading.sensor() == null ? null : allowedSensor,
+            List.of(),
+            reading.extras(),
+            0,
+            "in use",
+            limits));
+  }
+
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {
-    Optional<String> fault = fault(messages);
+    Optional<String> fault = fault(messages, Long.MAX_VALUE);
     if (fault.isEmpty()) {
       readable.addAll(messages);
     } else if (messages.size() == 1) {
@@ -68,23 +95,25 @@ final class MessageValidator {
     }
   }
 
-  private Optional<String> fault(List<Message> messages) {
+  private Optional<String> fault(List<Message> messages, long maxLinks) {
     if (reading.format() == BodyFormat.CSV
         && messages.stream().anyMatch(MessageValidator::hasCsvHeader)) {
       // Amid a batch, it would pass for a link between "src" and "dst".
       return Optional.of("A message in CSV may have no header row.");
     }
-    return fault(join(messages));
+    return fault(join(messages), maxLinks);
   }
 
-  private Optional<String> fault(byte[] body) {
+  private Optional<String> fault(byte[] body, long maxLinks) {
     if (body.length > MAX_BODY_BYTES) {
       return Optional.of("A message may have 16 MiB.");
     }
     try {
-      List<Problem> problems =
-          reader.read(new ByteArrayInputStream(body), null, reading, _ -> {}).firstProblems();
-      return problems.stream()
+      ParsedBody parsed = reader.read(new ByteArrayInputStream(body), null, reading, _ -> {});
+      if (parsed.links() > maxLinks) {
+        return Optional.of("They give too many links.");
+      }
+      return parsed.firstProblems().stream()
           .findFirst()
           .map(bad -> "Line " + bad.line() + ": " + bad.detail() + ".");
     } catch (Refusal refusal) {

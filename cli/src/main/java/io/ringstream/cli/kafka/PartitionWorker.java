@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** One partition, for as long as this process has it. It has one batch under way at most. */
@@ -18,6 +19,13 @@ final class PartitionWorker {
   private final List<Message> waiting = new ArrayList<>();
   private long waitingBytes;
   private long nextSequence;
+
+  /** Messages that are readable only alone must not each cost a look at all that wait. */
+  private int maxCount = BATCH_BYTES;
+
+  /** Where the consumer reads next. It may be past the last message, as after a transaction. */
+  private @Nullable OffsetAndMetadata fetchedTo;
+
   private State state;
 
   /** What Kafka holds, or must hold before the worker goes on if {@code isCommitDue}. */
@@ -68,6 +76,11 @@ final class PartitionWorker {
     waitingBytes += message.heldBytes();
   }
 
+  /** All messages before that offset have been added. */
+  void fetchedTo(OffsetAndMetadata next) {
+    fetchedTo = next;
+  }
+
   boolean wantsMessages() {
     return afterGap == null
         && (waitingBytes < BATCH_BYTES
@@ -90,6 +103,7 @@ final class PartitionWorker {
 
   /** The consumer has been moved, because Kafka no longer has what came next. */
   void jump(Checkpoint to) {
+    fetchedTo = null;
     // The rest of an inherited batch may lie after the gap, and must keep its sequence.
     if (!(state instanceof Inherited(var intent)
         && to.topicId().equals(checkpoint.topicId())
@@ -135,13 +149,21 @@ final class PartitionWorker {
   /** Makes the next batch, if one is due. */
   void propose() {
     if (state instanceof Idle && !waiting.isEmpty()) {
-      Sorted batch = validator.sortSome(waiting.subList(0, countThatFits()));
+      int offered = countThatFits();
+      Sorted batch = validator.sortSome(waiting.subList(0, offered));
+      maxCount = Math.min(BATCH_BYTES, 2 * (batch.count() < offered ? batch.count() : maxCount));
       Message first = waiting.getFirst();
       Message last = waiting.get(batch.count() - 1);
       int lastEpoch = last.record().leaderEpoch().orElse(BatchIntent.ANY_EPOCH);
       var intent =
           new BatchIntent(
-              producer, nextSequence++, first.offset(), last.offset() + 1, lastEpoch, token);
+              producer,
+              nextSequence++,
+              first.offset(),
+              last.offset() + 1,
+              lastEpoch,
+              token,
+              System.currentTimeMillis());
       moveTo(
           new Checkpoint(
               first.offset(), first.record().leaderEpoch(), checkpoint.topicId(), intent),
@@ -149,6 +171,12 @@ final class PartitionWorker {
     } else if (state instanceof Idle && afterGap != null) {
       moveTo(afterGap, state);
       afterGap = null;
+    } else if (state instanceof Idle
+        && fetchedTo != null
+        && fetchedTo.offset() > checkpoint.offset()) {
+      moveTo(
+          new Checkpoint(fetchedTo.offset(), fetchedTo.leaderEpoch(), checkpoint.topicId(), null),
+          state);
     }
   }
 
@@ -198,7 +226,8 @@ final class PartitionWorker {
     int count = 1;
     long bytes = waiting.getFirst().heldBytes();
     for (;
-        count < waiting.size() && bytes + waiting.get(count).heldBytes() <= BATCH_BYTES;
+        count < Math.min(maxCount, waiting.size())
+            && bytes + waiting.get(count).heldBytes() <= BATCH_BYTES;
         count++) {
       bytes += waiting.get(count).heldBytes();
     }

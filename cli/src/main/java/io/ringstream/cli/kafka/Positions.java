@@ -25,16 +25,23 @@ final class Positions {
   private final Consumer<?, ?> consumer;
   private final UnaryOperator<String> topicIds;
   private final String reset;
+  private final SeenOffsets seen;
   private final Totals totals;
 
   /**
    * @param topicIds asks Kafka for the id that a topic of some name has now
    * @param reset the user's {@code auto.offset.reset}, for a partition that has no offset yet
    */
-  Positions(Consumer<?, ?> consumer, UnaryOperator<String> topicIds, String reset, Totals totals) {
+  Positions(
+      Consumer<?, ?> consumer,
+      UnaryOperator<String> topicIds,
+      String reset,
+      SeenOffsets seen,
+      Totals totals) {
     this.consumer = consumer;
     this.topicIds = topicIds;
     this.reset = reset;
+    this.seen = seen;
     this.totals = totals;
   }
 
@@ -46,12 +53,23 @@ final class Positions {
   Checkpoint start(
       TopicPartition partition, String topicId, @Nullable OffsetAndMetadata committed) {
     if (committed == null) {
-      return Checkpoint.at(firstOffset(partition), topicId);
+      return Checkpoint.at(offsetWithoutGroup(partition, topicId), topicId);
+    }
+    String then = Checkpoint.topicIdIn(committed);
+    if (!ownPart(then).equals(ownPart(topicId)) && isOfAnotherCluster(then, topicId)) {
+      throw new Failure(
+          "The group's offset for %s, %d, was copied from another Kafka cluster, where offsets may mean other messages. Check it, and set it with kafka-consumer-groups."
+              .formatted(name(partition), committed.offset()));
     }
     Checkpoint left = Checkpoint.in(committed);
-    return left.topicId().equals(topicId) || left.topicId().equals(Checkpoint.UNKNOWN)
+    return ownPart(left.topicId()).equals(ownPart(topicId))
+            || left.topicId().equals(Checkpoint.UNKNOWN)
         ? left.withTopicId(topicId)
         : afterRecreation(partition, topicId);
+  }
+
+  void committed(TopicPartition partition, Checkpoint checkpoint) {
+    seen.write(partition, checkpoint);
   }
 
   Checkpoint afterRecreation(TopicPartition partition, String topicId) {
@@ -80,13 +98,38 @@ final class Positions {
               .formatted(name(partition), position));
     }
     totals.gap(
-        "Kafka deleted offsets %d to %d of %s before they were saved, so their links are lost. Give the topic a longer retention."
+        "Kafka deleted offsets %d to %d of %s before they were saved, so any links that they had are lost. Give the topic a longer retention."
             .formatted(position, beginning - 1, name(partition)));
     return Checkpoint.at(beginning, topicId);
   }
 
   static String name(TopicPartition partition) {
     return partition.topic() + "/" + partition.partition();
+  }
+
+  private static String ownPart(String topicId) {
+    return topicId.substring(topicId.lastIndexOf('/') + 1);
+  }
+
+  private static boolean isOfAnotherCluster(String then, String now) {
+    return then.contains("/")
+        && now.contains("/")
+        && !now.startsWith(then.substring(0, then.lastIndexOf('/') + 1));
+  }
+
+  private long offsetWithoutGroup(TopicPartition partition, String topicId) {
+    long first = firstOffset(partition);
+    long last = seen.read(partition, topicId).orElse(first);
+    if (last < first && first == beginning(partition)) {
+      totals.gap(
+          "Kafka has forgotten the group's offset for %s, and has deleted offsets %d to %d. Any that no other machine had saved are lost."
+              .formatted(name(partition), last, first - 1));
+    } else if (last != first) {
+      throw new Failure(
+          "Kafka has forgotten the group's offset for %s, which was %d when this machine last had it. Set it with kafka-consumer-groups; or delete %s to begin at %d, which may repeat or skip messages."
+              .formatted(name(partition), last, seen.fileOf(partition, topicId), first));
+    }
+    return first;
   }
 
   private long firstOffset(TopicPartition partition) {

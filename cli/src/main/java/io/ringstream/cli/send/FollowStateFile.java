@@ -9,13 +9,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.fasterxml.jackson.core.JacksonException;
 import io.ringstream.api.Json;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Home;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -41,10 +41,8 @@ final class FollowStateFile implements AutoCloseable {
 
   /** One for each log, in the user's home folder. */
   static Path usualPath(Path log) {
-    String home =
-        Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
     String hash = Fingerprint.hash(log.toAbsolutePath().normalize().toString().getBytes(UTF_8));
-    return Path.of(home, ".ringstream", "follow", hash + ".json");
+    return Home.folder().resolve("follow", hash + ".json");
   }
 
   Path path() {

@@ -11,14 +11,18 @@ import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.ParseOptions;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -30,6 +34,8 @@ import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class GroupMemberTest {
@@ -38,11 +44,14 @@ class GroupMemberTest {
   private final List<OffsetAndMetadata> commits = new ArrayList<>();
   private final List<String> bodies = new ArrayList<>();
   private final List<BatchIntent> intents = new ArrayList<>();
+  private final Queue<ConsumerRecords<byte[], byte[]>> markers = new ArrayDeque<>();
   private final StringWriter said = new StringWriter();
   private CompletableFuture<?> reply = CompletableFuture.completedFuture(null);
   private String topicId = "first-id";
   private MockConsumer<byte[], byte[]> consumer;
   private GroupMember member;
+  private Runnable beforeCommit = () -> {};
+  @TempDir private Path home;
 
   @BeforeEach
   void join() {
@@ -187,13 +196,96 @@ class GroupMemberTest {
     assertThat(consumer.position(PARTITION)).isEqualTo(50);
   }
 
+  @Test
+  @ExpectedToFail("With group.protocol=consumer, a pause just before a commit can rewind the group")
+  void aMemberThatIsPausedBetweenItsCheckAndItsCommitDoesNotMoveTheOffsetBack() {
+    write(0, 0, "a b");
+    beforeCommit =
+        () -> {
+          commits.add(Checkpoint.at(50, topicId).toCommit());
+          beforeCommit = () -> {};
+        };
+
+    write(1, 0, "c d");
+
+    assertThat(commits.getLast().offset()).isEqualTo(50);
+  }
+
+  @Test
+  void anOpenBatchIsNotSentAfterAWeek() {
+    var old = new BatchIntent("p", 0, 0, 1, 0, "secret", 1_000_000_000_000L);
+    commits.add(new Checkpoint(0, Optional.empty(), topicId, old).toCommit());
+
+    assertThatThrownBy(() -> join("secret")).hasMessageContaining("over a week ago");
+  }
+
+  @Test
+  void aGroupThatKafkaHasForgottenDoesNotBeginAgain() {
+    write(0, 0, "a b", "c d");
+    commits.clear();
+
+    assertThatThrownBy(() -> join("secret")).hasMessageContaining("t/0, which was 2");
+  }
+
+  @Test
+  @ExpectedToFail("On a new machine, a group that Kafka has forgotten reads its topics again")
+  void aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine() {
+    write(0, 0, "a b", "c d");
+    commits.clear();
+    home = home.resolve("another");
+
+    assertThatThrownBy(() -> join("secret")).isInstanceOf(Failure.class);
+  }
+
+  @Test
+  void anOffsetThatWasCopiedFromAnotherKafkaClusterIsRefusedUntilItIsSet() {
+    topicId = "west/second-id";
+    String metadata = Checkpoint.at(9, "east/first-id").toCommit().metadata();
+    for (long translated : List.of(9L, 7L)) {
+      commits.add(new OffsetAndMetadata(translated, metadata));
+      assertThatThrownBy(() -> join("secret")).hasMessageContaining("another Kafka cluster");
+    }
+
+    commits.add(new OffsetAndMetadata(7));
+    join("secret");
+
+    assertThat(consumer.position(PARTITION)).isEqualTo(7);
+  }
+
+  @Test
+  void anOffsetThatNamesNoClusterStillHolds() {
+    write(0, 0, "a b");
+    topicId = "east/" + topicId;
+
+    join("secret");
+
+    assertThat(consumer.position(PARTITION)).isOne();
+  }
+
+  @Test
+  void theOffsetPassesATransactionsMarkerSoThatItsDeletionIsNoGap() {
+    write(0, 0, "a b");
+    markers.add(new ConsumerRecords<>(Map.of(), Map.of(PARTITION, new OffsetAndMetadata(2))));
+
+    member.turn();
+
+    assertThat(commits.getLast().offset()).isEqualTo(2);
+  }
+
   /** A new process takes the partition over, at the group's last commit. */
   private void join(String secret) {
     consumer =
         new MockConsumer<>("none") {
           @Override
           public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration limit) {
+            beforeCommit.run();
             commits.addAll(offsets.values());
+          }
+
+          @Override
+          public synchronized ConsumerRecords<byte[], byte[]> poll(Duration limit) {
+            ConsumerRecords<byte[], byte[]> next = markers.poll();
+            return next == null ? super.poll(limit) : next;
           }
 
           @Override
@@ -208,7 +300,8 @@ class GroupMemberTest {
     member =
         new GroupMember(
             consumer,
-            new Positions(consumer, _ -> topicId, "earliest", totals),
+            new Positions(
+                consumer, _ -> topicId, "earliest", new SeenOffsets(home, "group"), totals),
             new Workers(new MessageValidator(reading), secret, false)::open,
             (intent, batch) -> {
               intents.add(intent);

@@ -3,6 +3,7 @@ package io.ringstream.cli.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import io.ringstream.cli.kafka.MessageValidator.Sorted;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.ParseOptions;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -38,10 +40,11 @@ class PartitionWorkerTest {
     assertThat(sent).extracting(Sent::body).containsExactly("a b\nc d", "a b\nc d", "e f");
     assertThat(sent)
         .extracting(Sent::intent)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("madeMillis")
         .containsExactly(
-            new BatchIntent("first", 0, 40, 42, BatchIntent.ANY_EPOCH, "token"),
-            new BatchIntent("first", 0, 40, 42, BatchIntent.ANY_EPOCH, "token"),
-            new BatchIntent("second", 0, 42, 43, BatchIntent.ANY_EPOCH, "token"));
+            new BatchIntent("first", 0, 40, 42, BatchIntent.ANY_EPOCH, "token", 0),
+            new BatchIntent("first", 0, 40, 42, BatchIntent.ANY_EPOCH, "token", 0),
+            new BatchIntent("second", 0, 42, 43, BatchIntent.ANY_EPOCH, "token", 0));
   }
 
   @Test
@@ -67,7 +70,7 @@ class PartitionWorkerTest {
     assertThat(sent)
         .extracting(Sent::intent)
         .containsExactly(
-            new BatchIntent("old", 3, 10, 12, BatchIntent.ANY_EPOCH, Checkpoint.UNKNOWN));
+            new BatchIntent("old", 3, 10, 12, BatchIntent.ANY_EPOCH, Checkpoint.UNKNOWN, 0));
   }
 
   @Test
@@ -121,6 +124,43 @@ class PartitionWorkerTest {
     turn(worker, 2);
 
     assertThat(sent.getLast().dead()).containsExactly(1L);
+  }
+
+  @Test
+  void messagesThatTravelAloneAreEachReadAFewTimesOnly() {
+    int count = 500;
+    var reads = new AtomicInteger();
+    byte[] value = Zstd.compress("a b\n".getBytes(UTF_8));
+    PartitionWorker worker = worker("p", BodyFormat.EDGES, null);
+    for (int offset = 0; offset < count; offset++) {
+      worker.add(
+          new Message(
+              new ConsumerRecord<byte[], byte[]>("t", 0, offset, null, value) {
+                @Override
+                public byte[] value() {
+                  reads.incrementAndGet();
+                  return super.value();
+                }
+              }));
+    }
+
+    for (int at = 0; at < count; at++) {
+      turn(worker, count);
+      sent.getLast().delivery().complete(null);
+    }
+
+    assertThat(sent).hasSize(count).allMatch(it -> it.dead().isEmpty());
+    assertThat(reads).hasValueLessThan(100 * count);
+  }
+
+  @Test
+  void aBatchHasNoMoreLinksThanEveryTokenMaySend() {
+    PartitionWorker worker = worker("p", BodyFormat.EDGES, null);
+    add(worker, 0, "a b\n".repeat(100_000), "c d\n".repeat(100_000));
+
+    turn(worker, 2);
+
+    assertThat(sent.getLast().intent().end()).isOne();
   }
 
   private static PartitionWorker worker(

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.ringstream.api.Token;
+import io.ringstream.client.Ringstream;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.shippers.Doorman.Mood;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +49,7 @@ class KafkaIT {
   private Doorman doorman;
   private long linksBefore;
   private int written;
+  private String token = cluster.token();
 
   @BeforeAll
   static void start() throws IOException {
@@ -167,6 +171,31 @@ class KafkaIT {
   }
 
   @Test
+  void messagesBeyondTheTokensLimitsAreDeadLettersButTheCommandsOwnSensorEndsIt()
+      throws IOException {
+    try (var admin = Ringstream.at(List.of(URI.create(directly()))).token(token).connect()) {
+      token = admin.tokens().create(topic, Token.Role.SENSOR);
+      admin.tokens().limit(topic, new Token.Limits("kafka:", List.of("dmz"), null));
+    }
+    broker.create("forbidden", 1, Map.of());
+    write(100);
+    assertThat(join("wrong", directly(), "--sensor=other").awaitExit()).isEqualTo(2);
+    String forbidden = "{\"src\":\"a\",\"dst\":\"b\",%s}";
+    broker.write(
+        topic,
+        0,
+        List.of(forbidden.formatted("\"sensor\":\"x\""), forbidden.formatted("\"tags\":[\"y\"]")));
+    write(100);
+
+    join("right", directly(), "--dead-letters=forbidden");
+
+    assertEachCountsOnceBut(2);
+    assertThat(broker.read("forbidden"))
+        .hasSize(2)
+        .allMatch(letter -> header(letter, "ringstream-reason").contains("The token in use may"));
+  }
+
+  @Test
   void withoutItsDeadLetterTopicItStopsBeforeTheMessageIsPassed() throws IOException {
     broker.write(topic, 0, List.of("no link"));
 
@@ -200,7 +229,8 @@ class KafkaIT {
       words.addAll(List.of("-Xsession.timeout.ms=6000", "-Xheartbeat.interval.ms=500"));
     }
     Path logs = folder(topic + "-" + name);
-    members.add(new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), logs));
+    members.add(
+        new Background(words, Map.of("RINGSTREAM_TOKEN", token, "HOME", logs.toString()), logs));
     return members.getLast();
   }
 

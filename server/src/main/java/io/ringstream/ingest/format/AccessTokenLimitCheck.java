@@ -5,17 +5,19 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.model.Chunk;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Checks a body against the limits of its token. It reads a chunk's dictionaries and not its rows,
- * so it costs nothing per link. The shards enforce the rate.
+ * so it costs nothing per link. The shards enforce the rate. A refusal has the limit that was
+ * passed, so that a sender can find the records at fault.
  */
-final class AccessTokenLimitCheck {
+public final class AccessTokenLimitCheck {
   /** A shard lets a token overdraw its rate by one batch, so that batch must be bounded too. */
   private static final long MAX_BATCH_SECONDS = 60;
 
   /** However low the rate, a batch of 512 KiB from {@code ringstream send} is allowed. */
-  private static final long ALWAYS_ALLOWED_LINKS = 150_000;
+  public static final long ALWAYS_ALLOWED_LINKS = 150_000;
 
   private AccessTokenLimitCheck() {}
 
@@ -30,7 +32,8 @@ final class AccessTokenLimitCheck {
         throw new Refusal(
             Code.FORBIDDEN,
             "%s may name only sensors that begin with \"%s\", and not \"%s\". Nothing was saved."
-                .formatted(token, prefix, sensor));
+                .formatted(token, prefix, sensor),
+            Map.of("sensor_prefix", prefix));
       }
     }
     List<String> allowed = limits.tags();
@@ -39,17 +42,21 @@ final class AccessTokenLimitCheck {
         if (!allowed.contains(tag)) {
           throw new Refusal(
               Code.FORBIDDEN,
-              "%s may not give the tag \"%s\". Nothing was saved.".formatted(token, tag));
+              "%s may not give the tag \"%s\". Nothing was saved.".formatted(token, tag),
+              Map.of("tags", allowed));
         }
       }
     }
     Long rate = limits.linksPerSecond();
-    long maxLinks =
-        rate == null ? Long.MAX_VALUE : Math.max(ALWAYS_ALLOWED_LINKS, MAX_BATCH_SECONDS * rate);
+    if (rate == null) {
+      return;
+    }
+    long maxLinks = Math.max(ALWAYS_ALLOWED_LINKS, MAX_BATCH_SECONDS * rate);
     if (linksSoFar > maxLinks) {
       throw new Refusal(
           Code.TOO_LARGE,
-          "%s may send %d links in one batch. Send smaller batches.".formatted(token, maxLinks));
+          "%s may send %d links in one batch. Send smaller batches.".formatted(token, maxLinks),
+          Map.of("links_per_second", rate));
     }
   }
 }

@@ -1,0 +1,16 @@
+# With `group.protocol=consumer`, a pause just before a commit can rewind `kafka`'s group
+
+**Found by:** a review of the fixes to `kafka`. It is open, and has not been seen on real processes.
+
+**How it would show:** A member checks the group's offsets, and is paused for longer than its session before the commit
+leaves. Another goes on and then leaves the group. The first wakes and commits, and the messages between count twice.
+
+**Cause:** Kafka's client commits with no epoch once it learns that it is fenced, and an empty group accepts that as an
+operator's commit. The default protocol, `classic`, refuses it.
+
+**What was tried:** The check before each commit, and a limit on its age, leave only the moment after the last look at the
+clock. No check can close that, as Kafka has no conditional commit. Afterwards the overwritten offset is gone, and a slow
+commit that was fine looks the same, so ending the command would punish every pause. A transaction's commit does carry
+the epoch, but needs a transactional id and its permissions, which today's users have not granted.
+
+**Test:** `GroupMemberTest.aMemberThatIsPausedBetweenItsCheckAndItsCommitDoesNotMoveTheOffsetBack` is expected to fail.

@@ -1,0 +1,21 @@
+# `kafka` counted messages twice after it had been away for over a week
+
+**Found by:** an independent test of the senders. One case is open.
+
+**How it showed:** An open batch was sent again after the cluster's promise to know it had ended. Worse, Kafka forgets
+a group's offsets after a week, and the command then read all that the topic still had, in silence.
+
+**Cause:** A batch had no time, and a group without offsets was taken for a new one.
+
+**Fix:** A batch's metadata has its time, and an older one than a week needs `--resend-open-batches`. Each machine keeps
+the offsets that it last committed in `~/.ringstream/kafka`. If Kafka has none where that folder has one, the command ends
+with code 2 and names it. It does not go on from there, as another member may have gone further.
+
+**Still open:** On a machine without those files, all that the command can read is the same as for a new group: a
+sensor's token may not ask the cluster what it has. Refusing every group without offsets would refuse each first start.
+`-X auto.offset.reset=none` does that for those who ask.
+
+**Test:** `GroupMemberTest.anOpenBatchIsNotSentAfterAWeek` and `aGroupThatKafkaHasForgottenDoesNotBeginAgain`.
+`aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine` is expected to fail.
+
+**Cost:** One small file is written for each commit. Whoever deletes a group to read a topic again must delete its files too.
