@@ -91,7 +91,7 @@ public final class ControllerClient {
     }
     return metadata == null
         ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
-        : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, see the trust-disk setting.";
+        : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, or folders were copied, see the trust-disk setting.";
   }
 
   /**

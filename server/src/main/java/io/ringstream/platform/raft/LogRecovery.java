@@ -85,6 +85,11 @@ public final class LogRecovery {
     return Math.max(snapshot.getIndex(), kept.isEmpty() ? -1 : kept.getLast().next() - 1);
   }
 
+  /** The term of that entry, or 0. */
+  long lastTerm() {
+    return kept.stream().mapToLong(LogFile::term).reduce(snapshot.getTerm(), Math::max);
+  }
+
   /** Whether the newest list of members in that folder has only one, and no change is under way. */
   static boolean hasOneMember(Path folder) throws IOException {
     Path file = folder.resolve(MEMBERS);
@@ -237,10 +242,7 @@ public final class LogRecovery {
    * it.
    */
   private void repairVote(RecoveryEpoch epoch) throws IOException {
-    long least =
-        kept.stream()
-            .mapToLong(LogFile::term)
-            .reduce(Math.max(epoch.firstTerm(), snapshot.getTerm()), Math::max);
+    long least = Math.max(epoch.firstTerm(), lastTerm());
     boolean isWrong =
         vote == null
             ? lastIndex() >= 0 || !RaftLogVerifier.list(folder.resolve(ENTRIES)).isEmpty()

@@ -95,7 +95,8 @@ final class RaftRpcHandler {
     }
     machine.syncLogFolder();
     return new Vote(
-        reply.toByteArray(), epoch.memoryOf(free, RatisTransport.idOf(reply.getLastEntry())));
+        reply.toByteArray(),
+        rejoinGuard.memory(epoch, free, RatisTransport.idOf(reply.getLastEntry())));
   }
 
   /** Confirms that this member knows no later term than the leader's. It does not block. */

@@ -76,6 +76,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       Path folder,
       List<Integer> hint,
       RecoveryEpoch epoch,
+      @Nullable CopiedLog copy,
       long snapshotBytes,
       ReplicatedStateMachine<R> machine,
       LoopRpc endpoint,
@@ -89,7 +90,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     this.epoch = epoch;
     this.floorCheck = new FloorCheck(epoch);
     this.snapshotCheck = new SnapshotEpochGuard(epoch);
-    this.rejoinGuard = new RejoinGuard(endpoint.self(), new SecureRandom().nextLong());
+    this.rejoinGuard = new RejoinGuard(endpoint.self(), new SecureRandom().nextLong(), copy);
     this.machine = new RatisStateMachine<>(machine, rejoinGuard, snapshotBytes);
     this.groupId = RaftGroupId.valueOf(new UUID(1, Integer.toUnsignedLong(group)));
     // Ratis shuts a member down that stands for election and is not among the members it was given.
@@ -310,9 +311,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     RaftConfiguration conf = elections.logged();
     List<Set<Integer>> electorates = MembershipElections.electorates(conf);
     long term = term();
+    boolean isCopy = rejoinGuard.isCopy();
     return electorates.isEmpty()
-        ? new RejoinGuard.TermAndConfig(term, -1, List.of(Set.copyOf(hint)))
-        : new RejoinGuard.TermAndConfig(term, conf.getLogEntryIndex(), electorates);
+        ? new RejoinGuard.TermAndConfig(term, -1, List.of(Set.copyOf(hint)), isCopy)
+        : new RejoinGuard.TermAndConfig(term, conf.getLogEntryIndex(), electorates, isCopy);
   }
 
   CompletableFuture<Message> submit(ByteString entry) {

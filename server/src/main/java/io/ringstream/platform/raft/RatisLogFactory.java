@@ -123,12 +123,20 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       ReplicatedStateMachine<R> machine)
       throws IOException {
     DurableFiles.createDirectories(folder);
+    CopiedLog copy = null;
     for (Path own : RaftLogVerifier.foldersIn(folder)) {
-      LogRecovery.plan(own, members.size() == 1).carryOut(epoch);
+      LogRecovery recovery = LogRecovery.plan(own, members.size() == 1);
+      // A witness allows for any number of old disks.
+      if (epoch.kind() == RecoveryEpoch.Kind.UNWITNESSED && CopiedLog.isIn(own)) {
+        LOG.info("The log in {} is a copy, so its vote counts less until it has caught up", folder);
+        copy = CopiedLog.note(own, recovery.lastTerm());
+      }
+      recovery.carryOut(epoch);
     }
     RaftLogVerifier.dropOvertakenFiles(folder);
     var log =
-        new RatisLog<>(group, folder, members, epoch, snapshotBytes, machine, endpoint, blocking);
+        new RatisLog<>(
+            group, folder, members, epoch, copy, snapshotBytes, machine, endpoint, blocking);
     try {
       log.start(trustDisk);
     } catch (IOException | RuntimeException failure) {

@@ -144,7 +144,11 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
           ParallelMemberRpc.until(
               electorates.stream().flatMap(Set::stream).collect(Collectors.toSet()),
               other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
-              Map.of(peers.self(), epoch.memoryOf(free, last), voter, memoryIfGranted(vote)),
+              Map.of(
+                  peers.self(),
+                  rejoinGuard.memory(epoch, free, last),
+                  voter,
+                  memoryIfGranted(vote)),
               votes ->
                   electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
     }

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restarted member that may have lost state from violating Raft's safety.
  *
  * <p>Raft assumes that a disk keeps what was synced. A wiped disk, or one restored from an old
- * copy, breaks that, and its node cannot tell. So every start begins with a rejoin phase, with
- * three rules:
+ * copy, breaks that, and its node cannot always tell. So every start begins with a rejoin phase,
+ * with three rules:
  *
  * <ol>
  *   <li>It follows no leader until it has learned the newest term from enough of the others that
@@ -31,6 +32,7 @@ final class RejoinGuard {
   private final int self;
   private final long nonce;
   private final Map<Integer, TermAndConfig> heard = new HashMap<>();
+  private volatile @Nullable CopiedLog copy;
   private volatile long floorTerm = UNKNOWN;
   private volatile boolean over;
   private volatile boolean vouched;
@@ -39,10 +41,13 @@ final class RejoinGuard {
    * What a member knows of its group.
    *
    * @param electorates the members; both the old and the new while they change
+   * @param isCopy see {@link CopiedLog}
    */
-  record TermAndConfig(long term, long membersIndex, List<Set<Integer>> electorates) {}
+  record TermAndConfig(
+      long term, long membersIndex, List<Set<Integer>> electorates, boolean isCopy) {}
 
-  RejoinGuard(int self, long nonce) {
+  RejoinGuard(int self, long nonce, @Nullable CopiedLog copy) {
+    this.copy = copy;
     this.self = self;
     this.nonce = nonce;
   }
@@ -50,7 +55,7 @@ final class RejoinGuard {
   /** Ends the rejoin phase, because the operator vouches for this member's disk. */
   void waive() {
     floorTerm = 0;
-    over = true;
+    end();
   }
 
   /**
@@ -82,6 +87,19 @@ final class RejoinGuard {
     return (over || vouched) && term > floorTerm;
   }
 
+  boolean isCopy() {
+    return copy != null;
+  }
+
+  /** How this member's vote counts, if its log ends with that entry. */
+  VoteCounter.Memory memory(RecoveryEpoch epoch, boolean votesFreely, LogEntryId last) {
+    VoteCounter.Memory memory = epoch.memoryOf(votesFreely, last);
+    CopiedLog unproven = copy;
+    return memory == VoteCounter.Memory.UNPROVEN && unproven != null
+        ? unproven.memory(last)
+        : memory;
+  }
+
   synchronized void heard(int member, TermAndConfig standing) {
     heard.put(member, standing);
   }
@@ -99,12 +117,12 @@ final class RejoinGuard {
     boolean enough = true;
     for (Set<Integer> electorate : newest.electorates()) {
       List<Integer> unheard =
-          electorate.stream().filter(member -> !heard.containsKey(member)).toList();
+          electorate.stream().filter(member -> !vouchesForTerm(member)).toList();
       enough &= 2 * unheard.size() <= electorate.size();
       missing.addAll(unheard);
     }
     missing.remove(self);
-    if (!enough && !missing.isEmpty()) {
+    if (!enough && !heard.keySet().containsAll(missing)) {
       return missing;
     }
     floorTerm =
@@ -112,9 +130,24 @@ final class RejoinGuard {
     return Set.of();
   }
 
+  /** The rule allows for one disk that has forgotten. If this one is a copy, no other may be. */
+  private boolean vouchesForTerm(int member) {
+    TermAndConfig standing = heard.get(member);
+    return standing != null && !(isCopy() && standing.isCopy());
+  }
+
   void applied(long entryNonce) {
     if (entryNonce == nonce) {
-      over = true;
+      end();
     }
+  }
+
+  private void end() {
+    CopiedLog proven = copy;
+    if (proven != null) {
+      proven.forget();
+      copy = null;
+    }
+    over = true;
   }
 }

@@ -1,5 +1,7 @@
 package io.ringstream.platform.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.loop.FatalExit;
@@ -8,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.OptionalLong;
 
 /**
@@ -21,8 +24,11 @@ import java.util.OptionalLong;
  * mark of any other may lag, and damage just beyond it then makes that member an older disk, which
  * {@link RejoinGuard} allows for.
  *
+ * <p>The file also names its own inode and time of birth, which no copy of it shares. This file has
+ * them because it changes with every entry, so even a tool that skips equal files replaces it.
+ *
  * <pre>
- * magic i32 | index i64 | CRC32C of both i32
+ * magic i32 | index i64 | CRC32C of both i32 | inode i64 | birth in nanos i64 | CRC32C of both i32
  * </pre>
  */
 final class SyncMark {
@@ -31,6 +37,7 @@ final class SyncMark {
   private static final int MAGIC = 0x5253534d; // RSSM
   private static final int CHECKED_BYTES = Integer.BYTES + Long.BYTES;
   private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
+  private static final int ORIGIN_BYTES = 2 * Long.BYTES;
 
   // Unlike a channel, this stays open when Ratis interrupts a thread.
   private final RandomAccessFile file;
@@ -39,7 +46,31 @@ final class SyncMark {
 
   SyncMark(Path folder) throws IOException {
     index = read(folder).orElse(-1);
-    file = new RandomAccessFile(folder.resolve(FILE).toFile(), "rw");
+    Path path = folder.resolve(FILE);
+    file = new RandomAccessFile(path.toFile(), "rw");
+    ByteBuffer origin = ByteBuffer.allocate(ORIGIN_BYTES + Integer.BYTES);
+    origin.putLong(inodeOf(path)).putLong(birthOf(path));
+    file.seek(BYTES);
+    file.write(origin.putInt(FileIo.checksum(origin, 0, ORIGIN_BYTES)).array());
+    file.getFD().sync();
+  }
+
+  /**
+   * Whether the mark is known to be another file than the one that was written. A snapshot of a
+   * whole volume passes for the original, as does a log that an earlier release wrote.
+   */
+  static boolean isCopy(Path folder) throws IOException {
+    Path path = folder.resolve(FILE);
+    int end = BYTES + ORIGIN_BYTES;
+    if (Files.notExists(path) || Files.size(path) < end + Integer.BYTES) {
+      return false;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    // Where a file system keeps no time of birth, Java gives that of the last change.
+    boolean hasBirth = birthOf(path) != Files.getLastModifiedTime(path).to(NANOSECONDS);
+    return bytes.getInt(end) == FileIo.checksum(bytes, BYTES, end)
+        && (bytes.getLong(BYTES) != inodeOf(path)
+            || (hasBirth && bytes.getLong(BYTES + Long.BYTES) != birthOf(path)));
   }
 
   /** Empty if an earlier release wrote the log, or if the mark itself is torn or damaged. */
@@ -97,6 +128,14 @@ final class SyncMark {
     } catch (IOException failure) {
       throw FatalExit.because("the log's mark could not be written", failure);
     }
+  }
+
+  private static long inodeOf(Path path) throws IOException {
+    return (Long) Files.getAttribute(path, "unix:ino");
+  }
+
+  private static long birthOf(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).creationTime().to(NANOSECONDS);
   }
 
   private static byte[] encode(long index) {

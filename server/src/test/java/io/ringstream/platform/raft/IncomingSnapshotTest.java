@@ -129,7 +129,9 @@ class IncomingSnapshotTest {
     loop.runFor(0);
     while (!peers.waiting(GetTermAndConfig.class).isEmpty()) {
       peers.reply(
-          GetTermAndConfig.class, _ -> true, new RejoinGuard.TermAndConfig(TERM, -1, List.of()));
+          GetTermAndConfig.class,
+          _ -> true,
+          new RejoinGuard.TermAndConfig(TERM, -1, List.of(), false));
     }
     loop.runFor(1_000);
   }

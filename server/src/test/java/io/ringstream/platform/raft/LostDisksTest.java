@@ -13,6 +13,7 @@ import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real members in one process, of which most have lost entries that they had committed. */
 @Timeout(120)
@@ -146,6 +149,65 @@ class LostDisksTest {
     assertNoLeader();
   }
 
+  /** With five members, the one that has the entry is away. With three, none has it. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void withoutAWitnessTwoOldCopiesAndThoseThatLagElectNobody(int size) throws Exception {
+    members = IntStream.range(0, size).boxed().toList();
+    found();
+    int leader = leader();
+    List<Integer> fromLeader = members.stream().map(node -> (leader + node) % size).toList();
+    List<Integer> restored = fromLeader.subList(0, 2);
+    List<Integer> laggards = fromLeader.subList(size / 2 + 1, size);
+    for (int node : restored) {
+      copy(logOf(node), folder.resolve("older-" + node));
+    }
+    cutOff.addAll(laggards);
+    append("acknowledged");
+    stop();
+    copy(logOf(leader), folder.resolve("latest"));
+    for (int node : restored) {
+      swapDisk(node, folder.resolve("older-" + node));
+    }
+    cutOff.clear();
+
+    // The second start finds the files that the first has written.
+    for (int start = 0; start < 2; start++) {
+      Stream.concat(restored.stream(), laggards.stream())
+          .forEach(node -> open(node, RecoveryEpoch.ONLY));
+      assertNoLeader();
+      stop();
+    }
+
+    if (size == 3) {
+      swapDisk(leader, folder.resolve("latest"));
+      trustDisks = true;
+      cutOff.addAll(laggards);
+    }
+    members.forEach(node -> open(node, RecoveryEpoch.ONLY));
+    leader();
+    cutOff.clear();
+    awaitText("first acknowledged");
+  }
+
+  @Test
+  void aGroupThatWasMovedWholeGoesOnAndIsNoCopyAfterwards() throws Exception {
+    found();
+    stop();
+    for (int node : members) {
+      copy(logOf(node), folder.resolve("moved-" + node));
+      swapDisk(node, folder.resolve("moved-" + node));
+    }
+
+    members.forEach(node -> open(node, RecoveryEpoch.ONLY));
+    awaitText("first ");
+    stop();
+
+    for (int node : members) {
+      assertThat(CopiedLog.isIn(RaftLogVerifier.foldersIn(logOf(node)).getFirst())).isFalse();
+    }
+  }
+
   /** Both members of two have every committed entry. */
   @Test
   void withoutAWitnessOneEmptyDiskOfTwoIsFilledAgain() throws Exception {
@@ -249,7 +311,7 @@ class LostDisksTest {
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
+        Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.platform.raft.RejoinGuard.TermAndConfig;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ class RejoinGuardTest {
   private static final long NONCE = 42;
   private static final Set<Integer> THREE = Set.of(0, 1, 2);
 
-  private final RejoinGuard rejoinGuard = new RejoinGuard(0, NONCE);
+  private final RejoinGuard rejoinGuard = new RejoinGuard(0, NONCE, null);
 
   @Test
   void oneOtherMemberIsNotEnoughToLearnTheTermForItMayBeTheDeposedLeader() {
@@ -44,7 +45,7 @@ class RejoinGuardTest {
 
   @Test
   void itAsksTheMembersOfTheNewestChangeThatAnyoneKnowsOldAndNewAlike() {
-    var changing = new TermAndConfig(5, 10, List.of(Set.of(0, 3, 4), THREE));
+    var changing = new TermAndConfig(5, 10, List.of(Set.of(0, 3, 4), THREE), false);
     rejoinGuard.heard(1, changing);
     rejoinGuard.heard(2, standing(5, THREE));
     assertThat(rejoinGuard.review(standing(0, THREE))).containsExactly(3, 4);
@@ -69,7 +70,22 @@ class RejoinGuardTest {
     assertThat(rejoinGuard.knowsTerm()).isTrue();
   }
 
+  /** Members 0, 1 and 2 may have elected a leader that 3 and 4 have never heard of. */
+  @Test
+  void aCopyDoesNotLearnTheTermFromAnotherCopy() {
+    Set<Integer> five = Set.of(0, 1, 2, 3, 4);
+    var copy = new RejoinGuard(0, NONCE, new CopiedLog(Path.of("log"), 4));
+    copy.heard(1, new TermAndConfig(4, 0, List.of(five), true));
+    copy.heard(3, standing(4, five));
+    copy.heard(4, standing(4, five));
+    assertThat(copy.review(standing(4, five))).containsExactly(1, 2);
+
+    copy.heard(2, new TermAndConfig(5, 0, List.of(five), true));
+    assertThat(copy.review(standing(4, five))).isEmpty();
+    assertThat(copy.mayFollow(4)).isFalse();
+  }
+
   private static TermAndConfig standing(long term, Set<Integer> members) {
-    return new TermAndConfig(term, 0, List.of(members));
+    return new TermAndConfig(term, 0, List.of(members), false);
   }
 }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -76,9 +77,33 @@ class VoteCounterTest {
     assertThat(VoteCounter.elects(first(size), votes)).isFalse();
   }
 
-  /** Members 0, 1 and 2 committed an entry. The first two are back with older disks. */
+  @ParameterizedTest
+  @EnumSource(names = {"COPIED", "COPIED_BUT_LED"})
+  void oneCopyIsTheVoteToSpareAndTwoNeedTheFifthMember(Memory copy) {
+    Map<Integer, Memory> votes = votes(first(4), Memory.UNPROVEN);
+    votes.put(0, copy);
+    assertThat(VoteCounter.elects(first(5), votes)).isTrue();
+
+    votes.put(1, copy);
+    assertThat(VoteCounter.elects(first(5), votes)).isFalse();
+
+    votes.put(4, Memory.UNPROVEN);
+    assertThat(VoteCounter.elects(first(5), votes)).isTrue();
+  }
+
+  /** One member has caught up, so a majority has the entries of a leader that all elected. */
   @Test
-  @ExpectedToFail("two old disks and an absent member turn the controller back")
+  void aMovedGroupMayLoseItsFirstLeaderBeforeAllHaveCaughtUp() {
+    var votes = Map.of(0, Memory.UNPROVEN, 1, Memory.COPIED_BUT_LED, 2, Memory.COPIED);
+
+    assertThat(VoteCounter.elects(first(3), votes)).isTrue();
+  }
+
+  /**
+   * Members 0, 1 and 2 committed an entry. The first two are back on snapshots of their volumes.
+   */
+  @Test
+  @ExpectedToFail("two old snapshots of volumes and an absent member turn the controller back")
   void twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth() {
     assertThat(VoteCounter.elects(first(5), votes(Set.of(0, 1, 3, 4), Memory.UNPROVEN))).isFalse();
   }

@@ -1,0 +1,49 @@
+package io.ringstream.platform.raft;
+
+import com.google.common.primitives.Longs;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Remembers that a log's files were copied, until its member has proved that it lacks nothing. The
+ * copy may be an old one, and its bytes cannot tell. The file system can: see {@link
+ * SyncMark#isCopy}.
+ *
+ * @param lastTerm of the log's last entry when the copy was found
+ */
+record CopiedLog(Path folder, long lastTerm) {
+  static final String FILE = "copied";
+
+  private static final int MAGIC = 0x52534350; // RSCP
+
+  /** Also true if that was found at an earlier start, and the member has not caught up since. */
+  static boolean isIn(Path folder) throws IOException {
+    return Files.exists(folder.resolve(FILE)) || SyncMark.isCopy(folder);
+  }
+
+  /** Must come before the log is repaired or opened, which renews its mark. */
+  static CopiedLog note(Path folder, long lastTerm) throws IOException {
+    Path file = folder.resolve(FILE);
+    try {
+      if (!SyncMark.isCopy(folder)) {
+        return new CopiedLog(folder, Longs.fromByteArray(ChecksummedFile.read(file, MAGIC)));
+      }
+    } catch (CorruptFileException _) {
+      // It is written again.
+    }
+    ChecksummedFile.write(file, MAGIC, Longs.toByteArray(lastTerm));
+    return new CopiedLog(folder, lastTerm);
+  }
+
+  VoteCounter.Memory memory(LogEntryId last) {
+    return last.term() > lastTerm ? VoteCounter.Memory.COPIED_BUT_LED : VoteCounter.Memory.COPIED;
+  }
+
+  void forget() {
+    DurableFiles.deleteTree(folder.resolve(FILE));
+  }
+}
