@@ -179,7 +179,6 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - Two old snapshots of volumes among control's five ([copied folders are recognized](bugs/two-old-disks-turn-the-controller-back.md)), while a third member is absent, can elect a leader that lacks entries. That is one fault more than is promised.
 - After a power cut, control waits for all five members if one of them has an empty disk.
 - Control elects unanimously when a majority of its disks has gone back, unless all of those are empty or known to be copies. It can then lose entries, and the floors with them.
-- Reading the floor fences nobody. If two disks of a shard go back, and a report of its dead leader reaches control only after both members have restarted and read the floor, that floor is too low.
 - A shard with two holders away waits for one of them. A lost new replica alone [no longer stops it](bugs/one-kill-in-a-move-stops-a-shard.md).
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed all of that copy's log, though it may have been sound.

@@ -5,9 +5,11 @@
 **How it showed.** A shard's leader commits links and reports them. It and the other member with those links come back with older disks, and the shard goes on without the links, which nobody had acknowledged.
 The report then arrives, and the next watermark covers positions that later batches fill.
 
-**Cause.** Within an epoch, the controller kept the furthest position that any leader had reported.
+**Cause.** Within an epoch, the controller kept the furthest position that any leader had reported. Reading the floor fenced nobody, and missed a report that was still being committed.
 
-**Fix.** `ShardProgress` ignores a report from an earlier term than one that it has. If the late report comes first, the controller knows of links that no replica has.
-The shard then takes no more and the status says so, as for any links whose two disks are lost.
+**Fix.** A report counts only with the shard's current token, which the controller's replies carry and which changes whenever a replica reads the floor (`ProgressFence`). A dead leader cannot get the new one.
+The floor is read after the next round. `ShardProgress` also ignores a report from an earlier term than one that it has.
 
-**Test.** `ShardProgressTest`.
+**Test.** `ActiveControllerTest.aReportThatArrivesAfterAReplicaHasReadTheFloorClaimsNoPositions` and `theFloorIncludesAReportThatIsStillBeingCommitted`. The first replaces a case of `ShardProgressTest` that was expected to fail.
+
+**Cost.** One more report after a change of leader or a replica's start, and two new fields in messages.

@@ -68,6 +68,7 @@ import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
+import io.ringstream.service.FencingToken;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -109,6 +110,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final ArchiveRetention retention;
   private final ChangeFence fence;
   private final Heartbeats heartbeats;
+  private final ProgressFence progressFence;
   private final WatchCoordinator watches;
   private final SlowNodeDetector slowNodes;
   private final ShardQuorumRecovery recovery;
@@ -156,6 +158,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.heartbeats = new Heartbeats(endpoint, liveness);
     this.polls = new LongPolls(loop, rounds::state);
     this.fence = new ChangeFence(log, loop::nowMillis);
+    this.progressFence = new ProgressFence(fence::issue);
     this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
 
     liveness
@@ -188,8 +191,11 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
     int shard = report.shard();
+    if (progressFence.admits(report)) {
+      reported.set(shard, reported.get(shard).with(report));
+    }
+    FencingToken token = progressFence.tokenOf(shard);
     liveness.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);
-    reported.set(shard, reported.get(shard).with(report));
     throttle.waiting(shard, report.waitingLinks());
     liveness.noteSize(new NodeReport.ShardSize(shard, report.end(), report.storedBytes(), 0));
     diskRoom = null;
@@ -208,7 +214,8 @@ final class ActiveController implements CommitBatcher.Listener {
               credit,
               room.isFull(shard),
               liveness.largeBatches().credit(room, shard, report.end(), report.demand()),
-              room.greatestCredit(shard));
+              room.greatestCredit(shard),
+              token);
         });
   }
 
@@ -363,8 +370,10 @@ final class ActiveController implements CommitBatcher.Listener {
     return watches.switchGuard().readThawed(ActiveController::newest);
   }
 
+  /** The floor includes the reports that have been counted, and are yet to be committed. */
   CompletableFuture<LogEntryId> floor(ReadFloor request) {
-    return rounds.read(state -> state.ledger().acknowledged().get(request.shard()));
+    progressFence.noteOpened(request);
+    return rounds.afterNextRound(state -> state.ledger().acknowledged().get(request.shard()));
   }
 
   CompletableFuture<Status> status(GetStatus asker) {

@@ -66,6 +66,7 @@ public final class LocalShardReplicas {
   private final LocalDiskRoom diskRoom;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private long arrangedVersion;
+  private long openings;
 
   private static final class Replica {
     final RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
@@ -213,7 +214,8 @@ public final class LocalShardReplicas {
               applyAcknowledged(shard, replica, taken.log());
               if (replica.maintained != taken) {
                 replica.maintained = taken;
-                fetchFloor(shard, replica, taken);
+                fetchFloor(
+                    new ReadFloor(shard, config.id(), incarnation + ++openings), replica, taken);
                 replica.maintenance =
                     new ReplicaMaintenance(
                         shard,
@@ -249,15 +251,15 @@ public final class LocalShardReplicas {
    * A log that has just been opened takes no part in its group until the controller has answered.
    */
   private void fetchFloor(
-      int shard,
+      ReadFloor read,
       Replica replica,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
     if (replica.replicaHandle.taken().orElse(null) == taken) {
       main.loop()
           .when(
-              controller.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
+              controller.call(read, FLOOR_TIMEOUT_MILLIS),
               taken.log()::learnFloor,
-              _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(shard, replica, taken)));
+              _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(read, replica, taken)));
     }
   }
 

@@ -9,6 +9,7 @@ import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
@@ -29,11 +30,13 @@ import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.service.Author;
+import io.ringstream.service.FencingToken;
 import io.ringstream.watch.WatchEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,7 @@ class ActiveControllerTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ControllerStateMachine machine = CommitBatcherTest.founded(SHARDS);
   private final ManualLog<Boolean> log = new ManualLog<>(machine);
+  private final List<FencingToken> fences = new ArrayList<>();
   private ActiveController controller;
 
   @BeforeEach
@@ -63,6 +67,12 @@ class ActiveControllerTest {
             InstantSource.fixed(Instant.EPOCH),
             new JobAndAuditArchive(data),
             new WatchEnvironment(null, null, new Random(1)));
+    for (int shard = 0; shard < SHARDS; shard++) {
+      var first = report(shard, new LogEntryId(1, 0), 0, null);
+      commitFor(100);
+      fences.add(first.resultNow().fence());
+    }
+    loop.runFor(1);
   }
 
   @Test
@@ -91,6 +101,34 @@ class ActiveControllerTest {
     commit();
     assertThat(second.resultNow().stamps())
         .containsExactly(new WatermarkRange(0, 5, 1), new WatermarkRange(5, 9, 2));
+  }
+
+  /** Both disks with the dead leader's last links went back before anyone had heard of them. */
+  @Test
+  void aReportThatArrivesAfterAReplicaHasReadTheFloorClaimsNoPositions() {
+    controller.floor(new ReadFloor(0, 1, 7));
+    var late = report(0, 500);
+    commitFor(100);
+    assertThat(late.resultNow().end()).isZero();
+
+    controller.floor(new ReadFloor(0, 1, 7));
+    var successor = report(0, new LogEntryId(2, 6), 100, late.resultNow().fence());
+    commitFor(100);
+    assertThat(successor.resultNow().end()).isEqualTo(100);
+  }
+
+  @Test
+  void theFloorIncludesAReportThatIsStillBeingCommitted() {
+    report(0, 5);
+    var floor = controller.floor(new ReadFloor(0, 1, 7));
+    runRound();
+    while (log.waitingConfirmations() > 0) {
+      log.confirm();
+      runRound();
+    }
+    commitFor(100);
+
+    assertThat(floor.resultNow()).isEqualTo(new LogEntryId(1, 5));
   }
 
   @Test
@@ -158,8 +196,7 @@ class ActiveControllerTest {
         controller.tokens(
             Author.cluster("node 9"),
             state -> AccessTokenUpdater.offer(state, new OfferToken(9, admin("admin"))));
-    runRound();
-    commit();
+    commitFor(100);
 
     assertThat(offer).isCompletedExceptionally();
   }
@@ -235,9 +272,13 @@ class ActiveControllerTest {
   }
 
   private CompletableFuture<ShardProgressResponse> report(int shard, long end) {
+    return report(shard, new LogEntryId(1, end), end, fences.get(shard));
+  }
+
+  private CompletableFuture<ShardProgressResponse> report(
+      int shard, LogEntryId entry, long end, FencingToken fence) {
     return controller.reached(
-        new ReportShardProgress(
-            shard, shard, end, 0, new LogEntryId(1, end), 0, 0, DiskDemand.NONE));
+        new ReportShardProgress(shard, shard, end, 0, entry, 0, 0, DiskDemand.NONE, fence));
   }
 
   private void commit() {

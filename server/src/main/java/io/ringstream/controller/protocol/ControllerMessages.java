@@ -115,6 +115,7 @@ public final class ControllerMessages {
    *
    * @param entry a committed entry of its log, at or after those that the other figures come from
    * @param emptyBatches the positions without a watermark that batches without links have taken
+   * @param fence from the last reply. Without the current one, {@code end} is not counted.
    */
   public record ReportShardProgress(
       int node,
@@ -125,7 +126,8 @@ public final class ControllerMessages {
       long waitingLinks,
       long storedBytes,
       DiskDemand demand,
-      long[] emptyBatches)
+      long[] emptyBatches,
+      @Nullable FencingToken fence)
       implements RpcRequest<ShardProgressResponse> {
     /** A report of a shard that has had no batch without links. */
     public ReportShardProgress(
@@ -136,8 +138,19 @@ public final class ControllerMessages {
         LogEntryId entry,
         long waitingLinks,
         long storedBytes,
-        DiskDemand demand) {
-      this(node, shard, end, stampedThrough, entry, waitingLinks, storedBytes, demand, new long[0]);
+        DiskDemand demand,
+        @Nullable FencingToken fence) {
+      this(
+          node,
+          shard,
+          end,
+          stampedThrough,
+          entry,
+          waitingLinks,
+          storedBytes,
+          demand,
+          new long[0],
+          fence);
     }
   }
 
@@ -156,7 +169,8 @@ public final class ControllerMessages {
       long creditLinks,
       boolean diskFull,
       DiskCredit room,
-      DiskCredit greatestRoom) {}
+      DiskCredit greatestRoom,
+      FencingToken fence) {}
 
   /**
    * A head's long poll for a watermark. If {@code fresh}, the reply is at least as new as anything
@@ -350,8 +364,12 @@ public final class ControllerMessages {
 
   public record ReadResponse(long watermark, long[] positions, long metadataVersion) {}
 
-  /** A fresh read of the last entry of a shard's log that the controller has acted on. */
-  public record ReadFloor(int shard) implements RpcRequest<LogEntryId> {}
+  /**
+   * A fresh read of the last entry of a shard's log that the controller has acted on.
+   *
+   * @param opening differs each time that the node opens the log
+   */
+  public record ReadFloor(int shard, int node, long opening) implements RpcRequest<LogEntryId> {}
 
   /**
    * Asks for the status, which is healthy only if the controller has heard from this incarnation of

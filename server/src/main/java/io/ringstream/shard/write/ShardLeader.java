@@ -14,6 +14,7 @@ import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.FencingToken;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
@@ -63,6 +64,8 @@ public final class ShardLeader {
   private final Deque<PendingFragment> toAppend = new ArrayDeque<>();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
   private List<WatermarkRange> watermarks = List.of();
+  private @Nullable FencingToken fence;
+  private boolean lastReportCounted;
   private long coveredEnd = -1;
   private long creditLinks;
   private long linksSinceReport;
@@ -167,7 +170,7 @@ public final class ShardLeader {
     boolean needsCredit = !appendQueue.isEmpty() && !mayTakeMore();
     if (state == State.LEADING
         && !reporting
-        && (machine.store().end() > coveredEnd || needsCredit)) {
+        && (machine.store().end() > coveredEnd || !lastReportCounted || needsCredit)) {
       reporting = true;
       loop.after(
           needsCredit ? Math.max(0, lastReportMillis + limits.paceMillis() - loop.nowMillis()) : 0,
@@ -340,7 +343,8 @@ public final class ShardLeader {
             appendQueue.links(),
             machine.store().bytes(),
             disk.takeDemand(),
-            machine.emptyBatches());
+            machine.emptyBatches(),
+            fence);
     loop.when(
         controller.call(report, REPORT_TIMEOUT_MILLIS),
         covered -> {
@@ -355,6 +359,8 @@ public final class ShardLeader {
 
   private void covered(ShardProgressResponse covered, long linksReported) {
     reporting = false;
+    lastReportCounted = covered.fence().equals(fence);
+    fence = covered.fence();
     if (covered.end() > machine.store().end()) {
       // Either another leader has taken over, or all replicas have lost links. This leader must not
       // continue.

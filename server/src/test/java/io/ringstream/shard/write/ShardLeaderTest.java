@@ -23,6 +23,7 @@ import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.FencingToken;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
@@ -58,6 +59,7 @@ class ShardLeaderTest {
   private ManualLog<List<AppendResult>> log;
   private ControllerClient controller;
   private ShardLeader leader;
+  private final FencingToken fence = new FencingToken("progress", 1, 1, 0);
   private long batchesSent;
   private long memoryBytes = 1 << 20;
   private DiskCredit room = DiskCredit.UNLIMITED;
@@ -98,6 +100,17 @@ class ShardLeaderTest {
 
     cover(new WatermarkRange(0, 2, 7), new WatermarkRange(2, 5, 9));
     assertThat(second).isCompletedWithValue(new Saved(9));
+  }
+
+  @Test
+  void aReportThatDidNotCountIsMadeAgainWithTheNewToken() {
+    var response = new ShardProgressResponse(0, List.of(), 0, false, room, greatestRoom, fence);
+    peers.reply(ReportShardProgress.class, _ -> true, response);
+    loop.runFor(PACE_MILLIS);
+
+    assertThat(peers.waiting(ReportShardProgress.class))
+        .extracting(ReportShardProgress::fence)
+        .containsExactly(fence);
   }
 
   @Test
@@ -180,7 +193,7 @@ class ShardLeaderTest {
   @Test
   void aFullDiskRefusesEvenASmallBatchThatHasCredit() {
     var batch = save("a", 2);
-    respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true, room, greatestRoom));
+    respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true, room, greatestRoom, fence));
 
     tickAfter(TIMEOUT_MILLIS - 500);
 
@@ -353,18 +366,24 @@ class ShardLeaderTest {
   }
 
   private void grantCredit(long links) {
-    respond(new ShardProgressResponse(0, List.of(), links, false, room, greatestRoom));
+    respond(new ShardProgressResponse(0, List.of(), links, false, room, greatestRoom, fence));
   }
 
   private void cover(WatermarkRange... ranges) {
     long end = ranges[ranges.length - 1].to();
     respond(
-        new ShardProgressResponse(end, List.of(ranges), AMPLE_CREDIT, false, room, greatestRoom));
+        new ShardProgressResponse(
+            end, List.of(ranges), AMPLE_CREDIT, false, room, greatestRoom, fence));
   }
 
+  /** A leader's first report has no token, so it must report again. */
   private void respond(ShardProgressResponse response) {
+    boolean isFirst = peers.waiting(ReportShardProgress.class).getFirst().fence() == null;
     peers.reply(ReportShardProgress.class, _ -> true, response);
     loop.runFor(PACE_MILLIS);
+    if (isFirst && !peers.waiting(ReportShardProgress.class).isEmpty()) {
+      respond(response);
+    }
   }
 
   private static void assertRefused(CompletableFuture<Saved> reply, Code code) {
