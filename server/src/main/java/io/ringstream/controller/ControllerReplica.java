@@ -117,7 +117,6 @@ public final class ControllerReplica {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.client = client;
-    this.soleMemberGuard = new SoleMemberGuard(config, endpoint, metadataCache);
     this.newKey = newKey;
     this.watches = watches;
     this.replicaHandle =
@@ -128,6 +127,7 @@ public final class ControllerReplica {
             logs,
             maintenance,
             ControllerStateMachine::new);
+    this.soleMemberGuard = new SoleMemberGuard(config, endpoint, metadataCache, replicaHandle);
     endpoint
         .peers()
         .serve(

@@ -6,7 +6,12 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,52 +22,120 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps an older disk, from when its node was the controller's only member, from leading a cluster
  * that has grown since. Such a member needs nobody's vote. So after a start it first asks every
- * other node that it knows of for newer metadata.
+ * other node that it knows of for newer metadata. It may know of none, so the nodes of a cluster
+ * that has grown from one keep calling each other, and it waits a moment for such a call.
  */
 final class SoleMemberGuard {
   private static final Logger LOG = LoggerFactory.getLogger(SoleMemberGuard.class);
   private static final long ASK_MILLIS = 2_000;
   private static final long USUAL_WAIT_MILLIS = 10_000;
+  private static final long CALL_EVERY_MILLIS = 300;
+  static final long LISTEN_MILLIS = 1_000;
+  static final long COPY_LISTENS_MILLIS = 5_000;
 
   private final NodeConfig config;
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
+  private final RaftReplicaHandle<?, ?> replica;
+  private final boolean isCopy;
   private final long sinceMillis;
+  private final Set<NodeAddress> callers = new HashSet<>();
+  private final Set<Integer> called = new HashSet<>();
   private final Set<Integer> asked = new HashSet<>();
   private final Set<Integer> answered = new HashSet<>();
   private boolean passed;
   private boolean warned;
 
-  SoleMemberGuard(NodeConfig config, LoopRpc endpoint, MetadataCache metadataCache) {
+  /** {@code settled}: the controller is known to have committed a list of several members. */
+  record ClusterHasGrown(NodeAddress caller, boolean settled) implements RpcRequest<Done> {}
+
+  SoleMemberGuard(
+      NodeConfig config,
+      LoopRpc endpoint,
+      MetadataCache metadataCache,
+      RaftReplicaHandle<?, ?> replica) {
+    this.replica = replica;
     this.config = config;
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.sinceMillis = endpoint.loop().nowMillis();
     this.passed = config.trustDisk() || metadataCache.latest() == null;
+    this.isCopy = !passed && replica.isCopyOfOneMember();
+    endpoint.answer(ClusterHasGrown.class, this::heard);
+    endpoint.loop().every(CALL_EVERY_MILLIS, this::callTheOthers);
   }
 
   /** Whether the controller's log may be opened. Asks the others, until it may. */
   boolean passes(ClusterMetadata metadata) {
-    if (passed || !metadata.control().members().equals(List.of(config.id()))) {
-      passed = true;
+    if (passed) {
       return true;
     }
+    if (!metadata.control().members().equals(List.of(config.id()))) {
+      // A log of one member is set aside only when the members have stopped changing.
+      passed = !isCopy || metadata.control().isAtRest();
+      warnOfLongWait("the controller's members to settle");
+      return passed;
+    }
     List<Integer> unheard =
-        Stream.concat(config.members().stream(), metadata.members().stream())
+        Stream.of(config.members(), metadata.members(), callers)
+            .flatMap(Collection::stream)
             .map(NodeAddress::id)
             .filter(node -> node != config.id() && !metadata.removed().contains(node))
             .filter(node -> !answered.contains(node))
             .distinct()
             .toList();
     unheard.stream().filter(asked::add).forEach(node -> ask(node, metadata.version()));
-    passed = unheard.isEmpty();
+    long listenMillis = isCopy ? COPY_LISTENS_MILLIS : LISTEN_MILLIS;
+    passed = unheard.isEmpty() && endpoint.loop().nowMillis() - sinceMillis >= listenMillis;
+    warnOfLongWait("nodes " + unheard);
+    return passed;
+  }
+
+  private void warnOfLongWait(String awaited) {
     if (!passed && !warned && endpoint.loop().nowMillis() - sinceMillis > USUAL_WAIT_MILLIS) {
       warned = true;
       LOG.warn(
-          "This node waits for nodes {}, in case its disk is from before the cluster grew: start them, or set trust-disk if it is not",
-          unheard);
+          "This node waits for {}, in case its disk is from before the cluster grew: start the other nodes, or set trust-disk if it is not",
+          awaited);
     }
-    return passed;
+  }
+
+  /** A cluster that was founded by one node has one shard for good. */
+  private void callTheOthers() {
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata == null
+        || metadata.shards().size() > 1
+        || metadata.control().members().size() == 1) {
+      return;
+    }
+    var news = new ClusterHasGrown(config.self(), metadata.control().isAtRest());
+    for (int node : metadata.memberIds()) {
+      if (node != config.id() && called.add(node)) {
+        endpoint
+            .loop()
+            .when(
+                endpoint.call(node, news, ASK_MILLIS),
+                _ -> called.remove(node),
+                _ -> called.remove(node));
+      }
+    }
+  }
+
+  private Done heard(ClusterHasGrown news) {
+    ClusterMetadata metadata = metadataCache.latest();
+    int caller = news.caller().id();
+    if (metadata == null || metadata.removed().contains(caller)) {
+      return Done.DONE;
+    }
+    if (news.settled() && replica.leadsAlone()) {
+      throw FatalExit.refusing(
+          "The folder %s is from before the cluster grew, and this node has led alone with it. What it acknowledged meanwhile is not in the cluster: keep the folder, and give this node an empty one, with node %d in its members setting."
+              .formatted(config.data(), caller));
+    }
+    if (!passed && metadata.member(caller).isEmpty() && callers.add(news.caller())) {
+      endpoint.peers().meet(List.of(news.caller()));
+    }
+    return Done.DONE;
   }
 
   private void ask(int node, long version) {

@@ -241,10 +241,8 @@ public final class LocalShardReplicas {
 
   /** A sole member elects itself, so it must be sure that its group has not grown since. */
   private boolean mayOpen(ReplicaPlacement placement) {
-    ClusterMetadata metadata = metadataCache.metadata();
     return !placement.members().equals(List.of(config.id()))
-        || (config.members().size() == 1 && metadata.members().size() == 1)
-        || controller.isConfirmed(metadata);
+        || controller.isConfirmed(metadataCache.metadata());
   }
 
   /**

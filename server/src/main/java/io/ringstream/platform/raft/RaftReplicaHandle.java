@@ -95,6 +95,18 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     return vacated && changing;
   }
 
+  /** Whether the log, which is not open, has one member and is known to be a copy. Blocks. */
+  public boolean isCopyOfOneMember() {
+    Path log = folder.resolve("log");
+    return logs.isCopy(log) && logs.hasOneMember(log);
+  }
+
+  public boolean leadsAlone() {
+    return taken()
+        .filter(now -> now.log().isLeader() && now.log().members().size() == 1)
+        .isPresent();
+  }
+
   public void take(List<Integer> members, RecoveryEpoch epoch) {
     take(members, false, epoch);
   }

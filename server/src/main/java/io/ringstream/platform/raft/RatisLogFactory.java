@@ -114,6 +114,16 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     }
   }
 
+  @Override
+  public boolean isCopy(Path folder) {
+    try {
+      List<Path> own = RaftLogVerifier.foldersIn(folder);
+      return !own.isEmpty() && CopiedLog.isIn(own.getFirst());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   private <R> RatisLog<R> start(
       int group,
       Path folder,

@@ -111,5 +111,10 @@ public interface ReplicatedLog<R> {
     default boolean hasOneMember(Path folder) {
       return false;
     }
+
+    /** Whether the files in that folder, whose log is not open, are known to be copies. */
+    default boolean isCopy(Path folder) {
+      return false;
+    }
   }
 }
