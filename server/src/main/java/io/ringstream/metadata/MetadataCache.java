@@ -124,7 +124,7 @@ public final class MetadataCache {
   /** Only one thread may call this. */
   public void adopt(MetadataUpdate revision) {
     ClusterMetadata known = metadata;
-    if ((known != null && revision.metadata().version() <= known.version())
+    if ((known != null && !mayFollow(revision.metadata(), known))
         || !clusterId.bindTo(revision.metadata())) {
       return;
     }
@@ -160,6 +160,15 @@ public final class MetadataCache {
 
   public void noteReady(Set<Integer> members) {
     ready = members;
+  }
+
+  /**
+   * The controller never goes back to one member. Such metadata comes from a disk from before the
+   * cluster grew, however high its version is.
+   */
+  private static boolean mayFollow(ClusterMetadata next, ClusterMetadata known) {
+    boolean hasGrown = known.control().isAtRest() && known.control().members().size() > 1;
+    return next.version() > known.version() && !(hasGrown && next.control().holders().size() == 1);
   }
 
   private static List<JobRecord> endedIn(ClusterMetadata metadata) {

@@ -26,6 +26,15 @@ class MetadataCacheTest {
   }
 
   @Test
+  void aGrownClusterTakesNoMetadataFromADiskThatHasLedAlone(@TempDir Path folder) {
+    MetadataCache cache = TestMetadata.metadataCache(folder, TestMetadata.founding(3));
+
+    cache.adopt(MetadataUpdate.of(TestMetadata.founding(1).withVersion(99), 0));
+
+    assertThat(cache.metadata().members()).hasSize(3);
+  }
+
+  @Test
   void aFolderOfAnEarlierReleaseGetsItsClustersId(@TempDir Path folder) throws IOException {
     long id = TestMetadata.metadataCache(folder, TestMetadata.founding(3)).clusterId();
     Files.delete(folder.resolve(ClusterId.FILE));
