@@ -120,9 +120,7 @@ final class ReplicaMaintenance {
     // A sole replica has only what it set aside, and must go on with its other work if that fails.
     Optional<PositionRange> restorable =
         others.isEmpty()
-            ? gaps.stream()
-                .filter(gap -> !setAside.read(gap, machine.history()).isEmpty())
-                .findFirst()
+            ? gaps.stream().filter(gap -> !readOwnCopy(gap).isEmpty()).findFirst()
             : Optional.empty();
     if (restorable.isPresent()) {
       restore(restorable.get());
@@ -194,13 +192,18 @@ final class ReplicaMaintenance {
    * aside has missed an unknown number of purges, so all are applied again.
    */
   private void restore(PositionRange gap) {
-    List<StoredChunk> chunks = setAside.read(gap, machine.history());
+    List<StoredChunk> chunks = readOwnCopy(gap);
     if (chunks.isEmpty()) {
       lender++;
       step();
     } else {
       fill(gap, new RangeResponse(chunks, metadataCache.metadata().version(), 0));
     }
+  }
+
+  private List<StoredChunk> readOwnCopy(PositionRange gap) {
+    List<StoredChunk> chunks = store.readDamaged(gap);
+    return chunks.isEmpty() ? setAside.read(gap, machine.history()) : chunks;
   }
 
   private void fill(PositionRange gap, RangeResponse rangeResponse) {

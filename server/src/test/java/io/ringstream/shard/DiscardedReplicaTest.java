@@ -24,14 +24,17 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
+import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,11 +46,13 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class DiscardedReplicaTest {
   private static final long NEXT_EPOCH = 1_000_000_001;
+  private static final int MAX_LINKS = 10_000;
 
   @TempDir private Path folder;
   private ShardStateMachine replica;
   private ShardStateMachine leader;
   private boolean hasRoom = true;
+  private boolean leaderLends;
   private ClusterMetadata metadata = TestMetadata.founding(3);
 
   @BeforeEach
@@ -203,6 +208,83 @@ class DiscardedReplicaTest {
     assertThat(stored()).containsExactly("a", "b");
   }
 
+  @Test
+  void twoCopiesThatAreDamagedInDifferentPlacesMendEachOther() throws IOException {
+    String[] names = IntStream.range(0, 3_000).mapToObj(i -> "host:" + i).toArray(String[]::new);
+    apply(replica, 1, names);
+    apply(leader, 1, names);
+    byte[] snapshot = replica.snapshot();
+    leader.snapshot();
+    damage(leader, "leader", 0.8);
+    damage(replica, "replica", 0.2);
+    // The other replica has only what it could read of its own file.
+    List<StoredChunk> sound = leader.store().readDamaged(new PositionRange(0, names.length));
+    leader.store().fill(new PositionRange(0, sound.getLast().to()), sound);
+    leaderLends = true;
+
+    reopenAndRepair(snapshot);
+
+    assertThat(replica.store().gaps()).isEmpty();
+    assertThat(stored()).containsExactly(names);
+  }
+
+  @Test
+  void aSoleReplicaKeepsItsLinksIfOnlyTheEndOfASegmentIsDamaged() throws IOException {
+    metadata = metadata.withPlacement(0, ReplicaPlacement.at(List.of(0)));
+    apply(replica, 1, "a", "b");
+    byte[] snapshot = replica.snapshot();
+    damage(replica, "replica", 0.99);
+
+    reopenAndRepair(snapshot);
+
+    assertThat(stored()).containsExactly("a", "b");
+  }
+
+  /** A crash came before the snapshot was saved, and the shard went on without that link. */
+  @Test
+  void aDamagedSegmentBeyondTheSnapshotIsNeverRead() throws IOException {
+    byte[] empty = replica.snapshot();
+    apply(replica, 1, "lost");
+    replica.snapshot();
+    damage(replica, "replica", 0.99);
+    apply(leader, NEXT_EPOCH, "a");
+
+    replica.open(empty);
+    replica.jumpTo(leader.snapshot());
+    reopenAndRepair(leader.snapshot());
+
+    assertThat(replica.store().gaps()).containsExactly(new PositionRange(0, 1));
+  }
+
+  /** A folder in the file's place fails every read, as a bad sector does. */
+  @Test
+  void aSegmentThatCannotBeReadIsFetchedAgain() throws IOException {
+    apply(replica, 1, "a");
+    apply(leader, 1, "a");
+    byte[] snapshot = replica.snapshot();
+    Path segment = segmentOf("replica");
+    Files.delete(segment);
+    Files.createDirectory(segment);
+    leaderLends = true;
+
+    reopenAndRepair(snapshot);
+
+    assertThat(stored()).containsExactly("a");
+  }
+
+  private void damage(ShardStateMachine machine, String name, double place) throws IOException {
+    byte[] bytes = Files.readAllBytes(segmentOf(name));
+    bytes[(int) (place * bytes.length)] ^= 1;
+    Files.write(segmentOf(name), bytes);
+    assertThat(machine.store().scrub(machine.store().segments().getFirst())).isFalse();
+  }
+
+  private Path segmentOf(String name) throws IOException {
+    try (var files = Files.list(folder.resolve(name + "/links"))) {
+      return files.filter(file -> file.toString().endsWith(".segment")).findAny().orElseThrow();
+    }
+  }
+
   private void discardAndRepair() {
     replica.open(null);
     replica.jumpTo(leader.snapshot());
@@ -234,8 +316,14 @@ class DiscardedReplicaTest {
         _ -> hasRoom);
     for (int round = 0; round < 20; round++) {
       loop.runFor(500);
-      if (!peers.waiting(FetchRange.class).isEmpty()) {
-        peers.fail(FetchRange.class, RpcException.declined("this replica has the same gap"));
+      for (FetchRange fetch : peers.waiting(FetchRange.class)) {
+        if (leaderLends
+            && leader.store().gaps().stream().noneMatch(gap -> gap.contains(fetch.from()))) {
+          var chunks = leader.store().read(new PositionRange(fetch.from(), fetch.to()), MAX_LINKS);
+          peers.reply(FetchRange.class, _ -> true, new RangeResponse(chunks, 0, 0));
+        } else {
+          peers.fail(FetchRange.class, RpcException.declined("this replica has the same gap"));
+        }
       }
     }
   }
@@ -268,7 +356,7 @@ class DiscardedReplicaTest {
 
   /** The links before the first gap. */
   private List<String> stored() {
-    return replica.store().read(new PositionRange(0, replica.store().end()), 100).stream()
+    return replica.store().read(new PositionRange(0, replica.store().end()), MAX_LINKS).stream()
         .filter(chunk -> chunk.links() > 0)
         .flatMap(chunk -> Chunks.linksOf(chunk.chunk()).stream())
         .map(Link::src)

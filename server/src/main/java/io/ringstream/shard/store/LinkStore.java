@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * up to {@link #end}. The open segment is never synced, because the shard's log holds the same
  * links until a snapshot, and the segment is closed before that.
  *
- * <p>Damage is never returned: a damaged closed segment becomes a gap. Any other failure of the
- * disk is an {@link UncheckedIOException}, after which the store must not be used.
+ * <p>Damage is never returned: a closed segment that is damaged or unreadable becomes a gap. Any
+ * other failure of the disk is an {@link UncheckedIOException}, after which the store must not be
+ * used.
  */
 public final class LinkStore implements AutoCloseable {
   private final SegmentDirectory directory;
@@ -36,6 +37,7 @@ public final class LinkStore implements AutoCloseable {
     closed = new SegmentSet(directory, directory.recover(end));
     rewriter = new SegmentRewriter(directory, closed);
     rewriter.trimTo(end);
+    directory.distrustDamagedBeyond(end);
     open = directory.startOpenSegment(end);
   }
 
@@ -167,6 +169,11 @@ public final class LinkStore implements AutoCloseable {
   }
 
   // For the maintenance thread.
+
+  /** Consecutive sound chunks of a damaged segment, from the start of a gap on, or none. */
+  public List<StoredChunk> readDamaged(PositionRange gap) {
+    return directory.readDamaged(gap, SetAsideLinks.MAX_LINKS);
+  }
 
   /**
    * Writes a segment for a span in a gap, from another replica's chunks, which may reach beyond it.

@@ -50,6 +50,8 @@ final class SegmentDirectory {
         damaged.add(file);
       }
     }
+    // A new file must not take a damaged one's name, and later its place.
+    damagedSegments().forEach(old -> lastSerial.accumulateAndGet(old.name().serial(), Math::max));
     List<ClosedSegment> segmentSet = keepNewest(found);
     sync();
     return segmentSet;
@@ -87,19 +89,58 @@ final class SegmentDirectory {
     if (!Files.exists(file)) {
       return;
     }
+    LOG.warn("Until they do, it is kept as {}.", keepAsDamaged(file));
+  }
+
+  private Path keepAsDamaged(Path file) {
     Path aside = file.resolveSibling(file.getFileName() + DAMAGED_SUFFIX);
-    LOG.warn("Until they do, it is kept as {}.", aside);
     try {
       Files.move(file, aside, REPLACE_EXISTING);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot set aside " + file, e);
     }
     damaged.add(aside);
+    return aside;
   }
 
   /** The files that {@link #condemn} has kept, less any that an operator has removed. */
   List<Path> damagedFiles() {
     return damaged.stream().filter(Files::exists).toList();
+  }
+
+  /** Consecutive sound chunks of a damaged file, from the start of a span on, or none. */
+  List<StoredChunk> readDamaged(PositionRange span, int maxLinks) {
+    return damagedSegments().stream()
+        .map(segment -> segment.read(span, maxLinks))
+        .filter(chunks -> !chunks.isEmpty())
+        .findFirst()
+        .orElse(List.of())
+        .stream()
+        .map(chunk -> chunk.within(span))
+        .toList();
+  }
+
+  /**
+   * The log may put other links at positions beyond the snapshot, so a damaged file that has any
+   * gets a name under which it is never read.
+   */
+  void distrustDamagedBeyond(long end) {
+    for (DamagedSegment segment : damagedSegments()) {
+      if (segment.reach() > end) {
+        keepAsDamaged(segment.path());
+        sync();
+      }
+    }
+  }
+
+  private List<DamagedSegment> damagedSegments() {
+    var segments = new ArrayList<DamagedSegment>();
+    for (Path file : damagedFiles().stream().sorted().toList()) {
+      String name = file.getFileName().toString();
+      SegmentName.of(file.resolveSibling(name.substring(0, name.lastIndexOf(DAMAGED_SUFFIX))))
+          .ifPresent(before -> segments.add(new DamagedSegment(file, before)));
+    }
+    return segments;
   }
 
   long damagedBytes() {

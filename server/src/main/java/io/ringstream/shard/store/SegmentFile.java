@@ -9,6 +9,7 @@ import io.ringstream.platform.disk.NewerFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -86,12 +87,12 @@ public final class SegmentFile implements AutoCloseable {
   public static void forEachLink(Path path, Consumer<Link> action) {
     try (SegmentFile file = open(path)) {
       for (long offset = 0; offset < file.size(); ) {
-        int length = file.frameLength(file.read(offset, Integer.BYTES), MAX_FRAME_BYTES);
-        Chunk chunk = file.unpack(chunkIn(file.takeFrame(file.read(offset, length))));
+        ByteBuffer frame = file.frameAt(offset);
+        Chunk chunk = file.unpack(chunkIn(frame));
         for (int row = 0; row < chunk.size(); row++) {
           action.accept(chunk.link(row));
         }
-        offset += length;
+        offset += frame.limit();
       }
     } catch (CorruptFileException endOfFrames) {
       // The remaining bytes are the index, or a torn write.
@@ -212,6 +213,28 @@ public final class SegmentFile implements AutoCloseable {
     return index;
   }
 
+  /**
+   * Indexes the frames from the file's start on, as far as they are sound and follow each other.
+   */
+  BlockIndex indexSoundFrames(long from) {
+    BlockIndex index = BlockIndex.startingAt(from);
+    try {
+      while (true) {
+        ByteBuffer frame = frameAt(index.frameBytes());
+        if (spanOf(frame).from() != index.to()) {
+          return index;
+        }
+        index = index.plus(spanOf(frame).to(), frame.limit());
+      }
+    } catch (CorruptFileException endOfFrames) {
+      return index;
+    }
+  }
+
+  private ByteBuffer frameAt(long offset) throws CorruptFileException {
+    return takeFrame(read(offset, frameLength(read(offset, Integer.BYTES), MAX_FRAME_BYTES)));
+  }
+
   ByteBuffer read(long offset, int length) throws CorruptFileException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     read(offset, bytes);
@@ -223,8 +246,11 @@ public final class SegmentFile implements AutoCloseable {
       if (offset >= 0 && FileIo.read(channel, offset, into)) {
         return;
       }
-    } catch (IOException e) {
+    } catch (ClosedChannelException e) {
       throw new UncheckedIOException("Cannot read " + path, e);
+    } catch (IOException badSector) {
+      // If the failure passes, the links are read from the file that is kept.
+      throw damaged("it cannot be read (" + badSector.getMessage() + ")");
     }
     throw damaged("it is cut short");
   }

@@ -96,6 +96,10 @@ final class SegmentSet {
     }
   }
 
+  List<StoredChunk> readDamaged(PositionRange span, int maxLinks) {
+    return directory.readDamaged(span, maxLinks);
+  }
+
   /** Turns a damaged segment into a gap, unless it has been replaced meanwhile. */
   synchronized void condemn(ClosedSegment segment, CorruptFileException damage) {
     if (segments.remove(segment)) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * without, so each is read only as far as its {@link TermHistory} agrees with the replica's.
  */
 public final class SetAsideLinks {
-  private static final int MAX_LINKS = 200_000;
+  static final int MAX_LINKS = 200_000;
 
   private final Path aside;
   private final Map<Path, SegmentSet> opened = new HashMap<>();
@@ -36,11 +36,16 @@ public final class SetAsideLinks {
       if (end > gap.from()) {
         var span = new PositionRange(gap.from(), end);
         var page = new ReadResultBuilder(span, MAX_LINKS);
+        SegmentSet segments = opened.computeIfAbsent(store, SetAsideLinks::open);
         try {
-          opened.computeIfAbsent(store, SetAsideLinks::open).read(span.from(), page::addFrom);
+          segments.read(span.from(), page::addFrom);
           return page.chunks().stream().map(chunk -> chunk.within(span)).toList();
         } catch (MissingLinksException _) {
           // This store had the same gap, or its segment is damaged. Another may have the links.
+          List<StoredChunk> sound = segments.readDamaged(span, MAX_LINKS);
+          if (!sound.isEmpty()) {
+            return sound;
+          }
         }
       }
     }
