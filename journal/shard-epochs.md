@@ -182,4 +182,4 @@ A third series is void as a check. It ran `bin/bench` across the upgrade, whose 
 - A shard with two holders away waits for one of them. A lost new replica alone [no longer stops it](bugs/one-kill-in-a-move-stops-a-shard.md).
 - After an upgrade, all members of control and of each shard must start once, so that control can grow and learn the floors.
 - A copy that returns after two epochs is fetched again if the leader has trimmed all of that copy's log, though it may have been sound.
-- Links in `aside/` are restored only if the store shares one of the shard's last 1,000 terms that added links. Those that version 0.1 stored need no term.
+- Links in `aside/` are restored only if the store shares one of the shard's last 100,000 terms that added links. Those that version 0.1 stored need no term, until the shard has had 1,000.

@@ -209,6 +209,17 @@ class DiscardedReplicaTest {
   }
 
   @Test
+  void linksComeBackAfterTheShardHasHadThousandsOfLeaders() {
+    apply(replica, 1, "a");
+    leader.jumpTo(replica.snapshot());
+    IntStream.range(2, 2_000).forEach(term -> apply(leader, term, "later"));
+
+    discardAndRepair();
+
+    assertThat(stored()).containsExactly("a");
+  }
+
+  @Test
   void twoCopiesThatAreDamagedInDifferentPlacesMendEachOther() throws IOException {
     String[] names = IntStream.range(0, 3_000).mapToObj(i -> "host:" + i).toArray(String[]::new);
     apply(replica, 1, names);

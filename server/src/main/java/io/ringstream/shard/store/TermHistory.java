@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -27,7 +28,10 @@ public record TermHistory(List<Term> terms) {
   private static final int TERM_BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;
 
   /** Older terms are forgotten. One shared term is enough to vouch for all links before it. */
-  private static final int MAX_TERMS = 1_000;
+  private static final int MAX_TERMS = 100_000;
+
+  /** A history of this length may have been shortened, by release 0.2.0. */
+  private static final int EARLIER_MAX_TERMS = 1_000;
 
   /** The checksum tells two terms apart if several lost disks have let a number be used again. */
   public record Term(long number, int checksum, long from) {}
@@ -49,10 +53,11 @@ public record TermHistory(List<Term> terms) {
    * {@link Long#MAX_VALUE} if both histories end in the same term.
    */
   long agreementWith(TermHistory other) {
+    var theirs = new HashSet<>(other.terms);
     for (int mine = terms.size() - 1; mine >= 0; mine--) {
-      int theirs = other.terms.indexOf(terms.get(mine));
-      if (theirs >= 0) {
-        return Math.min(endOfTerm(mine), other.endOfTerm(theirs));
+      Term term = terms.get(mine);
+      if (theirs.contains(term)) {
+        return Math.min(endOfTerm(mine), other.endOfTerm(other.terms.indexOf(term)));
       }
     }
     return Math.min(endOfUnrecorded(), other.endOfUnrecorded());
@@ -99,7 +104,7 @@ public record TermHistory(List<Term> terms) {
    * those, since 0.1 stored only committed links, and never went on without any.
    */
   private long endOfUnrecorded() {
-    return terms.size() < MAX_TERMS ? endOfTerm(-1) : 0;
+    return terms.size() < EARLIER_MAX_TERMS ? endOfTerm(-1) : 0;
   }
 
   private long endOfTerm(int index) {
