@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  *       the joint configuration may not be committed, and the old list could elect a second leader.
  * </ol>
  *
- * <p>A majority of the union is a majority of each list, because {@link GroupReconfigurer} adds at
- * most one member and removes at most one in a step. The rules against old disks are applied before
- * and after these, to the lists that were logged.
+ * <p>A majority of the union shares a member with every majority of each list, because {@link
+ * GroupReconfigurer} adds at most one member and removes at most one in a step. The rules against
+ * old disks are applied before and after these, to the lists that were logged.
  */
 final class MembershipElections {
   private final Supplier<RaftServer.Division> division;

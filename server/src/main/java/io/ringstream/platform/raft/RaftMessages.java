@@ -36,6 +36,9 @@ final class RaftMessages {
   /** {@code oldest} is the first entry that the leader can still compare. */
   record Holds(boolean surely, LogEntryId oldest) {}
 
+  /** It fails unless the member leads, and a majority confirms that now. */
+  record ConfirmLeadership(int group) implements RpcRequest<RpcRequest.Done> {}
+
   record AppendNonce(int group, long nonce) implements RpcRequest<RpcRequest.Done> {}
 
   record AppendErasure(int group) implements RpcRequest<RpcRequest.Done> {}

@@ -2,6 +2,7 @@ package io.ringstream.platform.raft;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Throwables;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
@@ -9,6 +10,7 @@ import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AppendNonce;
 import io.ringstream.platform.raft.RaftMessages.AskHolds;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.raft.RaftMessages.ConfirmLeadership;
 import io.ringstream.platform.raft.RaftMessages.ConfirmTerm;
 import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Opens this node's Raft logs, and dispatches incoming messages to the log of their group. */
 public final class RatisLogFactory implements ReplicatedLog.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLogFactory.class);
+  private static final long ASK_MILLIS = 5_000;
   private static final long SWEEP_EVERY_MILLIS = 10_000;
 
   private final LoopRpc endpoint;
@@ -59,6 +62,8 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     peers.serve(
         ConfirmTerm.class,
         ask -> run(ask.group(), log -> log.responder().confirm(ask.term()), Runnable::run));
+    peers.serve(
+        ConfirmLeadership.class, ask -> done(run(ask.group(), RatisLog::confirmLeadership)));
     peers.serve(
         AppendNonce.class,
         ask -> done(run(ask.group(), log -> log.submit(LogEntryCodec.nonce(ask.nonce())))));
@@ -135,7 +140,7 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     DurableFiles.createDirectories(folder);
     CopiedLog copy = null;
     for (Path own : RaftLogVerifier.foldersIn(folder)) {
-      LogRecovery recovery = LogRecovery.plan(own, members.size() == 1);
+      LogRecovery recovery = plan(group, own, members);
       // A witness allows for any number of old disks.
       if (epoch.kind() == RecoveryEpoch.Kind.UNWITNESSED && CopiedLog.isIn(own)) {
         LOG.info("The log in {} is a copy, so its vote counts less until it has caught up", folder);
@@ -155,6 +160,33 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     }
     logs.put(group, log);
     return log;
+  }
+
+  /**
+   * A bad sector fails every start, so it counts as damage. But a failed read may also pass, and
+   * strike all members at once. So it counts only if the group has a leader without this member.
+   */
+  private LogRecovery plan(int group, Path own, List<Integer> members) throws IOException {
+    try {
+      return LogRecovery.plan(own, members.size() == 1);
+    } catch (IOException | UncheckedIOException failure) {
+      Throwable cause = Throwables.getRootCause(failure);
+      // Only a failed read has no class of its own.
+      if (cause.getClass() == IOException.class && isLedByAnother(group, members)) {
+        throw new CorruptFileException(own, "it cannot be read (" + cause.getMessage() + ")");
+      }
+      throw failure;
+    }
+  }
+
+  private boolean isLedByAnother(int group, List<Integer> members) {
+    List<CompletableFuture<Boolean>> leads =
+        members.stream()
+            .filter(member -> member != endpoint.self())
+            .map(member -> endpoint.peers().call(member, new ConfirmLeadership(group), ASK_MILLIS))
+            .map(reply -> reply.handle((_, failure) -> failure == null))
+            .toList();
+    return leads.stream().anyMatch(CompletableFuture::join);
   }
 
   private <R> CompletableFuture<R> run(int group, Step<R> step) {
