@@ -156,7 +156,16 @@ class ActiveControllerTest {
     for (long end : new long[] {5, 5, 8}) {
       controller.reached(
           new ReportShardProgress(
-              0, 0, end, 0, new LogEntryId(1, end), 0, 0, DiskDemand.NONE, empty));
+              0,
+              0,
+              end,
+              0,
+              new LogEntryId(1, end),
+              0,
+              0,
+              DiskDemand.NONE,
+              empty,
+              fences.getFirst()));
       commitFor(200);
     }
 
