@@ -5,6 +5,7 @@ import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -118,6 +119,7 @@ public final class ArchiveLog {
   /** Verifies every file, and ends the log before the first that is damaged. */
   void scrub() {
     try {
+      volumes.forEach(volume -> PageCache.evict(file(volume.after())));
       volumes.forEach(this::read);
     } catch (RpcException damaged) {
       // The read has already logged the damage.

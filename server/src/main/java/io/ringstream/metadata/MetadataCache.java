@@ -4,6 +4,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -150,6 +151,7 @@ public final class MetadataCache {
     ClusterMetadata known = metadata;
     if (known != null) {
       try {
+        PageCache.evict(file);
         ChecksummedFile.read(file, MAGIC);
       } catch (CorruptFileException | UncheckedIOException damage) {
         LOG.warn("{}; it is written again", damage.getMessage());

@@ -145,7 +145,7 @@ public final class PagedFile implements AutoCloseable {
 
   private void readVerified(long first, ByteBuffer pages) {
     try {
-      if (!FileIo.read(channel, first * PAGE_BYTES, pages)) {
+      if (!FileIo.readIntact(channel, first * PAGE_BYTES, pages)) {
         throw new CorruptPageException(id, first + pages.position() / PAGE_BYTES);
       }
     } catch (IOException failure) {

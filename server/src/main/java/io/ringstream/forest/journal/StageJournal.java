@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.FileIo;
+import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -130,6 +131,11 @@ public final class StageJournal implements AutoCloseable {
     return frames.end();
   }
 
+  /** Has the next reads of what is synced come from the disk. */
+  public void evict() {
+    PageCache.evict(file);
+  }
+
   /** Hands what is buffered to the operating system. */
   public void flush() {
     if (unwritten != null && unwritten.position() > 0) {
@@ -248,7 +254,7 @@ public final class StageJournal implements AutoCloseable {
   /** Fills the buffer, or as much of it as a file that was cut short has. */
   private ByteBuffer readAt(long offset, ByteBuffer buffer) {
     try {
-      FileIo.read(channel, offset, buffer);
+      FileIo.readIntact(channel, offset, buffer);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

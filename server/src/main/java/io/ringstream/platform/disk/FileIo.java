@@ -2,14 +2,18 @@ package io.ringstream.platform.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes whole buffers. It works in slices, because the JDK copies each one through a
  * direct buffer of the same size, which the calling thread then keeps.
  */
 public final class FileIo {
+  private static final Logger LOG = LoggerFactory.getLogger(FileIo.class);
   private static final int SLICE_BYTES = 128 * 1024;
 
   private FileIo() {}
@@ -33,6 +37,23 @@ public final class FileIo {
       at += read;
     }
     return true;
+  }
+
+  /**
+   * Like {@link #read}, but also false at a bad sector, which then passes for damage. Only for
+   * files that can be made again, or that are kept when they are damaged, since the failure may
+   * pass.
+   */
+  public static boolean readIntact(FileChannel channel, long offset, ByteBuffer into)
+      throws ClosedChannelException {
+    try {
+      return read(channel, offset, into);
+    } catch (ClosedChannelException closed) {
+      throw closed;
+    } catch (IOException badSector) {
+      LOG.warn("A read of the disk failed: {}", badSector.getMessage());
+      return false;
+    }
   }
 
   /** The CRC32C of the bytes at [from, to) of a buffer, whose position stays where it is. */

@@ -232,6 +232,7 @@ public final class StageReplica {
   private void scrub() {
     if (scrubbed == null && context.loop().nowMillis() >= nextScrubMillis) {
       scrubbed = JournalOffset.EMPTY;
+      journal.evict();
       nextScrubMillis = context.loop().nowMillis() + scrubEveryMillis;
     }
     if (scrubbed == null) {

@@ -67,7 +67,7 @@ public final class IndexRunFile implements AutoCloseable {
     long footerOffset = channel.size() - FOOTER_BYTES;
     ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES);
     if (footerOffset < 0
-        || !FileIo.read(channel, footerOffset, footer)
+        || !FileIo.readIntact(channel, footerOffset, footer)
         || footer.getInt(FOOTER_BYTES - 4) != FileIo.checksum(footer, 0, FOOTER_BYTES - 4)
         || footer.getInt(FOOTER_BYTES - 8) < 1
         || footer.getInt(FOOTER_BYTES - 8) > VERSION
@@ -152,7 +152,7 @@ public final class IndexRunFile implements AutoCloseable {
     int bytes = storedBytes - Integer.BYTES;
     if (bytes < 0
         || storedBytes > MAX_STORED_BYTES
-        || !FileIo.read(channel, offset, stored.clear().limit(storedBytes))
+        || !FileIo.readIntact(channel, offset, stored.clear().limit(storedBytes))
         || stored.getInt(bytes) != checksum(run.serial(), offset, stored.array(), 0, bytes)) {
       throw new CorruptFileException(path, "the block at " + offset + " has a wrong checksum");
     }

@@ -243,16 +243,13 @@ public final class SegmentFile implements AutoCloseable {
 
   void read(long offset, ByteBuffer into) throws CorruptFileException {
     try {
-      if (offset >= 0 && FileIo.read(channel, offset, into)) {
+      if (offset >= 0 && FileIo.readIntact(channel, offset, into)) {
         return;
       }
     } catch (ClosedChannelException e) {
       throw new UncheckedIOException("Cannot read " + path, e);
-    } catch (IOException badSector) {
-      // If the failure passes, the links are read from the file that is kept.
-      throw damaged("it cannot be read (" + badSector.getMessage() + ")");
     }
-    throw damaged("it is cut short");
+    throw damaged("it is cut short, or cannot be read");
   }
 
   CorruptFileException damaged(String reason) {
