@@ -10,3 +10,6 @@
 `check` also misses the metadata, the identity and retired jobs, and verifies `terms`. Missing files of a log show against its `SyncMark`, which a folder of 0.2.0 gets at its first start.
 
 **Test.** `CheckIT.missesNothingThatTheMetadataSaysTheNodeHolds`, and `LogRecoveryTest.aSyncedEntryThatIsGoneWithoutATraceIsDamage`.
+
+**Later,** a review found more. `check` now also reports a damaged `synced` and a hole in the audit log, and says that missing links may be in `aside/` or a damaged file (two more cases of `CheckIT`).
+The audit log's last file can still be missing unnoticed, since only the controller knows its length. A journal's torn end is still reported, with "start the node", since only the controller knows how much of it was synced.

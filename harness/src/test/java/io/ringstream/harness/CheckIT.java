@@ -124,6 +124,27 @@ class CheckIT {
   }
 
   @Test
+  void findsADamagedMarkAndAHoleInTheAuditLog() throws IOException {
+    Path mark = largest("synced");
+    assertDamage(checkWith(mark, CheckIT::flip), mark + " is damaged");
+
+    Path first = cluster.data(0).resolve("history/audit/000000000000");
+    Path later = Files.move(first, first.resolveSibling("000000000900"));
+    Command check = check();
+    Files.move(later, first);
+    assertDamage(check, "lacks entries of the audit log from 1 on");
+  }
+
+  @Test
+  void warnsAgainstDeletingADamagedSegmentThatTheNodeHasKept() throws IOException {
+    Path segment = largest(".*\\.segment");
+    Path kept = Files.move(segment, segment.resolveSibling(segment.getFileName() + ".damaged"));
+    Command check = check();
+    Files.move(kept, segment);
+    assertDamage(check, "Do not delete those");
+  }
+
+  @Test
   void missesNothingThatTheMetadataSaysTheNodeHolds() throws IOException {
     Path data = cluster.data(0);
     Path away = cluster.dir().resolve("away");

@@ -18,6 +18,7 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.LogRecovery;
 import io.ringstream.platform.raft.RaftLogVerifier;
+import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
@@ -119,7 +120,7 @@ public final class DataFolderChecker {
       }
     }
     if (metadata != null && damage.size() == foundBefore) {
-      checkArchiveReaches(metadata.retiredJobs());
+      checkArchive(metadata.retiredJobs());
     }
     for (Path journal : list(data.resolve("stages"))) {
       // A node that starts deletes what it had exported.
@@ -167,17 +168,24 @@ public final class DataFolderChecker {
   }
 
   /** Jobs leave the metadata only once every member has them in its archive. */
-  private void checkArchiveReaches(int retiredJobs) {
-    long archived = new JobAndAuditArchive(data.resolve("history")).jobs().last();
+  private void checkArchive(int retiredJobs) throws IOException {
+    var archive = new JobAndAuditArchive(data.resolve("history"));
+    long archived = archive.jobs().last();
     if (archived < retiredJobs) {
-      damage.add(
-          new CheckReport.Damage(
-              "%s lacks the jobs %d to %d."
-                  .formatted(data.resolve("history"), archived + 1, retiredJobs),
-              remedy(
-                  ClusterMetadata.CONTROLLER_GROUP,
-                  "Start the node: it copies them from another node.")));
+      archiveLacks("the jobs %d to %d".formatted(archived + 1, retiredJobs));
     }
+    if (archive.audit().isBroken()) {
+      archiveLacks("entries of the audit log from %d on".formatted(archive.audit().last() + 1));
+    }
+  }
+
+  private void archiveLacks(String records) {
+    damage.add(
+        new CheckReport.Damage(
+            data.resolve("history") + " lacks " + records + ".",
+            remedy(
+                ClusterMetadata.CONTROLLER_GROUP,
+                "Start the node: it copies them from another node.")));
   }
 
   private void missing(Path path, String remedy) {
@@ -251,8 +259,15 @@ public final class DataFolderChecker {
           new CheckReport.Damage(
               "%s lacks the segment that starts at link %d."
                   .formatted(folder.resolve("links"), reached),
-              remedy(shard, "Start the node: it fetches those links from another replica.")));
+              keepsOwnCopy(folder)
+                  ? "Start the node: it fetches those links, or restores what it can from aside/ and from files that end in .damaged. Do not delete those."
+                  : remedy(shard, "Start the node: it fetches those links from another replica.")));
     }
+  }
+
+  private static boolean keepsOwnCopy(Path shard) throws IOException {
+    return !list(shard.resolve(RaftReplicaHandle.ASIDE)).isEmpty()
+        || list(shard.resolve("links")).stream().anyMatch(it -> it.toString().endsWith(".damaged"));
   }
 
   private void checkLog(Path replicaHandle, int group, Consumer<byte[]> snapshots)

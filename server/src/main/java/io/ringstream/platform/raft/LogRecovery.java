@@ -68,6 +68,10 @@ public final class LogRecovery {
    */
   public static LogRecovery plan(Path folder, boolean alone) throws IOException {
     var recovery = new LogRecovery(folder);
+    if (SyncMark.isDamaged(folder)) {
+      recovery.repairable.add(
+          new CorruptFileException(folder.resolve(SyncMark.FILE), "its checksum is wrong"));
+    }
     recovery.readEntries();
     recovery.requireAllThatWasSynced(alone);
     recovery.readVote();

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
@@ -84,6 +85,14 @@ final class SyncMark {
     return bytes.slice(0, BYTES).equals(ByteBuffer.wrap(encode(index)))
         ? OptionalLong.of(index)
         : OptionalLong.empty();
+  }
+
+  /** No crash leaves this: a mark that has yet to be written is missing, or all zeros. */
+  static boolean isDamaged(Path folder) throws IOException {
+    Path path = folder.resolve(FILE);
+    return Files.exists(path)
+        && read(folder).isEmpty()
+        && !Arrays.equals(Arrays.copyOf(Files.readAllBytes(path), BYTES), new byte[BYTES]);
   }
 
   /** Sets the mark of a log that is not open. */
