@@ -8,6 +8,9 @@
 
 **Fix.** `LogRecovery` counts the sound entries beyond it. A sole member appends one entry at a time, so any is proof of damage. A follower may be sent up to 128 for one sync:
 with fewer than that it cuts them off, warns, and keeps a copy in `aside/`. It is then at worst an older disk.
-A lost sector in the very last entry of such a folder cannot be told from a torn write, by any reader.
+
+**What is left.** A lost sector in the very last entry has the very bytes that a power cut leaves, so no reader can tell. The same goes for entries beyond a mark that a power cut has set back, which only a member with peers can have.
+With peers that costs nothing: the member is an older disk, and elections allow for one, or with a shard's floor for any number (`LostDisksTest.aLostSectorThatPassesForATornWriteCostsNoEntryIfThereAreOthers`).
+In a cluster of one, the controller knows that a shard ends too early, and the cluster refuses. Nothing is a witness for the controller's own last entry (`LogRecoveryTest.withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember`, expected to fail).
 
 **Test.** `LogRecoveryTest.withoutAMarkALostSectorBeforeASoundEntryIsDamageToASoleMember` and `anyOtherMemberKeepsACopyOfWhatItCutsOffThen`.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files that crashes and damage leave, opened with Ratis itself. */
 @Timeout(120)
@@ -146,6 +147,17 @@ class LogRecoveryTest {
     change(open, LogRecoveryTest::withoutSecondSector);
 
     assertRefusedAndUntouched();
+  }
+
+  /** These are the very bytes of a write that was interrupted. */
+  @Test
+  @ExpectedToFail(
+      "in a log of 0.1 or 0.2.0, a lost sector in the last entry passes for a torn write")
+  void withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember() throws Exception {
+    Files.delete(own.resolve(SyncMark.FILE));
+    change(open, bytes -> Tear.MIDDLE_PAGE_IS_MISSING.of(bytes, startOfLast));
+
+    assertThatThrownBy(() -> LogRecovery.plan(own, true)).isInstanceOf(CorruptFileException.class);
   }
 
   /** It may have been sent both entries at once. */

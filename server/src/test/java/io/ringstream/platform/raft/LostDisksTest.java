@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -206,6 +207,31 @@ class LostDisksTest {
     for (int node : members) {
       assertThat(CopiedLog.isIn(RaftLogVerifier.foldersIn(logOf(node)).getFirst())).isFalse();
     }
+  }
+
+  /** Its mark is from an earlier release, or did not reach the disk before the power failed. */
+  @Test
+  void aLostSectorThatPassesForATornWriteCostsNoEntryIfThereAreOthers() throws Exception {
+    found();
+    int leader = leader();
+    cutOff.add((leader + 1) % 3);
+    String word = "x".repeat(4096);
+    append(word);
+    stop();
+    Path own = RaftLogVerifier.foldersIn(logOf(leader)).getFirst();
+    Path file = RaftLogVerifier.filesOfEntries(own).getLast();
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, 2048, 2560, (byte) 0);
+    Files.write(file, bytes);
+    Files.delete(own.resolve(SyncMark.FILE));
+    cutOff.clear();
+
+    open(leader, RecoveryEpoch.ONLY);
+    open((leader + 1) % 3, RecoveryEpoch.ONLY);
+    assertNoLeader();
+
+    open((leader + 2) % 3, RecoveryEpoch.ONLY);
+    awaitText("first " + word);
   }
 
   /** Both members of two have every committed entry. */
