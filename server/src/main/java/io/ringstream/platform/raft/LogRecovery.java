@@ -35,6 +35,9 @@ public final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
   private static final String REWRITTEN = "rewritten";
 
+  /** Where Ratis leaves each snapshot whose transfer broke off. */
+  private static final String HALF_RECEIVED = "tmp";
+
   private static final int MAX_ENTRIES_PER_SYNC = RaftServerConfigKeys.Log.FORCE_SYNC_NUM_DEFAULT;
 
   private final Path folder;
@@ -125,6 +128,7 @@ public final class LogRecovery {
     // The snapshot's name must be durable before the entries that it replaces are deleted.
     DurableFiles.syncTree(folder);
     RaftLogVerifier.displacedSnapshots(folder).forEach(DurableFiles::deleteTree);
+    DurableFiles.deleteTree(folder.resolve(HALF_RECEIVED));
     repairVote(epoch);
     repairMembers();
     DurableFiles.deleteTree(

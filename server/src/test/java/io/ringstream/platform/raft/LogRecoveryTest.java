@@ -101,6 +101,14 @@ class LogRecoveryTest {
   }
 
   @Test
+  void snapshotsThatWereNeverInstalledAreDeleted() throws Exception {
+    Path received = Files.createDirectories(own.resolve("tmp/snapshot-1"));
+
+    assertThat(textAfterARestart()).isEqualTo(FIRST + LAST);
+    assertThat(received).doesNotExist();
+  }
+
+  @Test
   void aMemberWithATornEntryKeepsTheOthers() throws Exception {
     Files.write(own.resolve(SyncMark.FILE), markBeforeLast);
     change(open, bytes -> Tear.LAST_PAGE_IS_MISSING.of(bytes, startOfLast));
