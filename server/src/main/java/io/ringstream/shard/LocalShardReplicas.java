@@ -75,6 +75,7 @@ public final class LocalShardReplicas {
     @Nullable ReplicaMaintenance maintenance;
     @Nullable ShardLeader shardLeader;
     int leaderlessTicks;
+    long opening;
 
     Replica(RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle) {
       this.replicaHandle = replicaHandle;
@@ -214,8 +215,8 @@ public final class LocalShardReplicas {
               applyAcknowledged(shard, replica, taken.log());
               if (replica.maintained != taken) {
                 replica.maintained = taken;
-                fetchFloor(
-                    new ReadFloor(shard, config.id(), incarnation + ++openings), replica, taken);
+                replica.opening = incarnation + ++openings;
+                fetchFloor(floorRead(shard, replica), replica, taken);
                 replica.maintenance =
                     new ReplicaMaintenance(
                         shard,
@@ -261,6 +262,10 @@ public final class LocalShardReplicas {
     }
   }
 
+  private ReadFloor floorRead(int shard, Replica replica) {
+    return new ReadFloor(shard, config.id(), replica.opening);
+  }
+
   /** A shard without a majority takes no links, but its last replica can still feed the ring. */
   private void applyAcknowledged(int shard, Replica replica, ReplicatedLog<?> log) {
     if (log.leader() != RpcException.NOBODY) {
@@ -268,7 +273,7 @@ public final class LocalShardReplicas {
     } else if (++replica.leaderlessTicks % LEADERLESS_TICKS == 0) {
       main.loop()
           .when(
-              controller.call(new ReadFloor(shard), FLOOR_TIMEOUT_MILLIS),
+              controller.call(floorRead(shard, replica), FLOOR_TIMEOUT_MILLIS),
               log::commitThrough,
               _ -> {});
     }
