@@ -2,6 +2,7 @@ package io.ringstream.harness;
 
 import static io.ringstream.harness.Promises.assertDone;
 import static io.ringstream.harness.Promises.assertKept;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
@@ -185,6 +186,25 @@ class BackupIT {
     assertThat(client.send(Request.get("/v1/holds")).body()).contains("'new'");
     assertThat(client.send(Request.get("/v1/backup/watches/feed")).body()).contains("new");
     assertThat(client.send(Request.get("/v1/webhook-prefixes")).body()).doesNotContain(hook);
+  }
+
+  @Test
+  void aHoldThatNoLongerFitsKeepsNoLinkOut() {
+    String names =
+        IntStream.range(0, 1_000).mapToObj(i -> "'host:" + i + "'").collect(joining(","));
+    Map<String, String> keep = Map.of("keep", "src in [" + names + "]");
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    old.client().save(Handmade.line("a", "b"));
+    old.client().send(Request.put("/v1/holds/case", keep));
+    backup(old).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    int own = 0;
+    while (fresh.client().send(Request.put("/v1/holds/own-" + own, keep)).isSuccess()) {
+      own++;
+    }
+
+    assertThat(restore(fresh).output()).contains("The hold case keeps every link");
+    assertThat(fresh.client().summary().links()).isEqualTo(1);
   }
 
   @Test

@@ -185,21 +185,34 @@ public final class RestoreCommand implements Callable<Integer> {
         .flatMap(List::stream);
   }
 
-  /** A hold that no longer compiles spares every link, as it did in the old cluster. */
+  /** A hold that no longer compiles, or no longer fits, spares every link instead. */
   private static boolean restoreHold(
       Ringstream cluster, String id, String keep, Terminal terminal) {
     try {
       cluster.setHold(id, keep);
       return true;
     } catch (Refusal refusal) {
-      if (refusal.code() != Code.INVALID_PREDICATE) {
+      if (refusal.code() != Code.INVALID_PREDICATE && refusal.code() != Code.CONFLICT) {
         throw refusal;
       }
-      cluster.setHold(id, "true");
+      keepEverything(cluster, id);
       terminal.note(
           "The hold %s keeps every link until you set it again. It was %s. %s"
               .formatted(id, keep, refusal.detail()));
       return false;
+    }
+  }
+
+  private static void keepEverything(Ringstream cluster, String id) {
+    try {
+      cluster.setHold(id, "true");
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.CONFLICT) {
+        throw refusal;
+      }
+      throw new Failure(
+          "There is no room for the hold %s. Lift a hold that the backup lacks, or set a long one to true, and add --resume."
+              .formatted(id));
     }
   }
 
