@@ -1,4 +1,4 @@
-# A cursor of small groups gets 409 when a stage retires (open)
+# A cursor of small groups got 409 when a stage retired
 
 **Found by:** an independent test of answers.
 
@@ -6,6 +6,8 @@
 
 **Cause:** The listing reads the builder as it was at the first page, through an undo log that is freed with the stage's memory.
 
-**Fix:** None yet. The retired file has each block's join number, so the sets could be read from it if the cursor also had the number of joins at its first page.
+**Fix:** The cursor also has the builder's number of joins. Once the stage has retired, `ReplayedSets` replays its journal up to there.
 
-**Test:** `KnownAnswerIssuesIT.aCursorOfSmallGroupsOutlastsTheRetirementOfTheBuilder`, which is expected to fail.
+**Test:** `KnownAnswerIssuesIT.aCursorOfSmallGroupsOutlastsTheRetirementOfTheBuilder`. In `ShapeTest`, that builder now retires during the listings too.
+
+**Cost:** Each page from such a stage reads its journal again, and takes up to 16 MB meanwhile.

@@ -50,7 +50,6 @@ class KnownAnswerIssuesIT {
   }
 
   @Test
-  @ExpectedToFail("A retired stage cannot be read as it was before it was sealed")
   void aCursorOfSmallGroupsOutlastsTheRetirementOfTheBuilder() {
     Client client = clusters.start(Ring.withTinyStages(1)).client();
     client.save(lines(10, i -> line("old-" + i, "old+" + i)));

@@ -12,8 +12,8 @@ import java.util.Arrays;
 public record GroupSizeHistogram(long[] groups, int builder, SnapshotPoint moment) {
   static final int BUCKETS = UnionFind.SIZE_BITS;
 
-  /** A point in a stage's life, to which {@link StageSetScanner} can look back. */
-  public record SnapshotPoint(int blocks, long changes) {}
+  /** A point in a stage's life, to which it can look back, in memory and once it has retired. */
+  public record SnapshotPoint(int blocks, int joins, long changes) {}
 
   /** {@code totals} must cover all stages, the builder included. */
   public static GroupSizeHistogram of(ForestTotals totals, SnapshotPoint moment) {

@@ -55,8 +55,15 @@ public final class RetiredStageFile implements AutoCloseable {
     return new MemberAndPathReader(stage, new StoredTree(), new StoredJournal());
   }
 
-  /** Like {@link StageSetScanner#find}, for the stage as it was sealed. */
-  public StageSetPage find(StageSetScanner.Search search) {
+  /** Like {@link StageSetScanner#find}. Without a moment, for the stage as it was sealed. */
+  public StageSetPage find(
+      StageSetScanner.Search search, GroupSizeHistogram.@Nullable SnapshotPoint moment) {
+    return moment == null
+        ? findSealed(search)
+        : new ReplayedSets(new StoredJournal(), moment).find(search);
+  }
+
+  private StageSetPage findSealed(StageSetScanner.Search search) {
     var found = new StageSetPage.Builder(search.limit());
     int zonesRead = 0;
     for (int zone = 0; zone < zones.count; zone++) {

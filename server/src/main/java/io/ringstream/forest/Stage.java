@@ -127,7 +127,7 @@ public final class Stage implements AutoCloseable {
     if (!sealed) {
       changes.watch(blocks.count());
     }
-    return new GroupSizeHistogram.SnapshotPoint(blocks.count(), changes.written());
+    return new GroupSizeHistogram.SnapshotPoint(blocks.count(), joins, changes.written());
   }
 
   /** Returns the encoded {@link LabelLookupResults} that this stage has for those labels. */

@@ -84,11 +84,11 @@ final class StageReadService {
         : inMemory(ref, stage -> read.apply(stage.reader()));
   }
 
-  /** Only a stage in memory can be read as of a point before it was sealed. */
+  /** Null if the stage's undo log no longer reaches back to the moment. */
   private @Nullable StageSetPage findSets(FindSets ask) {
     GroupSizeHistogram.SnapshotPoint moment = ask.moment();
     if (ask.stage().retired()) {
-      return moment == null ? onDisk(ask.stage(), file -> file.find(ask.search())) : null;
+      return onDisk(ask.stage(), file -> file.find(ask.search(), moment));
     }
     return inMemory(
             ask.stage(),

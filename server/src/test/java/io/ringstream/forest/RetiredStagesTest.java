@@ -100,7 +100,7 @@ class RetiredStagesTest {
       try (var file = new RetiredStageFile(folder.resolve(id.exportName()), id)) {
         StageSetScanner sets = stage.setsAt(stage.mark());
         for (long minSize : new long[] {1, 20, 500}) {
-          assertThat(allRoots(minSize, file::find))
+          assertThat(allRoots(minSize, search -> file.find(search, null)))
               .isNotEmpty()
               .isEqualTo(allRoots(minSize, search -> sets.find(search).orElseThrow()));
         }

@@ -28,7 +28,8 @@ final class SmallGroupsQuery {
    * Where the listing goes on.
    *
    * <pre>
-   * snapshot | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its changes i64
+   * snapshot | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its joins i32
+   * | its changes i64
    * </pre>
    *
    * @param left by the histogram, no more groups than this are still to come
@@ -51,9 +52,9 @@ final class SmallGroupsQuery {
     }
 
     byte[] encode() {
-      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 32);
+      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 36);
       listingSnapshot.write(out).putInt(stage).putInt(block).putLong(left).putInt(builder);
-      return out.putInt(moment.blocks()).putLong(moment.changes()).array();
+      return out.putInt(moment.blocks()).putInt(moment.joins()).putLong(moment.changes()).array();
     }
 
     static Place decode(ByteBuffer in) {
@@ -63,7 +64,7 @@ final class SmallGroupsQuery {
           in.getInt(),
           in.getLong(),
           in.getInt(),
-          new GroupSizeHistogram.SnapshotPoint(in.getInt(), in.getLong()));
+          new GroupSizeHistogram.SnapshotPoint(in.getInt(), in.getInt(), in.getLong()));
     }
   }
 

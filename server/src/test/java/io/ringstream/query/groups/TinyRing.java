@@ -75,6 +75,7 @@ import java.util.stream.IntStream;
  * Real stages of a few blocks each, in one thread. One more link is built in before every visit to
  * a stage, so an answer is right only if it truly looks back to where its question passed. Of the
  * stages that were sealed at the start, half are retired to real files, and one more at each visit.
+ * So is the first builder, once it has filled.
  */
 final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   /** A tagging gives every link a tag at the watermark after this one. */
@@ -97,6 +98,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   private int hopsWalked;
   ReplyMemory memory = ReplyMemory.unlimited();
   long fetchedBytes;
+  int visits;
 
   TinyRing(int capacity, List<Link> now, List<Link> later) {
     this.capacity = capacity;
@@ -166,7 +168,8 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     if (later.hasNext()) {
       build(later.next());
     }
-    if (runsByStage.size() < sealedAtStart) {
+    visits++;
+    if (runsByStage.size() < Math.min(sealedAtStart + 1, stages.size() - 1)) {
       retireUpTo(runsByStage.size() + 1);
     }
     return completedFuture((R) reply(request));
@@ -177,7 +180,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
       case ListMembers ask -> withReader(ask.stage(), reader -> listMembers(reader, ask));
       case FindPath ask -> withReader(ask.stage(), reader -> walk(reader, ask));
       case FindSets ask when ask.stage().retired() ->
-          onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search())));
+          onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search(), ask.moment())));
       case FindSets ask -> {
         Stage stage = stages.get(ask.stage().index());
         StageSetScanner sets = stage.setsAt(ask.moment() == null ? stage.mark() : ask.moment());
