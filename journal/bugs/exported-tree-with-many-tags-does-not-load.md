@@ -6,6 +6,7 @@
 
 **Cause:** Taggings may give a link 516 tags, and a sender only 16.
 
-**Fix:** None yet. The limit on senders is a promise too, so loading such a link needs a way of its own, as `restore` has.
+**Fix:** None. The limit on senders is a promise too. Dropping tags from the export could expose a link to a cut that spares them, and sending it as two links
+would change the counts. Loading it needs a route of its own, as `restore` has.
 
 **Test:** `KnownAnswerIssuesIT.aLinkOfATreeLoadsAgainAfterATaggingHasGivenItASeventeenthTag`, which is expected to fail.

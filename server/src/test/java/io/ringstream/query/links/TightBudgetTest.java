@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Questions whose answers do not fit their budgets, which the simulation's small graphs never ask.
@@ -293,6 +294,19 @@ class TightBudgetTest {
 
     assertThat(await(needed)).isEqualTo(new ShortestPathSearch.GaveUp(2));
     assertThat(optional.exceptionNow()).hasMessage("The index is behind.");
+  }
+
+  @Test
+  @ExpectedToFail("A search gives no names while much of a shard is not indexed")
+  void aSearchGivesSomeNamesWhileTheIndexIsFarBehind() {
+    List<Link> burst = Collections.nCopies(4_000, new Link("x", "y", Instant.EPOCH, "", List.of()));
+    IntStream.range(0, 70).forEach(_ -> shards.append(1, burst));
+    stepMillis = 200;
+
+    Answer.Search found =
+        await(new NameSearch(context(2_000, 2 << 20), "10.0.", 5).find(_ -> null, true));
+
+    assertThat(found.entities()).isNotEmpty();
   }
 
   @Test
