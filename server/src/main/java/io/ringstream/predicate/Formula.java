@@ -1,5 +1,6 @@
 package io.ringstream.predicate;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,12 +41,12 @@ public sealed interface Formula extends FormulaNode {
   /**
    * Some part of {@code text} matches an RE2 expression.
    *
-   * @param classes the characters of its Unicode classes, by name. Any other has those of RE2/J
-   *     1.8.
-   * @param separated it runs with an empty group in front of each alternative
+   * @param classes the characters of its Unicode classes, by name, or under (?i) by their place.
+   *     Any other has those of RE2/J 1.8.
+   * @param guarded it runs in a form in which RE2/J 1.8 does not take W and [Ww] for the same
    */
   record Matches(
-      StringExpr text, String regex, Map<String, List<Integer>> classes, boolean separated)
+      StringExpr text, String regex, Map<String, List<Integer>> classes, @JsonProperty("separated") boolean guarded)
       implements Formula {
     public Matches {
       classes = Objects.requireNonNullElse(classes, Map.of());

@@ -5,9 +5,14 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Splits a valid RE2 pattern into quotations, classes, escapes and single characters. */
+/** Splits a valid RE2 pattern into quotations, classes, escapes, openings of groups and single characters. */
 final class RegexTokens {
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
+
+  /** An escape with a number, or the opening of a group that has a name or flags. */
+  private static final Pattern COMPOUND =
+      Pattern.compile(
+          "\\\\(?:x\\{\\p{XDigit}+}|x\\p{XDigit}{2}|[0-7]{1,3})|\\(\\?(?:P?<\\w+>|[imsU-]*[:)])");
 
   private RegexTokens() {}
 
@@ -27,10 +32,14 @@ final class RegexTokens {
     if (regex.startsWith("\\p", at) || regex.startsWith("\\P", at)) {
       return regex.charAt(at + 2) == '{' ? regex.indexOf('}', at) + 1 : at + 3;
     }
+    Matcher compound = COMPOUND.matcher(regex).region(at, regex.length());
+    if (compound.lookingAt()) {
+      return compound.end();
+    }
     return switch (regex.charAt(at)) {
-      case '\\' -> at + 2;
+      case '\\' -> regex.offsetByCodePoints(at, 2);
       case '[' -> classEnd(regex, regex.startsWith("[^", at) ? at + 2 : at + 1);
-      default -> at + 1;
+      default -> regex.offsetByCodePoints(at, 1);
     };
   }
 

@@ -13,8 +13,7 @@ public final class RegexValidator {
   private static final int MAX_LENGTH = 2_000;
   private static final int MAX_INSTRUCTIONS = 600;
 
-  /** Enough for a plain list of names of the greatest length. */
-  private static final int MAX_SEPARATED_INSTRUCTIONS = 5_000;
+  private static final int MAX_GUARDED_INSTRUCTIONS = 5_000;
 
   private static final int MAX_ESTIMATE = 250_000;
   private static final int MAX_COMPILE_STEPS = 5_000;
@@ -64,7 +63,7 @@ public final class RegexValidator {
     if (regex.length() > MAX_LENGTH
         || estimate(regex) > MAX_ESTIMATE
         || instructions(regex) > MAX_INSTRUCTIONS
-        || isTooLargeOnceSeparated(regex)) {
+        || isTooLargeOnceGuarded(regex)) {
       throw new UnsupportedExpression(
           "This regular expression is too large. Write + or * for counted repetitions, or test"
               + " against a list with in.");
@@ -72,14 +71,10 @@ public final class RegexValidator {
     return regex;
   }
 
-  /** RE2/J cannot merge separated alternatives, and follows a chain of them by recursion. */
-  private static boolean isTooLargeOnceSeparated(String regex) {
-    if (!AlternativeSeparator.isNeeded(regex)) {
-      return false;
-    }
-    String separated = AlternativeSeparator.separated(regex);
-    return estimate(separated) > MAX_ESTIMATE
-        || instructions(separated) > MAX_SEPARATED_INSTRUCTIONS;
+  /** The written pattern may be small only because RE2/J has merged what differs. */
+  private static boolean isTooLargeOnceGuarded(String regex) {
+    return CapitalGuard.isNeeded(regex)
+        && instructions(CapitalGuard.guarded(regex)) > MAX_GUARDED_INSTRUCTIONS;
   }
 
   static boolean mayIgnoreCase(String regex) {
@@ -93,7 +88,7 @@ public final class RegexValidator {
   /** The text that RE2/J is given for an accepted pattern. Its cost is that of the written one. */
   static String runnable(Formula.Matches matches) {
     String regex = UnicodeClasses.expanded(matches);
-    return matches.separated() ? AlternativeSeparator.separated(regex) : regex;
+    return matches.guarded() ? CapitalGuard.guarded(regex) : regex;
   }
 
   public static Pattern compiled(Formula.Matches matches) {

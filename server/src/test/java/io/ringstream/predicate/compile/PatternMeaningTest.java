@@ -30,7 +30,7 @@ class PatternMeaningTest {
   private static final List<String> ATOMS =
       List.of(
           ("a a A A b B 1 [Aa] [aA] [Bb] [A] [a] [ab] [^a] [A-B] (?i:a) (?i:A) (?i:ab) (?i:[ab])"
-                  + " \\d \\D \\w \\x41 . \\| [|] [a|] \\Q|\\E")
+                  + " \\d \\D \\w \\x41 . \\| [|] [a|] \\Q|\\E \\QA\\E \\QbA\\E \\x{41} \\B [A-A]")
               .split(" "));
   private static final List<String> REPEATS = List.of("", "", "", "", "", "?", "*", "+", "{2}");
   private static final List<String> NAMES = names();
@@ -47,7 +47,7 @@ class PatternMeaningTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"^(A|[aA]b)$", "^([Aa]\\d|A[b|])$", "^(?:(?:a|A)b+|A\\d)$"})
+  @ValueSource(strings = {"^(A|[aA]b)$", "^([Aa]\\d|A[b|])$", "^(?:(?:a|A)b+|A\\d)$", "^(?<Name>A|[aA]b)$"})
   void aLetterIsNotTakenForTheSameInBothCases(String regex) {
     assertSameMeaning(regex);
   }
@@ -101,11 +101,24 @@ class PatternMeaningTest {
   }
 
   @Test
-  void aPatternThatIsHugeOnlyWithItsAlternativesSeparatedIsRefused() {
+  void noAcceptedPatternRunsAsAHugeProgram() {
     for (String regex :
         List.of("(?:A" + "|".repeat(1_900) + "){120}x", "(?:A" + "|A".repeat(50) + "){500}")) {
-      assertThatThrownBy(() -> compile(regex)).hasMessageContaining("too large");
+      assertThat(RegexValidator.compiled((Formula.Matches) compile(regex)).programSize())
+          .isLessThan(600);
     }
+    assertThatThrownBy(() -> compile("(?:" + "Ab|[Aa]b|".repeat(50) + "c){100}"))
+        .hasMessageContaining("too large");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "^([A-Za-z0-9]|-|_){1,63}\\|([A-Za-z0-9]|-|_){1,63}$|^domain\\.ru$",
+        "^(?:A|B|C|D|E|F|G|H|I|J|K|L|M|N|O|P|Q|R|S|T|U|V|W|X|Y|Z|[0-9]){1,99}$"
+      })
+  void aPatternNearTheLimitsThatVersion02AcceptedStillMeansTheSame(String regex) {
+    assertSameMeaning(regex);
   }
 
   @Test
