@@ -46,7 +46,10 @@ public sealed interface Formula extends FormulaNode {
    * @param guarded it runs in a form in which RE2/J 1.8 does not take W and [Ww] for the same
    */
   record Matches(
-      StringExpr text, String regex, Map<String, List<Integer>> classes, @JsonProperty("separated") boolean guarded)
+      StringExpr text,
+      String regex,
+      Map<String, List<Integer>> classes,
+      @JsonProperty("separated") boolean guarded)
       implements Formula {
     public Matches {
       classes = Objects.requireNonNullElse(classes, Map.of());

@@ -15,7 +15,8 @@ final class CapitalGuard {
   private static final Pattern CAPITAL = Pattern.compile("[A-Z\\P{ASCII}]|\\\\[x0-7]");
 
   /** The tokens that stand for one character, other than escapes such as {@code \\B}. */
-  private static final Pattern CHARACTER = Pattern.compile("[^\\\\(].*|\\\\[^A-Za-z].*|\\\\x.*", Pattern.DOTALL);
+  private static final Pattern CHARACTER =
+      Pattern.compile("[^\\\\(].*|\\\\[^A-Za-z].*|\\\\x.*", Pattern.DOTALL);
 
   private CapitalGuard() {}
 

@@ -60,8 +60,7 @@ final class FunctionTranslator {
   }
 
   static Formula.Matches matches(StringExpr text, String regex) {
-    return new Formula.Matches(
-        text, regex, UnicodeClasses.in(regex), CapitalGuard.isNeeded(regex));
+    return new Formula.Matches(text, regex, UnicodeClasses.in(regex), CapitalGuard.isNeeded(regex));
   }
 
   private static String advice(String function) {

@@ -1,11 +1,16 @@
 package io.ringstream.predicate.compile;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Splits a valid RE2 pattern into quotations, classes, escapes, openings of groups and single characters. */
+/**
+ * Splits a valid RE2 pattern into quotations, classes, escapes, openings of groups and single
+ * characters.
+ */
 final class RegexTokens {
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
 
@@ -22,6 +27,26 @@ final class RegexTokens {
       tokens.add(regex.substring(at, tokenEnd(regex, at)));
     }
     return tokens;
+  }
+
+  /** The indexes of the tokens for which (?i) is in force. */
+  static BitSet ignoringCase(List<String> tokens) {
+    var caseless = new BitSet();
+    var outer = new ArrayDeque<Boolean>();
+    boolean ignores = false;
+    for (int i = 0; i < tokens.size(); i++) {
+      String token = tokens.get(i);
+      if (token.equals(")")) {
+        ignores = outer.pop();
+      } else if (token.startsWith("(") && !token.endsWith(")")) {
+        outer.push(ignores);
+      }
+      if (token.startsWith("(?") && !token.endsWith(">") && token.contains("i")) {
+        ignores = token.lastIndexOf('-', token.lastIndexOf('i')) < 0;
+      }
+      caseless.set(i, ignores);
+    }
+    return caseless;
   }
 
   private static int tokenEnd(String regex, int at) {

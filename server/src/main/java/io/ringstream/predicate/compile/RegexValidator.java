@@ -77,10 +77,6 @@ public final class RegexValidator {
         && instructions(CapitalGuard.guarded(regex)) > MAX_GUARDED_INSTRUCTIONS;
   }
 
-  static boolean mayIgnoreCase(String regex) {
-    return IGNORE_CASE.matcher(regex).find();
-  }
-
   static int instructions(String regex) {
     return compiled(regex).programSize();
   }

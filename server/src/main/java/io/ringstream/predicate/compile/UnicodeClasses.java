@@ -1,9 +1,8 @@
 package io.ringstream.predicate.compile;
 
-import static java.util.stream.Collectors.joining;
-
 import io.ringstream.predicate.Formula;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Gives classes such as {@code \p{Cyrillic}} the characters of the JDK's Unicode, since RE2/J's own
@@ -36,33 +36,82 @@ final class UnicodeClasses {
   /** Only names that RE2/J has accepted get here, and it knows about 130. */
   private static final Map<String, Optional<List<Integer>>> KNOWN = new ConcurrentHashMap<>();
 
+  /** A class may not be empty, and no text has a surrogate. */
+  private static final String NO_CHARACTER = "\\x{D800}";
+
   private UnicodeClasses() {}
 
-  /** The classes in a valid pattern. None under (?i), where RE2/J hangs on some newer letters. */
+  /** The classes in a valid pattern. Under (?i), each token that has one is stored as a whole. */
   static Map<String, List<Integer>> in(String regex) {
     var classes = new TreeMap<String, List<Integer>>();
-    if (!RegexValidator.mayIgnoreCase(regex)) {
-      RegexTokens.of(regex).stream()
-          .filter(token -> !token.startsWith("\\Q"))
-          .flatMap(token -> ESCAPE.matcher(token).results())
-          .filter(escape -> escape.group("p") != null)
-          .map(UnicodeClasses::nameOf)
-          .forEach(
-              name ->
-                  KNOWN
-                      .computeIfAbsent(name, UnicodeClasses::runsOf)
-                      .ifPresent(runs -> classes.put(name, runs)));
+    List<String> tokens = RegexTokens.of(regex);
+    BitSet caseless = RegexTokens.ignoringCase(tokens);
+    for (int i = 0; i < tokens.size(); i++) {
+      List<MatchResult> escapes = knownClassesIn(tokens.get(i));
+      if (!caseless.get(i)) {
+        escapes.forEach(escape -> classes.put(nameOf(escape), runsOf(escape).orElseThrow()));
+      } else if (!escapes.isEmpty()) {
+        classes.put(placeKey(i), runsOf(caselessPoints(tokens.get(i), escapes)));
+      }
     }
     return classes;
   }
 
   /** The pattern to run: the stored one, with each of its stored classes written out as ranges. */
   static String expanded(Formula.Matches matches) {
-    return matches.classes().isEmpty()
-        ? matches.regex()
-        : RegexTokens.of(matches.regex()).stream()
-            .map(token -> expanded(token, matches.classes()))
-            .collect(joining());
+    if (matches.classes().isEmpty()) {
+      return matches.regex();
+    }
+    List<String> tokens = RegexTokens.of(matches.regex());
+    var regex = new StringBuilder();
+    for (int i = 0; i < tokens.size(); i++) {
+      List<Integer> whole = matches.classes().get(placeKey(i));
+      regex.append(
+          whole == null
+              ? expanded(tokens.get(i), matches.classes())
+              : "(?-i:[" + ranges(whole, false) + NO_CHARACTER + "])");
+    }
+    return regex.toString();
+  }
+
+  private static String placeKey(int token) {
+    return "@" + token;
+  }
+
+  private static List<MatchResult> knownClassesIn(String token) {
+    return token.startsWith("\\Q")
+        ? List.of()
+        : ESCAPE
+            .matcher(token)
+            .results()
+            .filter(escape -> escape.group("p") != null && runsOf(escape).isPresent())
+            .toList();
+  }
+
+  /** As in RE2, each class is folded first, and then negated. */
+  private static BitSet caselessPoints(String token, List<MatchResult> escapes) {
+    boolean isNegated = token.startsWith("[^");
+    var points = new BitSet();
+    var rest = new StringBuilder(token);
+    for (MatchResult escape : escapes.reversed()) {
+      BitSet ofClass = pointsOf(runsOf(escape).orElseThrow());
+      CaselessClass.fold(ofClass);
+      ofClass.flip(0, isNegated(escape) ? CaselessClass.CODE_POINTS : 0);
+      points.or(ofClass);
+      // Like the class that it stands for, this one cannot be the end of a range.
+      rest.replace(escape.start(), escape.end(), "\\P{Any}");
+    }
+    if (token.startsWith("[")) {
+      BitSet others = CaselessClass.of(rest.toString());
+      others.flip(0, isNegated ? CaselessClass.CODE_POINTS : 0);
+      points.or(others);
+    }
+    points.flip(0, isNegated ? CaselessClass.CODE_POINTS : 0);
+    return points;
+  }
+
+  private static boolean isNegated(MatchResult escape) {
+    return escape.group("p").equals("P") != escape.group().contains("^");
   }
 
   private static String expanded(String token, Map<String, List<Integer>> classes) {
@@ -77,8 +126,7 @@ final class UnicodeClasses {
               if (runs == null) {
                 return Matcher.quoteReplacement(escape.group());
               }
-              String ranges =
-                  ranges(runs, escape.group("p").equals("P") != escape.group().contains("^"));
+              String ranges = ranges(runs, isNegated(escape));
               return Matcher.quoteReplacement(token.startsWith("[") ? ranges : "[" + ranges + "]");
             });
   }
@@ -99,6 +147,10 @@ final class UnicodeClasses {
     return ranges.toString();
   }
 
+  private static Optional<List<Integer>> runsOf(MatchResult escape) {
+    return KNOWN.computeIfAbsent(nameOf(escape), UnicodeClasses::runsOf);
+  }
+
   private static Optional<List<Integer>> runsOf(String name) {
     if (CATEGORIES.stream().anyMatch(category -> category.startsWith(name))) {
       return Optional.of(
@@ -113,15 +165,25 @@ final class UnicodeClasses {
   }
 
   private static List<Integer> runsOf(IntPredicate isMember) {
+    var points = new BitSet();
+    IntStream.range(0, CaselessClass.CODE_POINTS).filter(isMember).forEach(points::set);
+    return runsOf(points);
+  }
+
+  private static List<Integer> runsOf(BitSet points) {
     var runs = new ArrayList<Integer>();
-    int from = 0;
-    for (int point = 0; point <= Character.MAX_CODE_POINT; point++) {
-      if (isMember.test(point) != (runs.size() % 2 == 1)) {
-        runs.add(point - from);
-        from = point;
-      }
+    for (int from = 0; from < CaselessClass.CODE_POINTS; from += runs.getLast()) {
+      int to = runs.size() % 2 == 0 ? points.nextSetBit(from) : points.nextClearBit(from);
+      runs.add((to < 0 ? CaselessClass.CODE_POINTS : to) - from);
     }
-    runs.add(Character.MAX_CODE_POINT + 1 - from);
     return List.copyOf(runs);
+  }
+
+  private static BitSet pointsOf(List<Integer> runs) {
+    var points = new BitSet();
+    for (int i = 0, from = 0; i < runs.size(); from += runs.get(i++)) {
+      points.set(from, from + runs.get(i), i % 2 == 1);
+    }
+    return points;
   }
 }

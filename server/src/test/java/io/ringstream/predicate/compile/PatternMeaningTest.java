@@ -23,14 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code matches} with a second engine, the JDK's. */
 class PatternMeaningTest {
   private static final List<String> ATOMS =
       List.of(
           ("a a A A b B 1 [Aa] [aA] [Bb] [A] [a] [ab] [^a] [A-B] (?i:a) (?i:A) (?i:ab) (?i:[ab])"
-                  + " \\d \\D \\w \\x41 . \\| [|] [a|] \\Q|\\E \\QA\\E \\QbA\\E \\x{41} \\B [A-A]")
+                  + " \\d \\D \\w \\x41 . \\| [|] [a|] \\Q|\\E \\QA\\E \\QbA\\E \\x{41} [A-A]")
               .split(" "));
   private static final List<String> REPEATS = List.of("", "", "", "", "", "?", "*", "+", "{2}");
   private static final List<String> NAMES = names();
@@ -47,7 +46,13 @@ class PatternMeaningTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"^(A|[aA]b)$", "^([Aa]\\d|A[b|])$", "^(?:(?:a|A)b+|A\\d)$", "^(?<Name>A|[aA]b)$"})
+  @ValueSource(
+      strings = {
+        "^(A|[aA]b)$",
+        "^([Aa]\\d|A[b|])$",
+        "^(?:(?:a|A)b+|A\\d)$",
+        "^(?<Name>A|[aA]\\Bb)$"
+      })
   void aLetterIsNotTakenForTheSameInBothCases(String regex) {
     assertSameMeaning(regex);
   }
@@ -65,6 +70,14 @@ class PatternMeaningTest {
           [\\pN\\PL-];        [\\p{N}\\P{L}-]
           [^\\p{Lu}\\pM];     [^\\p{Lu}\\p{M}]
           [\\\\pL]|\\Q\\pL\\E; [\\\\pL]
+          (?i)\\p{Cyrillic};   \\p{IsCyrillic}
+          (?i)[^\\pL\\d_];     [^\\p{L}\\d_\\x{345}]
+          (?i)[k\\p{Han}-];    [kK\\x{212A}\\p{IsHan}-]
+          (?i)[\\W\\p{Han}];   [^\\w\\x{17F}\\x{212A}]
+          (?i)\\P{Han};        \\P{IsHan}
+          (?i)[^\\pN\\PN]|\\pN; \\p{N}
+          (?i:#)|\\p{Lu};      [#\\p{Lu}]
+          (?i)#|(?-i)\\p{Ll};  [#\\p{Ll}]
           """)
   void unicodeClassesHaveTheCharactersOfTodaysUnicode(String regex, String inJava) {
     LinkPredicate predicate = LinkPredicate.of(compile(regex));
@@ -80,13 +93,14 @@ class PatternMeaningTest {
   }
 
   @Test
-  @ExpectedToFail("Under (?i), a Unicode class lacks the characters of newer versions of Unicode")
   void soTheyHaveWhereCaseIsIgnored() {
     assertThat(
             LinkPredicate.of(compile("(?i)\\p{Cyrillic}"))
                 .matches(linksFrom(List.of("\u1C80")))
                 .cardinality())
         .isOne();
+    assertThat(matching(compile("^(?i:\\p{Lu})\\p{Lu}$")))
+        .containsExactly("aA", "aB", "AA", "AB", "bA", "bB", "BA", "BB");
   }
 
   @ParameterizedTest
@@ -114,7 +128,7 @@ class PatternMeaningTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "^([A-Za-z0-9]|-|_){1,63}\\|([A-Za-z0-9]|-|_){1,63}$|^domain\\.ru$",
+        "^(?:dom:)?([A-Za-z0-9]|-|_){1,63}\\|([A-Za-z0-9]|-|_){1,63}$",
         "^(?:A|B|C|D|E|F|G|H|I|J|K|L|M|N|O|P|Q|R|S|T|U|V|W|X|Y|Z|[0-9]){1,99}$"
       })
   void aPatternNearTheLimitsThatVersion02AcceptedStillMeansTheSame(String regex) {
