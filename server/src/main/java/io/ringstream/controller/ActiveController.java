@@ -386,10 +386,13 @@ final class ActiveController implements CommitBatcher.Listener {
 
   @Override
   public void beforePendingRequests(NextControllerState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
     pendingState.audit().date(calendar.instant());
-    if (pendingState.metadata().upgradedMillis() == 0) {
-      pendingState.revise(
-          pendingState.metadata().withUpgradedMillis(Math.max(1, calendar.millis())));
+    if (metadata.upgradedMillis() == 0) {
+      heartbeats
+          .time(metadata)
+          .ifPresent(
+              time -> pendingState.revise(metadata.withUpgradedMillis(Math.max(1, time.millis()))));
     }
     InheritedJobs.takeOver(pendingState, archive);
     pendingState.advance(reported);

@@ -1,19 +1,22 @@
 package io.ringstream.controller;
 
 import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Takes the time of day from a majority of the clocks in the members' heartbeats. */
 final class ClockVote {
-  /** A new leader waits this long for a majority, and then goes by those that it has heard. */
-  static final long WAIT_MILLIS = 3_000;
+  /** A new leader waits this long for a majority that agrees, unless it has heard every member. */
+  static final long WAIT_MILLIS = 10_000;
 
   // After this node has stood still, it first reads heartbeats that are as old as its stall.
   private static final long STALL_MILLIS = 5_000;
@@ -22,8 +25,8 @@ final class ClockVote {
   private final LongSupplier monotonicMillis;
   private final long sinceMillis;
 
-  /** Each node's time of day, less this node's monotonic clock. */
-  private final Map<Integer, Long> offsets = new HashMap<>();
+  /** Each node's last reading, less this node's monotonic clock. */
+  private final Map<Integer, ClockReading> offsets = new HashMap<>();
 
   private long lastHeardMillis;
   private long ignoreUntilMillis = Long.MIN_VALUE;
@@ -34,29 +37,47 @@ final class ClockVote {
     this.lastHeardMillis = sinceMillis;
   }
 
-  void heard(int node, long clockMillis) {
+  void heard(int node, ClockReading clock) {
     long now = monotonicMillis.getAsLong();
     if (now - lastHeardMillis > STALL_MILLIS) {
       ignoreUntilMillis = now + DRAIN_MILLIS;
     }
     lastHeardMillis = now;
     if (now >= ignoreUntilMillis) {
-      offsets.put(node, clockMillis - now);
+      offsets.put(node, new ClockReading(clock.millis() - now, clock.expectedMillis() - now));
     }
   }
 
-  /** Of two middle clocks it takes the later, by which no link is older than it should be. */
+  /**
+   * In doubt it takes the later time, by which no link is older than it should be: of those before
+   * and after a jump, and of clocks that have no majority.
+   */
   Optional<ClusterTime> time(List<Integer> members) {
     long now = monotonicMillis.getAsLong();
-    List<Long> heard =
-        members.stream().filter(offsets::containsKey).map(offsets::get).sorted().toList();
-    if (heard.isEmpty()
-        || (2 * heard.size() <= members.size() && now - sinceMillis < WAIT_MILLIS)) {
+    List<ClockReading> heard = heardOf(members);
+    if (heard.isEmpty()) {
       return Optional.empty();
     }
-    long median = heard.get(heard.size() / 2);
-    long close = heard.stream().filter(offset -> ClusterClock.areClose(offset, median)).count();
-    return Optional.of(new ClusterTime(now + median, 2 * close > members.size()));
+    long median = median(heard, ClockReading::millis);
+    List<ClockReading> close =
+        heard.stream().filter(clock -> ClusterClock.areClose(clock.millis(), median)).toList();
+    boolean isMajority = 2 * close.size() > members.size();
+    if (isMajority && close.stream().allMatch(ClockVote::hasJumped)) {
+      long before = median(close, ClockReading::expectedMillis);
+      return Optional.of(new ClusterTime(now + Math.max(median, before), false, true));
+    }
+    if (isMajority) {
+      return Optional.of(new ClusterTime(now + median, true));
+    }
+    if (heard.size() < members.size() && now - sinceMillis < WAIT_MILLIS) {
+      return Optional.empty();
+    }
+    List<ClockReading> steady = heard.stream().filter(clock -> !hasJumped(clock)).toList();
+    return (steady.isEmpty() ? heard : steady)
+        .stream()
+            .map(ClockReading::millis)
+            .max(Long::compare)
+            .map(latest -> new ClusterTime(now + latest, false));
   }
 
   List<String> warnings(List<Integer> members, IntPredicate isUp) {
@@ -64,23 +85,54 @@ final class ClockVote {
     if (time == null) {
       return List.of();
     }
-    long median = time.millis() - monotonicMillis.getAsLong();
-    return members.stream()
-        .filter(
-            node ->
-                isUp.test(node)
-                    && !ClusterClock.areClose(offsets.getOrDefault(node, median), median))
-        .map(node -> warning(node, offsets.getOrDefault(node, median) - median, time.agreed()))
-        .toList();
+    long median = median(heardOf(members), ClockReading::millis);
+    var warnings = new ArrayList<String>();
+    for (int node : members) {
+      ClockReading clock = offsets.get(node);
+      if (clock == null || !isUp.test(node)) {
+        continue;
+      }
+      boolean isClose = ClusterClock.areClose(clock.millis(), median);
+      if (time.jumped() && isClose) {
+        warnings.add(warningOfJump(node, clock.millis() - clock.expectedMillis()));
+      } else if (!time.jumped() && !isClose) {
+        warnings.add(warning(node, clock.millis() - median, time.agreed()));
+      }
+    }
+    return warnings;
+  }
+
+  private List<ClockReading> heardOf(List<Integer> members) {
+    return members.stream().filter(offsets::containsKey).map(offsets::get).toList();
+  }
+
+  private static long median(List<ClockReading> clocks, ToLongFunction<ClockReading> time) {
+    return clocks.stream().mapToLong(time).sorted().toArray()[clocks.size() / 2];
+  }
+
+  private static boolean hasJumped(ClockReading clock) {
+    return !ClusterClock.areClose(clock.millis(), clock.expectedMillis());
+  }
+
+  private static String warningOfJump(int node, long aheadMillis) {
+    return "The clock of node %d has jumped %s %s, so predicates that use now are refused, and no policy runs. Set it right, or, if it is right, delete the file %s in that node's data folder."
+        .formatted(
+            node,
+            spelled(aheadMillis),
+            aheadMillis > 0 ? "ahead" : "back",
+            ClusterClock.LAST_TIME_FILE);
+  }
+
+  private static String spelled(long errorMillis) {
+    Duration error = Duration.ofMillis(Math.abs(errorMillis) + 30_000);
+    return "%d h %d min".formatted(error.toHours(), error.toMinutesPart());
   }
 
   private static String warning(int node, long aheadMillis, boolean isAgreed) {
-    Duration error = Duration.ofMillis(Math.abs(aheadMillis) + 30_000);
-    return "The clock of node %d is %d h %d min %s %s"
+    return "The clock of node %d is %s %s %s"
         .formatted(
             node,
-            error.toHours(),
-            error.toMinutesPart(),
+            spelled(aheadMillis),
             aheadMillis > 0 ? "ahead of" : "behind",
             isAgreed
                 ? "most others: set it right. The node goes by their time meanwhile."

@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
+import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ProducerMemory;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -51,7 +53,7 @@ final class Heartbeats {
     liveness.announce(beat.node());
     if (counts) {
       liveness.heard(node, beat.nodeReport());
-      clocks.heard(node, beat.clockMillis());
+      clocks.heard(node, beat.clock());
       producerBytes.put(node, beat.producerBytes());
     }
   }
@@ -64,7 +66,8 @@ final class Heartbeats {
     return new HeartbeatResponse(
         hasNews(beat, state) ? MetadataUpdate.page(state.metadata(), beat.endedJobs()) : null,
         ready,
-        clocks.time(state.metadata().memberIds()).orElse(null),
+        // A node serves once it has the time, and must know by then when the oldest links arrived.
+        state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null),
         producerMemory);
   }
 
@@ -81,6 +84,10 @@ final class Heartbeats {
         new ProducerMemory(
             producerBytes.values().stream().reduce(Long.MAX_VALUE, Math::min),
             producerBytes.size() == members.size());
+  }
+
+  Optional<ClusterTime> time(ClusterMetadata metadata) {
+    return clocks.time(metadata.memberIds());
   }
 
   List<String> clockWarnings(ClusterMetadata metadata) {

@@ -148,6 +148,7 @@ public final class JobService implements ClusterApi.Jobs {
   CompletableFuture<Job> placeFor(
       PolicyDecision decision, String id, String drop, @Nullable Long maxDropped, long now) {
     Author author = Author.cluster(StoredPolicy.author(decision.name()));
+    calendar.requireAgreed(now);
     return compileNow(drop, now)
         .thenApply(
             formula ->

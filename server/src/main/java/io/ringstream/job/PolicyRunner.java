@@ -209,6 +209,7 @@ public final class PolicyRunner {
       PolicyDecision decision, Policy.Aging aging, List<JobRecord> earlier, Usage now) {
     StoredPolicy standing = decision.policy();
     var planner = new AgingPlanner(aging, calendar.instant());
+    calendar.requireAgreed(planner.now().toEpochMilli());
     boolean isOver = now.diskFill() >= aging.threshold();
     if (isOver && now.freeing()) {
       if (waitedMillis(standing) >= REST_MILLIS) {

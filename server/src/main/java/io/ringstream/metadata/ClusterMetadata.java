@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param holds by id
  * @param slow members that lag behind their peers, from which work is kept away
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
- *     as received then; 0 until the controller has set it, in its first round
+ *     as received then; 0 until the controller has heard the members' clocks
  * @param failedTaggings the numbers of those that nobody has ordered again or dismissed yet
  * @param inheritedZones the rules of the time zones that the jobs of earlier releases only name;
  *     null until the controller has taken those jobs over

@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.Stage;
 import io.ringstream.gateway.Gateway;
@@ -62,13 +63,17 @@ public final class Main {
     var folder = new DataFolder(config, loops.maintenance());
     var peers = new TcpRpc(config, tls);
     var logs = new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk());
+    var clock = new ClusterClock(InstantSource.system(), loops.main()::nowMillis);
+    loops
+        .maintenance()
+        .every(LastTimeFile.CHECK_EVERY_MILLIS, new LastTimeFile(config.data(), clock)::update);
     var world =
         new NodeEnvironment(
             peers,
             loops,
             logs,
             new SecureRandom(),
-            InstantSource.system(),
+            clock,
             folder::disk,
             new HttpWebhookSender(),
             machine(folder),

@@ -82,7 +82,7 @@ public final class Node implements ClusterApi {
     this.world = world;
     this.incarnation = random.nextLong();
     this.metadataCache = new MetadataCache(config.data().resolve("plan"));
-    this.clock = new ClusterClock(world.calendar(), loops.main()::nowMillis);
+    this.clock = world.calendar();
     this.controller = new ControllerClient(config, main, metadataCache);
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     this.replicaHandle =

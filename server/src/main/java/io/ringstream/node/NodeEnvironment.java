@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.platform.loop.EventLoops;
@@ -7,7 +8,6 @@ import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.watch.WebhookSender;
-import java.time.InstantSource;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -22,7 +22,7 @@ public record NodeEnvironment(
     EventLoops loops,
     ReplicatedLog.Factory logs,
     RandomGenerator random,
-    InstantSource calendar,
+    ClusterClock calendar,
     Supplier<NodeReport.Disk> disk,
     WebhookSender webhooks,
     LatencyProbes.Machine machine,

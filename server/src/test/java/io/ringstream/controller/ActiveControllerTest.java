@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
@@ -242,18 +243,35 @@ class ActiveControllerTest {
     assertThat(added.resultNow().node(1).orElseThrow().address()).isEqualTo(moved.address());
   }
 
+  @Test
+  void theUpgradeIsDatedByMostClocks() {
+    commitFor(1_000);
+    assertThat(machine.state().metadata().upgradedMillis()).isZero();
+
+    for (NodeAddress node : TestMetadata.members(SHARDS)) {
+      controller.heartbeat(beat(node, 1, node.id() == 0 ? 0 : 9_000_000));
+    }
+    commitFor(1_000);
+
+    assertThat(machine.state().metadata().upgradedMillis()).isBetween(9_000_000L, 9_001_000L);
+  }
+
   private void heartbeat(NodeAddress node) {
     controller.heartbeat(beat(node, 1));
   }
 
   private static Heartbeat beat(NodeAddress node, long metadataVersion) {
+    return beat(node, metadataVersion, 0);
+  }
+
+  private static Heartbeat beat(NodeAddress node, long metadataVersion, long clockMillis) {
     var disk = new NodeReport.Disk(0, false);
     return new Heartbeat(
         node,
         0,
         new NodeReport(
             1, metadataVersion, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE),
-        0,
+        new ClockReading(clockMillis, clockMillis),
         0);
   }
 

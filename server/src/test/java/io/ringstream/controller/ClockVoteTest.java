@@ -1,16 +1,21 @@
 package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three members, of which node 2 has a wrong clock. */
 class ClockVoteTest {
@@ -50,8 +55,27 @@ class ClockVoteTest {
     assertThat(ofNode2.isSet()).isFalse();
 
     beat(0, 2);
+    assertThat(ofNode2.isSet()).as("while the third may still come").isFalse();
+
+    elapsedMillis += ClockVote.WAIT_MILLIS;
+    beat(0, 2);
     assertThat(ofNode2.millis()).isEqualTo(now());
     assertThat(ofNode2.isAgreed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-40, -40", "-40, 0", "40, 0"})
+  void twoWrongClocksOfFiveDateNothingWhileTwoRightOnesAreAway(int days, int expectedDays) {
+    var wrong =
+        new ClockReading(
+            now() + Duration.ofDays(days).toMillis(),
+            now() + Duration.ofDays(expectedDays).toMillis());
+    vote.heard(0, wrong);
+    vote.heard(1, wrong);
+    vote.heard(2, new ClockReading(now(), now()));
+    elapsedMillis += ClockVote.WAIT_MILLIS;
+
+    assertThat(vote.time(List.of(0, 1, 2, 3, 4))).hasValue(new ClusterTime(now(), false));
   }
 
   @Test
@@ -68,26 +92,70 @@ class ClockVoteTest {
     beat(0, 1, 2);
     long sentMillis = now();
     elapsedMillis += 600_000;
-    MEMBERS.forEach(node -> vote.heard(node, sentMillis));
+    MEMBERS.forEach(node -> vote.heard(node, new ClockReading(sentMillis, sentMillis)));
 
     assertThat(vote.time(MEMBERS)).hasValue(new ClusterTime(now(), true));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void theOnlyClockIsNotTrustedAfterAJumpUntilItIsBack(int days) {
+    ClusterClock sole = clock(() -> errorMillis);
+    long before = sole.millis();
+    beat(sole);
+
+    errorMillis += Duration.ofDays(days).toMillis();
+    beat(sole);
+
+    assertThatThrownBy(() -> sole.requireAgreed(sole.millis())).hasMessageContaining("jumped");
+    assertThat(sole.millis()).isEqualTo(Math.max(before, now() + errorMillis));
+    assertThat(vote.warnings(List.of(0), _ -> true))
+        .singleElement()
+        .asString()
+        .contains("jumped 960 h");
+
+    errorMillis -= Duration.ofDays(days).toMillis();
+    beat(sole);
+    assertThat(sole.isAgreed()).isTrue();
+  }
+
   @Test
-  @ExpectedToFail("In a cluster of one, now follows a clock that jumps, and so do cuts by age")
-  void theOnlyClockIsNotTrustedAfterAJump() {
-    vote.heard(0, now());
-    elapsedMillis += 200;
+  void norAreMostClocksIfTheyJumpAlike() {
+    errorMillis = 0;
+    ClusterClock[] clocks = {clock(() -> 0), clock(() -> errorMillis), clock(() -> errorMillis)};
+    beat(clocks);
 
-    vote.heard(0, now() + Duration.ofDays(40).toMillis());
+    errorMillis = Duration.ofDays(40).toMillis();
+    beat(clocks);
 
-    assertThat(vote.time(List.of(0)).filter(ClusterTime::agreed).stream())
-        .allMatch(time -> time.millis() == now());
+    assertThat(clocks).noneMatch(ClusterClock::isAgreed);
+  }
+
+  @Test
+  void clocksThatAreSetToOneThatHasNotJumpedAgree() {
+    ClusterClock[] clocks = {clock(() -> 0), clock(() -> errorMillis), clock(() -> -errorMillis)};
+    beat(clocks);
+
+    errorMillis = 0;
+    beat(clocks);
+
+    assertThat(clocks).allMatch(ClusterClock::isAgreed);
+  }
+
+  private ClusterClock clock(LongSupplier error) {
+    return new ClusterClock(
+        () -> Instant.ofEpochMilli(now() + error.getAsLong()), () -> elapsedMillis);
+  }
+
+  private void beat(ClusterClock... clocks) {
+    List<Integer> members = IntStream.range(0, clocks.length).boxed().toList();
+    members.forEach(node -> vote.heard(node, clocks[node].reading()));
+    Stream.of(clocks).forEach(clock -> clock.adopt(vote.time(members).orElseThrow()));
   }
 
   private void beat(int... nodes) {
     for (int node : nodes) {
-      vote.heard(node, now() + (node == 2 ? errorMillis : 0));
+      vote.heard(node, node == 2 ? ofNode2.reading() : new ClockReading(now(), now()));
     }
     vote.time(MEMBERS).ifPresent(ofNode2::adopt);
   }

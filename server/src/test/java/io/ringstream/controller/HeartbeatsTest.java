@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
@@ -97,7 +98,7 @@ class HeartbeatsTest {
     var report =
         new NodeReport(
             incarnation, 9, disk, 4, purged, List.of(), List.of(), List.of(), Status.Delays.NONE);
-    var beat = new Heartbeat(node, 0, report, 0, producerBytes);
+    var beat = new Heartbeat(node, 0, report, new ClockReading(0, 0), producerBytes);
     heartbeats.heard(beat, metadata);
     heartbeats.reconcile(metadata);
     return heartbeats.reply(

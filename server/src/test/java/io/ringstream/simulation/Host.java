@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.SlowNode;
@@ -97,15 +98,18 @@ final class Host implements ReplicatedLog.Factory {
     int wrongSeconds = world.between(-20_000, 20_000);
     Instant wrongStart =
         START.plusSeconds(world.hasMostClocksRight() && id() != 2 ? 0 : wrongSeconds);
+    EventLoops loops = EventLoops.named(name -> life.newLoop(name, this::latenessMicros));
     node =
         new Node(
             config,
             new NodeEnvironment(
                 port,
-                EventLoops.named(name -> life.newLoop(name, this::latenessMicros)),
+                loops,
                 this,
                 world.split(),
-                () -> wrongStart.plusMillis(world.nowMicros() / MILLI),
+                new ClusterClock(
+                    () -> wrongStart.plusMillis(world.nowMicros() / MILLI),
+                    loops.main()::nowMillis),
                 () ->
                     world.nowMicros() < diskFullUntilMicros
                         ? new NodeReport.Disk(0.99, true)

@@ -1,6 +1,7 @@
 package io.ringstream.controller.client;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -12,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * The time of day by a majority of the members' clocks, so that no single clock decides what is
  * old. Each heartbeat's reply brings it, and the monotonic clock carries it on from there. Any
  * thread may read it.
+ *
+ * <p>If all clocks of that majority have jumped, nobody can tell whether they went wrong or were
+ * put right. No time counts as agreed then, until they jump back or an operator accepts the new
+ * one.
  */
 public final class ClusterClock implements InstantSource {
+  /** A file in the data folder. Deleting it accepts the node's clock after a jump. */
+  public static final String LAST_TIME_FILE = "last-time";
+
   private static final long CLOSE_MILLIS = 60_000;
   private static final Pattern NOW = Pattern.compile("\\bnow\\b");
 
@@ -26,9 +34,13 @@ public final class ClusterClock implements InstantSource {
   /** The cluster's time when the monotonic clock was at 0. */
   private volatile @Nullable ClusterTime origin;
 
+  /** The same for the last agreed time, or else for this node's own clock. */
+  private volatile long expectedOriginMillis;
+
   public ClusterClock(InstantSource own, LongSupplier monotonicMillis) {
     this.own = own;
     this.monotonicMillis = monotonicMillis;
+    this.expectedOriginMillis = own.millis() - monotonicMillis.getAsLong();
   }
 
   /** Whether two clocks that show those times agree. */
@@ -38,13 +50,22 @@ public final class ClusterClock implements InstantSource {
 
   /** A time on which a majority has once agreed is better than a later one without. */
   public void adopt(ClusterTime time) {
-    if (time.agreed() || !isAgreed()) {
-      origin = new ClusterTime(time.millis() - monotonicMillis.getAsLong(), time.agreed());
+    long originMillis = time.millis() - monotonicMillis.getAsLong();
+    if (time.agreed()) {
+      expectedOriginMillis = originMillis;
+    }
+    if (time.agreed() || time.jumped() || !isAgreed()) {
+      origin = new ClusterTime(originMillis, time.agreed());
     }
   }
 
-  long ownMillis() {
-    return own.millis();
+  public ClockReading reading() {
+    return new ClockReading(own.millis(), expectedOriginMillis + monotonicMillis.getAsLong());
+  }
+
+  /** From here on, this node's clock has jumped unless it goes on from that time. */
+  public void expect(long nowMillis) {
+    expectedOriginMillis = nowMillis - monotonicMillis.getAsLong();
   }
 
   /** Until the controller has told this node a time, it has only its own clock. */
@@ -61,7 +82,7 @@ public final class ClusterClock implements InstantSource {
   public void requireAgreed(long millis) {
     if (!isAgreed() || !areClose(millis, millis())) {
       throw Refusal.unavailable(
-          "This depends on the time, and most nodes' clocks do not agree on it. The status names those that differ.");
+          "This depends on the time, and most nodes' clocks have jumped, or do not agree on it. The status says what to do.");
     }
   }
 

@@ -164,7 +164,7 @@ public final class ControllerClient {
             config.self(),
             metadataCache.endedJobs(),
             nodeReport.get(),
-            clock.ownMillis(),
+            clock.reading(),
             config.budget().producerBytes());
     long sentMillis = endpoint.loop().nowMillis();
 

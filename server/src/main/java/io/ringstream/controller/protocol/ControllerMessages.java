@@ -59,7 +59,11 @@ public final class ControllerMessages {
    * @param producerBytes the heap that the node has for remembering producers
    */
   public record Heartbeat(
-      NodeAddress node, int endedJobs, NodeReport nodeReport, long clockMillis, long producerBytes)
+      NodeAddress node,
+      int endedJobs,
+      NodeReport nodeReport,
+      ClockReading clock,
+      long producerBytes)
       implements RpcRequest<HeartbeatResponse> {}
 
   /** {@code time} is null until a new leader has heard enough clocks. */
@@ -87,8 +91,24 @@ public final class ControllerMessages {
 
   public record Incarnation(long value) {}
 
-  /** The median of the members' clocks, and whether most members' clocks are close to it. */
-  public record ClusterTime(long millis, boolean agreed) {}
+  /**
+   * A node's time of day.
+   *
+   * @param expectedMillis what it would be if the clock had not jumped since the last agreed time
+   */
+  public record ClockReading(long millis, long expectedMillis) {}
+
+  /**
+   * The median of the members' clocks.
+   *
+   * @param agreed most members' clocks are close to it, and not all of those have jumped
+   * @param jumped most are close to it, but all of those have jumped
+   */
+  public record ClusterTime(long millis, boolean agreed, boolean jumped) {
+    public ClusterTime(long millis, boolean agreed) {
+      this(millis, agreed, false);
+    }
+  }
 
   /**
    * Sent to any node by one that cannot find the controller. It asks for metadata newer than {@code

@@ -1,0 +1,77 @@
+package io.ringstream.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node that has run at one time, and starts again at another by its clock. */
+class LastTimeFileTest {
+  private static final Instant FIRST_RUN = Instant.parse("2026-05-05T00:00:00Z");
+
+  @TempDir private Path data;
+  private ClusterClock clock;
+  private LastTimeFile file;
+
+  @BeforeEach
+  void runOnce() {
+    start(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 40})
+  void aJumpOutlastsRestartsUntilTheFileIsDeleted(int days) throws IOException {
+    start(days);
+    start(days);
+    assertThat(hasJumped()).isTrue();
+
+    Files.delete(data.resolve(ClusterClock.LAST_TIME_FILE));
+    file.update();
+    assertThat(hasJumped()).isFalse();
+
+    start(days);
+    assertThat(hasJumped()).isFalse();
+  }
+
+  @Test
+  void aStopOfSomeDaysIsNoJumpAndNeitherIsADamagedFile() throws IOException {
+    start(5);
+    assertThat(hasJumped()).isFalse();
+
+    Files.write(data.resolve(ClusterClock.LAST_TIME_FILE), new byte[] {0, -1});
+    start(40);
+    assertThat(hasJumped()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("A clock that is up to a week ahead at a start passes for the time of the stop")
+  void aSmallerJumpAtARestartIsNoticedToo() {
+    start(5);
+
+    assertThat(hasJumped()).isTrue();
+  }
+
+  private void start(int daysLater) {
+    clock =
+        new ClusterClock(InstantSource.fixed(FIRST_RUN.plus(Duration.ofDays(daysLater))), () -> 0);
+    file = new LastTimeFile(data, clock);
+    file.update();
+  }
+
+  private boolean hasJumped() {
+    ClockReading now = clock.reading();
+    return !ClusterClock.areClose(now.millis(), now.expectedMillis());
+  }
+}
