@@ -45,11 +45,8 @@ final class TaggingFailures {
     List<JobRecord> failed = failed(metadata);
     JobRecord repeated = failed.stream().filter(it -> repeats(spec, it)).findFirst().orElse(null);
     for (JobRecord tagging : failed) {
-      // A tagging that is ordered again still needs the others, unless they failed for want of it.
-      if (repeats(spec, tagging)
-          || (repeated != null
-              && firstTry(tagging) > firstTry(repeated)
-              && needs(tagging.spec(), repeated))) {
+      // A tagging that is ordered again needs only those that came before its first try.
+      if (repeats(spec, tagging) || (repeated != null && firstTry(tagging) > firstTry(repeated))) {
         continue;
       }
       if (needs(spec, tagging)

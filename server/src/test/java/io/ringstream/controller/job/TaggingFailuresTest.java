@@ -121,6 +121,20 @@ class TaggingFailuresTest extends JobQueueFixture {
   }
 
   @Test
+  void theFirstOfThreeThatReadEachOtherInACycleCanBeOrderedAgain() {
+    withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
+    place(tagging("first", "a", "!('c' in tags)"));
+    place(tagging("second", "b", "'a' in tags"));
+    place(tagging("third", "c", "'b' in tags"));
+    end("first", NO_ROOM);
+
+    place(tagging("first-again", "a", "!('c' in tags)"));
+
+    assertThatThrownBy(() -> place(tagging("third-again", "c", "'b' in tags")))
+        .hasMessageContaining("tagging second");
+  }
+
+  @Test
   void aFailureCanBeDismissed() {
     end("evidence", NO_ROOM);
 

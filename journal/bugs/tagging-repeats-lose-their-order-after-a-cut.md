@@ -1,6 +1,6 @@
 # An old failure gave two taggings that read each other's tags the wrong order
 
-- **Found by:** the review of [the fix for their order](taggings-that-read-each-other-are-repeated-in-the-wrong-order.md)
+- **Found by:** the review of [the fix for their order](taggings-that-read-each-other-are-repeated-in-the-wrong-order.md), and an independent test of deletion
 - **How it showed:** Two such taggings failed together. If the second had also failed long before, and been dismissed, it could be ordered again ahead of
   the first, and so matched nothing. The same happened once the first one's original try had been retired.
 - **Cause:** `TaggingFailures` guessed a tagging's first try from the jobs that were still in the metadata.
