@@ -55,7 +55,7 @@ public final class ControllerMessages {
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
    * the node. It is refused with a conflict if another process runs as the same member.
    *
-   * @param clockMillis the time of day by the node's own clock
+   * @param clock the time of day by the node's own clock
    * @param producerBytes the heap that the node has for remembering producers
    */
   public record Heartbeat(
