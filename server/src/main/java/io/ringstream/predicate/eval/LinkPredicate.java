@@ -1,6 +1,7 @@
 package io.ringstream.predicate.eval;
 
 import com.google.common.base.Suppliers;
+import io.ringstream.api.Link;
 import io.ringstream.model.Chunk;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.FormulaNode;
@@ -9,6 +10,7 @@ import io.ringstream.predicate.IntExpr;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.compile.CompileBudget;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -18,11 +20,13 @@ import java.util.function.Supplier;
 public final class LinkPredicate {
   private final Formula formula;
   private final Supplier<VectorEvaluator> selector;
+  private final Supplier<Long> steps;
   private final boolean readsTags;
 
   private LinkPredicate(Formula formula) {
     this.formula = formula;
     this.selector = Suppliers.memoize(() -> VectorEvaluator.of(formula));
+    this.steps = Suppliers.memoize(() -> stepsPerLink(formula));
     this.readsTags = LinkColumn.readBy(formula).contains(LinkColumn.TAGS);
   }
 
@@ -33,6 +37,14 @@ public final class LinkPredicate {
   /** What it costs for one link with the longest names, in steps such as one comparison. */
   public static long stepsPerLink(Formula formula) {
     return CompileBudget.stepsPerLink(formula);
+  }
+
+  /**
+   * What it costs for one of those links, which taggings may have given far more tags than usual.
+   */
+  public long stepsPerLinkOf(Chunk chunk) {
+    int tags = readsTags ? chunk.tagSets().stream().mapToInt(List::size).max().orElse(0) : 0;
+    return steps.get() * Math.max(1, Math.ceilDiv(tags, Link.MAX_TAGS));
   }
 
   /** The rows of which the predicate is true, in a set that is the caller's to change. */

@@ -7,7 +7,6 @@ import io.ringstream.shard.store.PositionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Samples a shard's links in slices, in a scattered order, so that whatever it has read when time
@@ -60,12 +59,12 @@ final class LinkSampler {
     this.deadlineMillis = loop.nowMillis() + budgetMillis;
   }
 
-  CompletableFuture<Share> feed(Consumer<ReadFilter.Filtered> counter) {
+  CompletableFuture<Share> feed(MatchCounter counter) {
     step(counter);
     return result;
   }
 
-  private void step(Consumer<ReadFilter.Filtered> counter) {
+  private void step(MatchCounter counter) {
     if (slicesDone == slices || hasSeenEnough()) {
       result.complete(new Share(positionsDone, end, (int) slicesDone, read));
       return;
@@ -83,7 +82,8 @@ final class LinkSampler {
                 this::isOutOfTime,
                 ShardReadService.read(store, span, Integer.MAX_VALUE),
                 span,
-                counter);
+                counter.predicates(),
+                counter::count);
         positionsDone += at - span.from();
       }
       read.add(new PositionRange(from, at));

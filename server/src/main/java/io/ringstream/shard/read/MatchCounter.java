@@ -29,12 +29,15 @@ final class MatchCounter {
     this.arrivals = request.withSample() ? new ArrivalSampler() : null;
   }
 
+  List<LinkPredicate> predicates() {
+    return holds == null ? List.of(predicate) : List.of(predicate, holds);
+  }
+
   void count(ReadFilter.Filtered filtered) {
-    BitSet rows = predicate.matches(filtered.chunk());
-    rows.and(filtered.rows());
+    BitSet rows = predicate.matchesAmong(filtered.chunk(), filtered.rows());
     if (holds != null && !rows.isEmpty()) {
       int matched = rows.cardinality();
-      rows.andNot(holds.matches(filtered.chunk()));
+      rows.andNot(holds.matchesAmong(filtered.chunk(), rows));
       held += matched - rows.cardinality();
     }
     others += filtered.rows().cardinality() - rows.cardinality();

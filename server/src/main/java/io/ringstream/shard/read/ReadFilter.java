@@ -1,5 +1,6 @@
 package io.ringstream.shard.read;
 
+import com.google.common.collect.Streams;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadFilter {
   private static final long BRIEF_MILLIS = 500;
+
+  /**
+   * So much work on predicates is done before the time is checked: a few tenths of a second at
+   * worst.
+   */
+  private static final long STEPS_PER_TURN = 500_000;
+
   private static final long ARCHIVE_PAGE_BYTES = 4 << 20;
 
   private final List<Rule> rules = new ArrayList<>();
@@ -76,8 +85,9 @@ public final class ReadFilter {
    * @param chunk all its links, with the tags that were added
    * @param rows those that are in the span that was asked for, and survive
    * @param counts what the last job found in the span
+   * @param end where the span ends
    */
-  record Filtered(Chunk chunk, long[] positions, BitSet rows, JobMatchCounts counts) {}
+  record Filtered(Chunk chunk, long[] positions, BitSet rows, JobMatchCounts counts, long end) {}
 
   /**
    * Creates a filter for the first {@code jobsThrough} jobs, for a replica that has purged the
@@ -209,17 +219,33 @@ public final class ReadFilter {
 
   /**
    * Filters chunks that were read for {@code span}, and returns the position that it reached. Rules
-   * can be so costly that a few chunks outlast anyone's timeout, so it may stop after any of them.
+   * can be so costly that one chunk outlasts anyone's timeout, so it may pass a chunk on in parts,
+   * and stop after any of them.
+   *
+   * @param takers the predicates that {@code taker} runs, other than the mutes
    */
   long applyFilterUntil(
       BooleanSupplier isOutOfTime,
       List<StoredChunk> chunks,
       PositionRange span,
+      List<LinkPredicate> takers,
       Consumer<Filtered> taker) {
     long reached = span.from();
     for (StoredChunk stored : chunks) {
       if (stored.links() > 0) {
-        taker.accept(applyFilter(stored, span));
+        Chunk links = repair.unpack(stored);
+        while (true) {
+          Filtered part =
+              applyFilterForOneTurn(stored, links, new PositionRange(reached, span.to()), takers);
+          taker.accept(part);
+          reached = part.end();
+          if (reached == Math.min(span.to(), stored.to())) {
+            break;
+          }
+          if (isOutOfTime.getAsBoolean()) {
+            return reached;
+          }
+        }
       }
       reached = Math.min(span.to(), stored.to());
       if (isOutOfTime.getAsBoolean()) {
@@ -233,7 +259,7 @@ public final class ReadFilter {
   long applyFilterBriefly(
       EventLoop clock, List<StoredChunk> chunks, PositionRange span, Consumer<Filtered> taker) {
     long untilMillis = clock.nowMillis() + BRIEF_MILLIS;
-    return applyFilterUntil(() -> clock.nowMillis() > untilMillis, chunks, span, taker);
+    return applyFilterUntil(() -> clock.nowMillis() > untilMillis, chunks, span, List.of(), taker);
   }
 
   /**
@@ -243,6 +269,36 @@ public final class ReadFilter {
    */
   Filtered applyFilter(StoredChunk stored, PositionRange span) {
     return applyFilter(stored, repair.unpack(stored), span, _ -> {});
+  }
+
+  /** The same for as much of the span as these rules and {@code takers} get through in one turn. */
+  Filtered applyFilterForOneTurn(
+      StoredChunk stored, PositionRange span, List<LinkPredicate> takers) {
+    return applyFilterForOneTurn(stored, repair.unpack(stored), span, takers);
+  }
+
+  private Filtered applyFilterForOneTurn(
+      StoredChunk stored, Chunk links, PositionRange span, List<LinkPredicate> takers) {
+    PackedChunk packed = stored.chunk();
+    Stream<LinkPredicate> ofRules =
+        rules.stream()
+            .filter(
+                rule ->
+                    rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis()))
+            .flatMap(
+                rule -> Stream.concat(Stream.of(rule.predicate()), Stream.ofNullable(rule.held())));
+    long steps =
+        Streams.concat(ofRules, mutes.stream(), takers.stream())
+            .mapToLong(predicate -> predicate.stepsPerLinkOf(links))
+            .sum();
+    long to = span.to();
+    long rows = Math.max(1, STEPS_PER_TURN / Math.max(1, steps));
+    if (rows < links.size()) {
+      long[] positions = stored.positions();
+      int next = rowsBefore(positions, span.from()) + (int) rows;
+      to = next < positions.length ? Math.min(to, positions[next]) : to;
+    }
+    return applyFilter(stored, links, new PositionRange(span.from(), to), _ -> {});
   }
 
   private Filtered applyFilter(
@@ -261,13 +317,12 @@ public final class ReadFilter {
       if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
         continue;
       }
-      BitSet matching = rule.predicate().matches(chunk);
+      BitSet matching = rule.predicate().matchesAmong(chunk, rows);
       matching.clear(rowsBefore(positions, rule.end()), positions.length);
-      matching.and(rows);
       storedTags.clearRowsPast(rule.number(), matching);
       int matched = matching.cardinality();
       if (rule.held() != null && matched > 0) {
-        matching.andNot(rule.held().matches(chunk));
+        matching.andNot(rule.held().matchesAmong(chunk, matching));
       }
       int held = matched - matching.cardinality();
       int untaggable = 0;
@@ -288,13 +343,13 @@ public final class ReadFilter {
         counts = new JobMatchCounts(matched, held, untaggable);
       }
     }
-    return new Filtered(chunk, positions, rows, counts);
+    return new Filtered(chunk, positions, rows, counts, Math.min(span.to(), stored.to()));
   }
 
   /** The surviving rows that are part of the graph. A generation that only counts has no graph. */
   BitSet unmuted(Filtered filtered) {
     var rows = countsOnly ? new BitSet() : (BitSet) filtered.rows().clone();
-    mutes.forEach(mute -> rows.andNot(mute.matches(filtered.chunk())));
+    mutes.forEach(mute -> rows.andNot(mute.matchesAmong(filtered.chunk(), rows)));
     return rows;
   }
 

@@ -168,7 +168,7 @@ public final class ShardReadService {
             request.to(),
             request.budgetMillis(),
             request.slicesBefore())
-        .feed(surveyor::count)
+        .feed(surveyor)
         .thenApply(
             seen -> {
               if (metadataCache.metadata().cutAfter(request.watermark()).isPresent()) {

@@ -9,6 +9,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
@@ -36,8 +37,11 @@ public final class WatermarkLinkReader {
     WatermarkLinkReader open(int shard, long watermark, long metadataVersion);
   }
 
-  /** A chunk, the position of each of its rows, and the rows that count. */
-  public record Rows(Chunk chunk, long[] positions, BitSet rows) {}
+  /**
+   * A chunk, the position of each of its rows, the rows that count, and the position before which
+   * they are complete.
+   */
+  public record Rows(Chunk chunk, long[] positions, BitSet rows, long end) {}
 
   public WatermarkLinkReader(
       MetadataCache metadataCache,
@@ -86,13 +90,18 @@ public final class WatermarkLinkReader {
     return rules.keepAll(withMuted);
   }
 
-  /** The links in a span of a chunk, which must have some. */
-  public Rows rows(StoredChunk stored, PositionRange span, boolean withMuted) {
-    ReadFilter.Filtered filtered = rules.applyFilter(stored, span);
+  /**
+   * The links in a span of a chunk, which must have some, as far as one turn gets with {@code
+   * takers}.
+   */
+  public Rows rows(
+      StoredChunk stored, PositionRange span, boolean withMuted, List<LinkPredicate> takers) {
+    ReadFilter.Filtered filtered = rules.applyFilterForOneTurn(stored, span, takers);
     return new Rows(
         filtered.chunk(),
         filtered.positions(),
-        withMuted ? filtered.rows() : rules.unmuted(filtered));
+        withMuted ? filtered.rows() : rules.unmuted(filtered),
+        filtered.end());
   }
 
   /** Call this after reading: the purge of a later cut may have removed links that count here. */

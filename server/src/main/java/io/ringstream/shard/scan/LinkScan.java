@@ -100,7 +100,7 @@ final class LinkScan {
         position = Math.min(end, slice.end());
         work += stored.links();
         tried += rows == null ? 0 : stored.links();
-        if (tried >= source.linksPerTurn()) {
+        if (position < stored.to() || tried >= source.linksPerTurn()) {
           return;
         }
       }

@@ -9,8 +9,8 @@ import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.Scope;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
-import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The links in a request's scope, on this replica. */
@@ -56,17 +56,10 @@ record ScopedLinkSource(
         || !mayMatch(stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
       return new Slice(null, stored.to());
     }
-    Rows rows = reader.rows(stored, span, scope.muted());
-    long end = stored.to();
+    Rows rows = reader.rows(stored, span, scope.muted(), Stream.ofNullable(where).toList());
     if (where != null) {
-      BitSet live = rows.rows();
-      if (live.cardinality() > linksPerTurn()) {
-        int next = live.stream().skip(linksPerTurn()).findFirst().orElseThrow();
-        end = rows.positions()[next];
-        live.clear(next, live.length());
-      }
-      live.and(where.matchesAmong(rows.chunk(), live));
+      rows.rows().and(where.matchesAmong(rows.chunk(), rows.rows()));
     }
-    return new Slice(rows, end);
+    return new Slice(rows, rows.end());
   }
 }

@@ -7,6 +7,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.TestMetadata;
@@ -21,13 +22,13 @@ import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One full chunk, and a predicate that may cost far more for it than a question's may in one turn.
@@ -63,28 +64,48 @@ class CostlyPredicateTest {
   }
 
   @Test
-  @ExpectedToFail("A costly cut holds a node's loop for a whole chunk")
   void aCutGivesWayWithinAChunk() {
     assertThat(reachedInOneTurn(Job.Kind.CUT)).isLessThan(LINKS);
   }
 
   @Test
-  @ExpectedToFail("A costly mute holds a node's loop for a whole chunk")
   void aMuteGivesWayWithinAChunk() {
     assertThat(reachedInOneTurn(Job.Kind.MUTE)).isLessThan(LINKS);
   }
 
   @Test
-  @ExpectedToFail("A costly dry run holds a node's loop for a whole chunk")
   void aDryRunGivesWayWithinAChunk() {
     var loop = new ManualEventLoop();
     var counter = new MatchCounter(new CountMatches(0, LINKS, 1, 1, costly, null, 0, 0, false));
 
-    var seen =
-        new LinkSampler(loop, replica.store(), filter(founding), LINKS, 0, 0).feed(counter::count);
+    var seen = new LinkSampler(loop, replica.store(), filter(founding), LINKS, 0, 0).feed(counter);
     loop.runFor(0);
 
     assertThat(seen.resultNow().positionsSeen()).isLessThan(LINKS);
+  }
+
+  @Test
+  void thePartsOfAChunkAddUpToTheWhole() {
+    String cel = CEL + " || src.endsWith('7')";
+    var spec =
+        new JobSpec(
+            Job.Kind.CUT, "c", cel, PredicateCompiler.compile(cel, Instant.EPOCH), null, "root", 0);
+    ReadFilter rules =
+        filter(
+            founding.with(new JobRecord(1, spec, 2, new long[] {LINKS}, new JobRecord.Running())));
+    var span = new PositionRange(10, LINKS - 10);
+    List<StoredChunk> chunks = ShardReadService.read(replica.store(), span, Chunk.MAX_LINKS);
+    var parts = new ArrayList<ReadFilter.Filtered>();
+
+    long reached = rules.applyFilterUntil(() -> false, chunks, span, List.of(), parts::add);
+
+    ReadFilter.Filtered whole = rules.applyFilter(chunks.getFirst(), span);
+    assertThat(reached).isEqualTo(span.to());
+    assertThat(parts).hasSizeGreaterThan(1);
+    assertThat(parts.stream().flatMapToInt(part -> part.rows().stream()).toArray())
+        .isEqualTo(whole.rows().stream().toArray());
+    assertThat(JobMatchCounts.sum(parts.stream().map(ReadFilter.Filtered::counts).toList()))
+        .isEqualTo(whole.counts());
   }
 
   private long reachedInOneTurn(Job.Kind kind) {
@@ -92,7 +113,7 @@ class CostlyPredicateTest {
     var job = new JobRecord(1, spec, 2, new long[] {LINKS}, new JobRecord.Running());
     var all = new PositionRange(0, LINKS);
     List<StoredChunk> chunks = ShardReadService.read(replica.store(), all, Chunk.MAX_LINKS);
-    return filter(founding.with(job)).applyFilterUntil(() -> true, chunks, all, _ -> {});
+    return filter(founding.with(job)).applyFilterUntil(() -> true, chunks, all, List.of(), _ -> {});
   }
 
   private ReadFilter filter(ClusterMetadata metadata) {
