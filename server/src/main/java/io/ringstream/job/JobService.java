@@ -35,7 +35,6 @@ import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
-import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.SharedRead;
@@ -234,8 +233,7 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Holds> setHold(String id, String keep, Author author) {
     long now = calendar.millis();
     return compile(keep, now)
-        .thenApply(
-            formula -> Math.max(CborCodec.encode(formula).length, CborCodec.encode(keep).length))
+        .thenApply(formula -> StoredHold.bytesOf(keep, formula))
         .thenCompose(
             bytes -> controller.call(new SetHold(id, keep, bytes, author, now), TIMEOUT_MILLIS))
         .thenApply(

@@ -428,7 +428,7 @@ public record ClusterMetadata(
   /** A stored job's formula or holds, with the same meaning on every node. */
   public LinkPredicate predicateOf(Formula stored) {
     return LinkPredicate.of(
-        new ZonePinner(Objects.requireNonNullElse(inheritedZones, Map.of())).pinned(stored));
+        ZonePinner.pin(stored, Objects.requireNonNullElse(inheritedZones, Map.of())));
   }
 
   public ClusterMetadata withUpgradedMillis(long millis) {

@@ -2,6 +2,10 @@ package io.ringstream.metadata;
 
 import io.ringstream.api.Job;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.ZoneOffsets;
+import io.ringstream.predicate.ZonePinner;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param predicate as it was written
  * @param formula the predicate once checked, with {@code now} fixed
  * @param held for a cut, the holds that were in force at its scope, with the same {@code now}
+ * @param heldZones the rules of the time zones that {@code held} only names
  * @param maxDropped a cut that would drop more links than this fails
  * @param firstTry for a tagging that repeats a failed one, the number of the first such try
  */
@@ -23,7 +28,8 @@ public record JobSpec(
     long atMillis,
     @Nullable Formula held,
     @Nullable Long maxDropped,
-    @Nullable Integer firstTry) {
+    @Nullable Integer firstTry,
+    Map<String, ZoneOffsets> heldZones) {
 
   public JobSpec(
       Job.Kind kind,
@@ -35,7 +41,7 @@ public record JobSpec(
       long atMillis,
       @Nullable Formula held,
       @Nullable Long maxDropped) {
-    this(kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, null);
+    this(kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, null, Map.of());
   }
 
   /** A job without holds or a limit. */
@@ -51,11 +57,14 @@ public record JobSpec(
   }
 
   public JobSpec sparing(@Nullable Formula holds) {
+    var zones = new TreeMap<String, ZoneOffsets>();
+    Formula shorter = holds == null ? null : ZonePinner.unpin(holds, zones);
     return new JobSpec(
-        kind, id, predicate, formula, tag, by, atMillis, holds, maxDropped, firstTry);
+        kind, id, predicate, formula, tag, by, atMillis, shorter, maxDropped, firstTry, zones);
   }
 
   public JobSpec repeating(int first) {
-    return new JobSpec(kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, first);
+    return new JobSpec(
+        kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, first, heldZones);
   }
 }

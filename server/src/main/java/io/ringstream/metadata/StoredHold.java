@@ -1,5 +1,8 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.ZonePinner;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +16,13 @@ import java.util.TreeMap;
  */
 public record StoredHold(
     String keep, int bytes, String by, long sinceMillis, List<String> cancelled) {
+
+  /** A cut has the rules of each time zone once, so those count for no hold. */
+  public static int bytesOf(String keep, Formula formula) {
+    return Math.max(
+        CborCodec.encode(ZonePinner.unpin(formula, new TreeMap<>())).length,
+        CborCodec.encode(keep).length);
+  }
 
   /** The predicate of each hold, by id. */
   public static Map<String, String> predicates(Map<String, StoredHold> holds) {

@@ -2,11 +2,39 @@ package io.ringstream.predicate;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Puts rules into a formula from before version 0.2.1, which only names its time zones. */
-public record ZonePinner(Map<String, ZoneOffsets> zones) {
+/**
+ * Moves time zones' rules into and out of a formula. Those from before version 0.2.1 only name
+ * their zones, and so do a cut's holds, which share one copy of each.
+ */
+public final class ZonePinner {
+  private final BiFunction<String, @Nullable ZoneOffsets, @Nullable ZoneOffsets> rules;
+
+  private ZonePinner(BiFunction<String, @Nullable ZoneOffsets, @Nullable ZoneOffsets> rules) {
+    this.rules = rules;
+  }
+
+  /** The formula with those rules, wherever it has none of its own. */
+  public static Formula pin(Formula formula, Map<String, ZoneOffsets> zones) {
+    return zones.isEmpty()
+        ? formula
+        : new ZonePinner((zone, own) -> own == null ? zones.get(zone) : own).pinned(formula);
+  }
+
+  /** The formula without its rules, which are added to {@code zones}. */
+  public static Formula unpin(Formula formula, Map<String, ZoneOffsets> zones) {
+    return new ZonePinner(
+            (zone, own) -> {
+              if (own != null) {
+                zones.put(zone, own);
+              }
+              return null;
+            })
+        .pinned(formula);
+  }
 
   /** The zones for which that term has no rules of its own. */
   public static Stream<String> unpinnedIn(FormulaNode term) {
@@ -17,10 +45,7 @@ public record ZonePinner(Map<String, ZoneOffsets> zones) {
     };
   }
 
-  public Formula pinned(Formula formula) {
-    if (zones.isEmpty()) {
-      return formula;
-    }
+  private Formula pinned(Formula formula) {
     return switch (formula) {
       case Formula.Not not -> new Formula.Not(pinned(not.operand()));
       case Formula.And and -> new Formula.And(pinned(and.operands()));
@@ -42,18 +67,15 @@ public record ZonePinner(Map<String, ZoneOffsets> zones) {
   private IntExpr pinned(IntExpr number) {
     return switch (number) {
       case IntExpr.TimePart part ->
-          new IntExpr.TimePart(part.part(), part.zone(), rules(part.zone(), part.offsets()));
+          new IntExpr.TimePart(part.part(), part.zone(), rules.apply(part.zone(), part.offsets()));
       case IntExpr.ReceivedPart part ->
-          new IntExpr.ReceivedPart(part.part(), part.zone(), rules(part.zone(), part.offsets()));
+          new IntExpr.ReceivedPart(
+              part.part(), part.zone(), rules.apply(part.zone(), part.offsets()));
       case IntExpr.Count count -> new IntExpr.Count(pinned(count.formulas()));
       case IntExpr.TagCount count -> new IntExpr.TagCount(count.variable(), pinned(count.where()));
       case IntExpr.Arithmetic sum ->
           new IntExpr.Arithmetic(pinned(sum.left()), sum.operator(), pinned(sum.right()));
       case IntExpr.Whole _, IntExpr.Length _ -> number;
     };
-  }
-
-  private @Nullable ZoneOffsets rules(String zone, @Nullable ZoneOffsets own) {
-    return own == null ? zones.get(zone) : own;
   }
 }

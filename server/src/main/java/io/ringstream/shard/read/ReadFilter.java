@@ -12,6 +12,7 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.ZonePinner;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.predicate.eval.RangeMatch;
 import io.ringstream.shard.store.PositionRange;
@@ -63,7 +64,9 @@ public final class ReadFilter {
           job.number(),
           spec,
           metadata.predicateOf(spec.formula()),
-          spec.held() == null ? null : metadata.predicateOf(spec.held()),
+          spec.held() == null
+              ? null
+              : metadata.predicateOf(ZonePinner.pin(spec.held(), spec.heldZones())),
           job.positions()[shard]);
     }
 

@@ -10,12 +10,15 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.StoredHold;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.IntExpr;
+import io.ringstream.predicate.ZonePinner;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +113,18 @@ class UpgradedJobsTest extends JobQueueFixture {
             .getBytes(ISO_8859_1);
     assertThat(matchesNoon(here)).isTrue();
     assertThat(matchesNoon(CborCodec.decode(renamed, ClusterMetadata.class))).isTrue();
+  }
+
+  @Test
+  void theHoldsOfACutShareOneCopyOfEachZonesRules() {
+    String cel = "time.getHours('Europe/Paris') == 14";
+    var holds = new Formula.Or(Collections.nCopies(200, formula(cel)));
+
+    JobSpec spec = cut("weekly", "true").sparing(holds);
+
+    assertThat(StoredHold.bytesOf(cel, formula(cel))).isLessThan(200);
+    assertThat(CborCodec.encode(spec).length).isLessThan(30_000);
+    assertThat(ZonePinner.pin(spec.held(), spec.heldZones())).isEqualTo(holds);
   }
 
   private void upgrade() {
