@@ -1,12 +1,12 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
+import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
