@@ -7,6 +7,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PasswordInNameTest {
   @Test
+  void whatFollowsAColonInAnNtlmNameIsNotSaved() {
+    String zeek =
+        "{'_path':'ntlm','ts':1,'id.orig_h':'10.0.0.1','success':true,'username':'ann:p@ss/1','domainname':'CORP'}";
+    String suricata =
+        "{'event_type':'smb','timestamp':'2026-01-01T00:00:00Z','src_ip':'10.0.0.1','smb':{'status':'STATUS_SUCCESS','ntlmssp':{'user':'ann:p@ss/1','domain':'CORP'}}}";
+
+    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(zeek))))
+        .containsExactly("account:ann@corp host:10.0.0.1");
+    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.SURICATA), Bodies.json(suricata))))
+        .containsExactly("account:ann@corp host:10.0.0.1");
+  }
+
+  @Test
   @ExpectedToFail("A password that was typed into the user name of a logon becomes an entity")
   void aPasswordIsNotSaved() {
     String record =

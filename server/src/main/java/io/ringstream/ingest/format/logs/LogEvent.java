@@ -39,7 +39,16 @@ public sealed interface LogEvent {
   /** A TLS handshake or an HTTP request, as {@code kind} says. */
   record Visit(Ends ends, String kind, String serverName) implements LogEvent {}
 
-  record Logon(Ends ends, String user, String realm, boolean succeeded) implements LogEvent {}
+  record Logon(Ends ends, String user, String realm, boolean succeeded) implements LogEvent {
+    /**
+     * NTLM shows the name as it was typed, and a guest's logon succeeds with any. No account of
+     * Windows or Unix has a colon, so what follows one is the password of a user:password.
+     */
+    static Logon byNtlm(Ends ends, String typed, String realm, boolean succeeded) {
+      int colon = typed.indexOf(':');
+      return new Logon(ends, colon < 0 ? typed : typed.substring(0, colon), realm, succeeded);
+    }
+  }
 
   record Other() implements LogEvent {}
 }

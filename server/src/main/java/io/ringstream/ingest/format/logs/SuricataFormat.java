@@ -96,7 +96,7 @@ public final class SuricataFormat implements LogFormat {
     if (!record.has(NTLM_USER)) {
       return new LogEvent.Other();
     }
-    return new LogEvent.Logon(
+    return LogEvent.Logon.byNtlm(
         record.has(SOURCE_PORT, "445") ? ends.swapped() : ends,
         record.one(NTLM_USER),
         record.one(REALM),
