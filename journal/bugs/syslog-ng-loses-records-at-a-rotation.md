@@ -7,8 +7,11 @@
 **Cause:** syslog-ng looks at its file once a second, and never reads the copy. The page did not say how to rotate.
 
 **Fix:** The page gives a rotation by renaming, with which nothing is lost, and says why not to use `copytruncate`.
-No setting of syslog-ng makes that safe: looking more often only narrows the gap, and reading the copies as well
-stores every record twice. `send --follow` does read the copy from the right place.
+`send --follow` does read the copy from the right place.
 
-**Test:** None for syslog-ng, as only the documents changed. For `send --follow`,
+**What was tried,** with syslog-ng 3.38, 3,300 records and four rotations: as documented, 310 were lost. Looking every
+10 ms, 40 were. With `wildcard-file` over the copies too, none was lost, but 2,290 were sent twice, as it knows a file by
+its name and reads each copy from the start. So no setting makes `copytruncate` safe, and the bug is open.
+
+**Test:** `SyslogNgIT.losesNothingWhenItsLogIsCopiedAndEmptied` is expected to fail. For `send --follow`,
 `LogReaderTest.emptiedLogThatHasGrownPastItsOldLengthIsReadFromItsCopyAndItsStart`.

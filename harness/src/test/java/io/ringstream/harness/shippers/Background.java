@@ -3,11 +3,13 @@ package io.ringstream.harness.shippers;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.http.Await;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A program that runs beside a test, and is killed when this is closed or this JVM ends. */
 final class Background implements AutoCloseable {
@@ -24,6 +26,19 @@ final class Background implements AutoCloseable {
 
   void signal(String name) {
     Kernel.signal(process.pid(), name);
+  }
+
+  boolean hasOpen(Path file) {
+    File[] open = Path.of("/proc", Long.toString(process.pid()), "fd").toFile().listFiles();
+    return open != null && Stream.of(open).anyMatch(it -> isSame(it.toPath(), file));
+  }
+
+  private static boolean isSame(Path descriptor, Path file) {
+    try {
+      return Files.isSameFile(descriptor, file);
+    } catch (IOException closed) {
+      return false;
+    }
   }
 
   int awaitExit() {

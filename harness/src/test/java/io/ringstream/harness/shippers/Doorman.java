@@ -35,6 +35,7 @@ final class Doorman implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Set<String> savedUnheard = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pushedBack = new AtomicInteger();
+  private final AtomicInteger passed = new AtomicInteger();
   private volatile Mood mood;
 
   Doorman(URI node, Mood mood) throws IOException {
@@ -59,6 +60,10 @@ final class Doorman implements AutoCloseable {
     return savedUnheard.size();
   }
 
+  int passed() {
+    return passed.get();
+  }
+
   int pushedBack() {
     return pushedBack.get();
   }
@@ -80,6 +85,7 @@ final class Doorman implements AutoCloseable {
       }
       HttpResponse<byte[]> reply = forward(exchange, body);
       if (now == Mood.OPEN) {
+        passed.incrementAndGet();
         exchange.sendResponseHeaders(reply.statusCode(), reply.body().length);
         exchange.getResponseBody().write(reply.body());
         return;

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the configuration in {@code docs/shippers.md}, with nothing changed but URLs, which are
@@ -100,6 +101,57 @@ class SyslogNgIT {
     }
   }
 
+  @Test
+  @ExpectedToFail("A batch that a shipper retries counts twice")
+  void aBatchWhoseReplyIsLostCountsOnce() throws IOException {
+    try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.LOSING_REPLIES);
+        var _ = ship(_ -> doorman.url())) {
+      write(1, "");
+      Await.until("a lost reply", doorman::savedUnheard, count -> count > 0);
+      doorman.turn(Mood.OPEN);
+      Await.until("the retry", doorman::passed, count -> count > 0);
+
+      assertThat(cluster.client().summary().links()).isOne();
+    }
+  }
+
+  @Test
+  void losesNothingWhenItsLogIsRotatedTwiceDuringAnOutage() throws IOException {
+    try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK);
+        Background shipper = ship(_ -> doorman.url())) {
+      for (int rotation = 0; rotation < 2; rotation++) {
+        write(15_000, "");
+        Await.until("syslog-ng to come to the newest file", () -> shipper.hasOpen(log), it -> it);
+        Files.move(log, folder.resolve("eve.json." + rotation));
+        Files.createFile(log);
+      }
+      write(100, "");
+      doorman.turn(Mood.OPEN);
+
+      awaitAll();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("With copytruncate, a shipper loses the records that it had not read")
+  void losesNothingWhenItsLogIsCopiedAndEmptied() throws IOException {
+    try (Background shipper = ship(node -> cluster.endpoint(node).url().toString())) {
+      write(100, "");
+      awaitAll();
+      shipper.signal("STOP");
+      write(50, "");
+      Files.copy(log, folder.resolve("eve.json.1"));
+      Files.writeString(log, "");
+      write(10, "");
+      shipper.signal("CONT");
+
+      Answer.Summary seen =
+          Await.until("the newest records", cluster.client()::summary, it -> it.links() >= 110);
+
+      assertThat(seen.links()).isEqualTo(written);
+    }
+  }
+
   private Background ship(IntFunction<String> urlOfNode) throws IOException {
     Path page = Path.of(System.getProperty("ringstream.home"), "docs", "shippers.md");
     String documented = Files.readString(page).split("```syslog-ng")[1].split("```")[0];
@@ -109,6 +161,7 @@ class SyslogNgIT {
             .matcher(
                 documented
                     .replace("/var/log/suricata/eve.json", log.toString())
+                    .replace("/var/lib/syslog-ng", folder.toString())
                     .replace("/etc/ringstream/ca.pem", authority.toString()))
             .replaceAll(node -> urlOfNode.apply(Integer.parseInt(node.group(1))));
     Path file = Files.writeString(folder.resolve("syslog-ng.conf"), "@version: 3.38\n" + local);
