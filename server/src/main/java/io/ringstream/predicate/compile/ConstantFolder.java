@@ -9,10 +9,12 @@ import dev.cel.common.types.SimpleType;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.CelRuntimeFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Uses CEL's own interpreter to evaluate the subexpressions that do not depend on the link. It is
@@ -22,6 +24,9 @@ import java.util.Map;
 final class ConstantFolder {
   private static final CelRuntime INTERPRETER =
       CelRuntimeFactory.plannerRuntimeBuilder().setOptions(PredicateCompiler.OPTIONS).build();
+
+  /** CEL's range is 10,000 years. Its interpreter refuses what lies beyond. */
+  private static final long MAX_DURATION_SECONDS = 315_576_000_000L;
 
   private final CelAbstractSyntaxTree tree;
 
@@ -43,6 +48,10 @@ final class ConstantFolder {
 
   /** Evaluates a call, selection or type's name, given the values of its operands. */
   Object evaluate(CelExpr expression, List<SymbolicValue> operands) {
+    Duration sum = sumOfDurations(expression.callOrDefault().function(), operands);
+    if (sum != null && sum.abs().toSeconds() < MAX_DURATION_SECONDS) {
+      return sum;
+    }
     var references = new HashMap<Long, CelReference>();
     var types = new HashMap<Long, CelType>();
     tree.getReference(expression.id()).ifPresent(known -> references.put(expression.id(), known));
@@ -78,6 +87,20 @@ final class ConstantFolder {
       }
       default -> expression;
     };
+  }
+
+  /** The interpreter fails on a negative result that has a fraction of a second. */
+  private static @Nullable Duration sumOfDurations(String function, List<SymbolicValue> operands) {
+    if (operands.size() == 2
+        && operands.getFirst().constant() instanceof Duration left
+        && operands.getLast().constant() instanceof Duration right) {
+      return switch (function) {
+        case "_+_" -> left.plus(right);
+        case "_-_" -> left.minus(right);
+        default -> null;
+      };
+    }
+    return null;
   }
 
   private static Object run(CelAbstractSyntaxTree alone, Map<String, Object> bindings) {

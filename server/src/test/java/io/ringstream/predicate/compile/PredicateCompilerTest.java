@@ -9,6 +9,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.predicate.Formula;
+import java.time.Instant;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,19 @@ class PredicateCompilerTest {
 
     assertThat(refusal.detail()).contains(advice);
     assertThat(refusal.where()).isEqualTo(Map.of("line", 1, "column", column));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "duration('1s') - duration('1500ms') == duration('-500ms')",
+        "duration('-2s') + duration('1500ms') == duration('-500ms')",
+        "now - timestamp('1970-01-01T00:00:00.5Z') == duration('-500ms')",
+        "now - timestamp('1970-01-01T00:00:00.5Z') - duration('1s') < duration('0s')",
+        "now + duration('-500ms') == timestamp('1969-12-31T23:59:59.5Z')"
+      })
+  void aNegativeDurationMayHaveAFraction(String cel) {
+    assertThat(PredicateCompiler.compile(cel, Instant.EPOCH)).isEqualTo(new Formula.Constant(true));
   }
 
   @Test
