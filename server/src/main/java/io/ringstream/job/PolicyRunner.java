@@ -142,6 +142,9 @@ public final class PolicyRunner {
       loop.after(restMillis(policy.policy()), () -> resting.remove(policy));
     } else {
       LOG.info("The policy {} will be tried again: {}", name, cause.getMessage());
+      if (cause instanceof Refusal refusal && refusal.code() == Code.BACKPRESSURE) {
+        refusals.put(name, refusal.detail());
+      }
     }
     return completedFuture(null);
   }

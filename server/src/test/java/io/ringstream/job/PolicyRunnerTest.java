@@ -3,8 +3,10 @@ package io.ringstream.job;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
@@ -127,6 +129,16 @@ class PolicyRunnerTest {
             .with(new JobRecord(1, mute, 1, new long[1], new JobRecord.Running())));
 
     assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
+  }
+
+  @Test
+  void aCutForWhichTheQueueHasNoRoomIsWarnedOf() {
+    PolicyRunner runner = run(withPolicy(SCHEDULE, 0));
+
+    peers.fail(SubmitJob.class, new Refusal(Code.BACKPRESSURE, "No room."));
+    loop.runFor(0);
+
+    assertThat(runner.warnings()).singleElement().asString().contains("No room.");
   }
 
   @Test

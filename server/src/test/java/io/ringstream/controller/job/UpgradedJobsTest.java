@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controller starts with jobs as version 0.2.0 left them. */
 class UpgradedJobsTest extends JobQueueFixture {
@@ -42,10 +43,7 @@ class UpgradedJobsTest extends JobQueueFixture {
     inherit(cut("weekly", SPARING), new JobRecord.Queued());
     inherit(cut("unrelated", "!('other' in tags)"), new JobRecord.Queued());
     if (isRetired) {
-      new JobAndAuditArchive(folder)
-          .jobs()
-          .append(0, List.of(JobAndAuditArchive.entry(job("evidence"))));
-      commit(next -> next.revise(next.metadata().retiring(1)));
+      retireTheEvidence();
     }
 
     upgrade();
@@ -76,6 +74,16 @@ class UpgradedJobsTest extends JobQueueFixture {
     commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder)));
 
     assertThat(job("weekly").hasEnded()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("A tagging that failed under 0.2.0, and was retired, does not stop later cuts")
+  void soDoesARetiredOne() {
+    inherit(EVIDENCE, NO_ROOM);
+    retireTheEvidence();
+    upgrade();
+
+    assertThatThrownBy(() -> place(cut("weekly", SPARING))).hasMessageContaining("evidence");
   }
 
   @Test
@@ -125,6 +133,13 @@ class UpgradedJobsTest extends JobQueueFixture {
     assertThat(StoredHold.bytesOf(cel, formula(cel))).isLessThan(200);
     assertThat(CborCodec.encode(spec).length).isLessThan(30_000);
     assertThat(ZonePinner.pin(spec.held(), spec.heldZones())).isEqualTo(holds);
+  }
+
+  private void retireTheEvidence() {
+    new JobAndAuditArchive(folder)
+        .jobs()
+        .append(0, List.of(JobAndAuditArchive.entry(job("evidence"))));
+    commit(next -> next.revise(next.metadata().retiring(1)));
   }
 
   private void upgrade() {

@@ -32,7 +32,7 @@ public final class ManualRpc implements Rpc {
     call.reply().complete(reply);
   }
 
-  public void fail(Class<?> type, RpcException failure) {
+  public void fail(Class<?> type, RuntimeException failure) {
     Call call = oldest(type, _ -> true);
     waiting.remove(call);
     call.reply().completeExceptionally(failure);

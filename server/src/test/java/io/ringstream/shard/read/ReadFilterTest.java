@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a purge writes must read exactly as the original links did, at every job. */
 class ReadFilterTest {
@@ -90,6 +91,18 @@ class ReadFilterTest {
     assertThat(read(damaged, 3, 3)).isEqualTo(right);
     cut("!('keep' in tags)");
     assertThat(read(purge(damaged, 3), 4, 4)).isEqualTo(right.subList(0, 2));
+  }
+
+  @Test
+  @ExpectedToFail("A restored tag brings back a link that an unpurged cut of 0.2.0 had dropped")
+  void aRestoredTagUndoesNoCutThatIsDone() {
+    String added = "#".repeat(Link.MAX_TAG_BYTES + 1);
+    List<StoredChunk> damaged = chunk(List.of(link("lost", "2 keep", added, "1 seen")));
+    tag("seen", "true");
+    tag("keep", "true");
+    cut("!('keep' in tags)");
+
+    assertThat(read(damaged, 3, 2)).isEmpty();
   }
 
   @Test

@@ -1,0 +1,7 @@
+# Aging cannot thin links that share one time (open)
+
+- **Found by:** the project's own review
+- **How it showed:** A disk is full of an import whose links all have the same time. Aging warns, and cuts nothing.
+- **Cause:** Aging drops the oldest links, and none of these is older than another.
+- **Fix:** None. Thinning them by their arrival would delete an arbitrary part of one import, and break the promise that links of one time go together. An operator must choose.
+- **Test:** `MinimumAgeTest.linksThatShareOneTimeAreThinned`, which is expected to fail.
