@@ -1,0 +1,12 @@
+# A disk that something else fills to the last byte stops its node (open)
+
+**Found by** the project's own fault tests.
+
+**How it showed.** Another program takes all the space of a node's disk. The node's next write fails, and it exits. It starts again once there is room. With three nodes or more, the others go on.
+
+**Cause.** A node must write its vote, its log and the metadata before it acts on them, and a failed write may have left half of one. So any failed write stops it.
+
+**Fix.** None. A node that stayed up could acknowledge nothing, and while it reports a full disk its shards take no links, so the cluster is better off without it.
+A file of ballast would not help, because the other program takes what it frees. Give each node a volume of its own.
+
+**Test.** `FullDiskTest` is expected to fail.
