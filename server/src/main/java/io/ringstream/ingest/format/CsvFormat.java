@@ -31,6 +31,9 @@ final class CsvFormat implements LineSplitter.Reader {
   private static final Pattern DATE_WITHOUT_SEPARATORS =
       Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6})?");
 
+  private static final List<String> EXPORT_COLUMNS =
+      List.of("src", "dst", "time", "sensor", "tags", "kind", "sender", "received");
+
   private final ParsedBodyBuilder packer;
   private final long nowMillis;
   private final LinkFieldBuffer src = LinkFieldBuffer.name("src");
@@ -93,13 +96,19 @@ final class CsvFormat implements LineSplitter.Reader {
   private void link(List<String> cells, List<String> tags) throws BadRecordException {
     String time = cell(cells, "time");
     String ownSensor = cell(cells, "sensor");
+    // An export's link has been saved before, so an empty sensor is what it has.
+    boolean lacksSensor = ownSensor.isEmpty() && !isExport();
     packer.link(
         src.set(cell(cells, "src")),
         dst.set(cell(cells, "dst")),
         time.isEmpty() ? nowMillis : TimestampParser.ofLog(time),
-        ownSensor.isEmpty() ? null : sensor.set(ownSensor),
+        lacksSensor ? null : sensor.set(ownSensor),
         checked(tags),
         kind.set(kindIn(cells)));
+  }
+
+  private boolean isExport() {
+    return EXPORT_COLUMNS.equals(lines.header());
   }
 
   private String kindIn(List<String> cells) {

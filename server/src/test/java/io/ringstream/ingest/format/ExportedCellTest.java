@@ -2,9 +2,19 @@ package io.ringstream.ingest.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Link;
 import org.junit.jupiter.api.Test;
 
 class ExportedCellTest {
+  @Test
+  void anExportedLinkWithoutASensorGetsNone() {
+    String export = "src,dst,time,sensor,tags,kind,sender,received\na,b,7,,[],,admin,\n";
+
+    assertThat(Bodies.links(Bodies.read(Bodies.as(BodyFormat.CSV), export)))
+        .extracting(Link::sensor)
+        .containsExactly("");
+  }
+
   @Test
   void spelledOutCharactersAreRestoredOnce() {
     assertThat(ExportedCell.restore("a‹U+202E›b ‹U+0020›‹U+E0041›"))
