@@ -136,6 +136,15 @@ class AccessIT {
   }
 
   @Test
+  void theAuditLogIsNotSilentAfterANumberThatItNeverGave() {
+    long newest = admin.audit(0).getLast().number();
+
+    assertThat(Script.run("audit", "--after", newest, "--dir", cluster.dir()).exitCode()).isZero();
+    assertThat(Script.run("audit", "--after", 99_999, "--dir", cluster.dir()).output())
+        .contains("There is no entry 99999");
+  }
+
+  @Test
   void theAuditLogHasWholePredicatesRefusalsAndBackups() {
     String secret = admin.tokens().create("mallory", Token.Role.ANALYST);
     Endpoint node = cluster.client().nodes().getFirst();

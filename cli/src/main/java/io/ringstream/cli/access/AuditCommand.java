@@ -3,6 +3,7 @@ package io.ringstream.cli.access;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
@@ -36,6 +37,11 @@ public final class AuditCommand implements Callable<Integer> {
           !page.isEmpty();
           page = cluster.audit(page.getLast().number())) {
         entries.addAll(page);
+      }
+      if (entries.isEmpty() && after > 0 && cluster.audit(after - 1).isEmpty()) {
+        throw new Failure(
+            "There is no entry %d. A restored cluster numbers its entries from 1 again, so start from 0."
+                .formatted(after));
       }
     }
     if (!entries.isEmpty() && entries.getFirst().number() > after + 1) {
