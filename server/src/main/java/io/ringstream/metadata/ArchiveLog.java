@@ -34,6 +34,7 @@ public final class ArchiveLog {
 
   private final Path folder;
   private volatile List<Volume> volumes = List.of();
+  private long warnedAt = -1;
 
   /** One record. {@code key} lets a search skip files without reading them. */
   public record Entry(long number, long key, byte[] bytes) {}
@@ -161,13 +162,17 @@ public final class ArchiveLog {
     }
   }
 
-  private void openFollowingFiles() {
+  /** Also tries a file again that could not be read, since the failure may have passed. */
+  public synchronized void openFollowingFiles() {
     try {
       while (Files.exists(file(last()))) {
         endWith(Volume.of(last(), decode(last())));
       }
-    } catch (CorruptFileException damage) {
-      LOG.warn("{}; it will be copied from another node", damage.getMessage());
+    } catch (CorruptFileException | UncheckedIOException damage) {
+      if (warnedAt != last()) {
+        warnedAt = last();
+        LOG.warn("{}; it will be copied from another node", damage.getMessage());
+      }
     }
   }
 

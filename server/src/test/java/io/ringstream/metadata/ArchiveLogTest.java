@@ -49,6 +49,23 @@ class ArchiveLogTest {
   }
 
   @Test
+  void aFileThatCouldNotBeReadForAMomentNeedsNoOtherNode() throws IOException {
+    var log = new ArchiveLog(folder);
+    log.append(0, entries(1, 35));
+    Path file = folder.resolve("000000000010");
+    Path away = Files.move(file, folder.resolve("away"));
+    Files.createDirectory(file);
+    assertThatThrownBy(() -> log.after(5, Long.MAX_VALUE)).isInstanceOf(RpcException.class);
+    assertThat(new ArchiveLog(folder).last()).isEqualTo(10);
+
+    Files.delete(file);
+    Files.move(away, file);
+    log.openFollowingFiles();
+
+    assertThat(log.last()).isEqualTo(35);
+  }
+
+  @Test
   void anAuditLogOfVersion01MayBeginAnywhere() {
     new ArchiveLog(folder).append(0, entries(501, 520));
 

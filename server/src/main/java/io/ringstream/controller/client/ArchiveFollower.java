@@ -45,6 +45,8 @@ public final class ArchiveFollower {
   }
 
   private void pull() {
+    archive.jobs().openFollowingFiles();
+    archive.audit().openFollowingFiles();
     var pull = new PullHistory(maintenance.self(), archive.jobs().last(), archive.audit().last());
     EventLoop loop = maintenance.loop();
     loop.when(
