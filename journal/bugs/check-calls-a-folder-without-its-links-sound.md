@@ -11,5 +11,5 @@
 
 **Test.** `CheckIT.missesNothingThatTheMetadataSaysTheNodeHolds`, and `LogRecoveryTest.aSyncedEntryThatIsGoneWithoutATraceIsDamage`.
 
-**Later,** a review found more. `check` now also reports a damaged `synced` and a hole in the audit log, and says that missing links may be in `aside/` or a damaged file (two more cases of `CheckIT`).
-The audit log's last file can still be missing unnoticed, since only the controller knows its length. A journal's torn end is still reported, with "start the node", since only the controller knows how much of it was synced.
+**Later,** a review found more. `check` now also reports a damaged `synced`, and says that missing links may be in `aside/` or a damaged file (two more cases of `CheckIT`).
+A journal's torn end is still reported, with "start the node", since only the controller knows how much of it was synced.

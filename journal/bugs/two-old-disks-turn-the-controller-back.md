@@ -13,8 +13,9 @@ A fresh answer lacked the links, and the hold was gone. With three nodes, two ol
 A member of the controller that finds others notes that (`CopiedLog`) until it has caught up. `VoteCounter` discounts every such voter, and refuses even a unanimous vote if they are a majority
 and another member has its own disk. Nor does one copy learn the newest term from another. One copy costs nothing, and a cluster that was moved whole starts as before.
 
-**What is left.** A snapshot of a volume keeps inodes and times, as does writing over the files in place, and 0.2.0 recorded neither. Take two histories that are the same until the snapshots of 0 and 1.
+**What is left.** A snapshot of a volume keeps inodes and times, as do files that are overwritten in place and an original that was kept, and 0.2.0 recorded neither. Take two histories that are the same until the snapshots of 0 and 1.
 In the first, power fails at that moment and node 2 never returns. In the second, 0, 1 and 2 go on as above. The four nodes start alike in both, shards included. The cluster promises to answer in the first, so it answers in the second.
+No witness helps there, since all that knew more have gone back. Where one is left, such as a node with later metadata, it is heard only after the election, when the versions may have caught up.
 Only larger quorums would help. If all five had to elect, one lost node and a power cut would stop the cluster. If four had to commit, any two that are down would.
 
 **Test.** `LostDisksTest.withoutAWitnessTwoOldCopiesAndThoseThatLagElectNobody`, `RejoinGuardTest` and `VoteCounterTest`, whose `twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` is expected to fail.

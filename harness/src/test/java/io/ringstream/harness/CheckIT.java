@@ -124,15 +124,12 @@ class CheckIT {
   }
 
   @Test
-  void findsADamagedMarkAndAHoleInTheAuditLog() throws IOException {
+  void findsADamagedMarkAndMissesTheAuditLog() throws IOException {
     Path mark = largest("synced");
     assertDamage(checkWith(mark, CheckIT::flip), mark + " is damaged");
 
     Path first = cluster.data(0).resolve("history/audit/000000000000");
-    Path later = Files.move(first, first.resolveSibling("000000000900"));
-    Command check = check();
-    Files.move(later, first);
-    assertDamage(check, "lacks entries of the audit log from 1 on");
+    assertDamage(checkWith(first, _ -> null), "lacks entries of the audit log from 1 on");
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.RpcException;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,16 +64,10 @@ public final class ArchiveLog {
     return all.isEmpty() ? 0 : all.getLast().last();
   }
 
-  /** Whether a file is missing or damaged, and later ones are there. For tools. */
-  public boolean isBroken() throws IOException {
-    if (Files.notExists(folder)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(folder)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .anyMatch(name -> name.matches("\\d{12}") && Long.parseLong(name) > last());
-    }
+  /** A number that the log does not reach without its newest file, or 0 if it has none. */
+  long startOfNewestFile() {
+    List<Volume> all = volumes;
+    return all.isEmpty() ? 0 : all.getLast().after() + 1;
   }
 
   /** Durably adds the records that follow {@code after}, unless the log now ends before that. */

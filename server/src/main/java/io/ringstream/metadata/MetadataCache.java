@@ -29,6 +29,7 @@ public final class MetadataCache {
   private final Path file;
   private final ClusterId clusterId;
   private final JobAndAuditArchive archive;
+  private final AuditMark auditMark;
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable ClusterMetadata metadata;
   private volatile Set<Integer> ready = Set.of();
@@ -40,6 +41,7 @@ public final class MetadataCache {
     this.file = file;
     this.clusterId = new ClusterId(file.resolveSibling(ClusterId.FILE));
     this.archive = new JobAndAuditArchive(file.resolveSibling("history"));
+    this.auditMark = new AuditMark(file.resolveSibling(AuditMark.FILE));
     if (Files.exists(file)) {
       try {
         ClusterMetadata saved =
@@ -90,6 +92,10 @@ public final class MetadataCache {
   /** The settled jobs, among them those that the metadata no longer has, and the audit log. */
   public JobAndAuditArchive archive() {
     return archive;
+  }
+
+  public AuditMark auditMark() {
+    return auditMark;
   }
 
   /** How many jobs an update for this node may leave out. */

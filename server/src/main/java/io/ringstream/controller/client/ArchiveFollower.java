@@ -47,6 +47,7 @@ public final class ArchiveFollower {
   private void pull() {
     archive.jobs().openFollowingFiles();
     archive.audit().openFollowingFiles();
+    metadataCache.auditMark().follow(archive.audit());
     var pull = new PullHistory(maintenance.self(), archive.jobs().last(), archive.audit().last());
     EventLoop loop = maintenance.loop();
     loop.when(

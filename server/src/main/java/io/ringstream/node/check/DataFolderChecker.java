@@ -6,6 +6,7 @@ import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ArchiveLog;
+import io.ringstream.metadata.AuditMark;
 import io.ringstream.metadata.ClusterId;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies a node's data folder in one pass.
  *
  * <pre>
- * identity, cluster-id, plan, lock, probe
+ * identity, cluster-id, plan, audit-mark, lock, probe
  * control/log/…                      a Raft log, its vote and its snapshot
  * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
@@ -61,6 +62,7 @@ public final class DataFolderChecker {
   private final List<CheckReport.Damage> damage = new ArrayList<>();
   private @Nullable DataFolderIdentity identity;
   private @Nullable ClusterMetadata metadata;
+  private long auditMark;
   private int files;
   private long bytes;
 
@@ -106,6 +108,10 @@ public final class DataFolderChecker {
         checkShard(folder, Integer.parseInt(name.substring(SHARD_PREFIX.length())));
       }
     }
+    check(
+        data.resolve(AuditMark.FILE),
+        file -> auditMark = AuditMark.read(file),
+        "Start the node: it repairs that.");
     int foundBefore = damage.size();
     for (Path log : list(data.resolve("history"))) {
       for (Path file : list(log)) {
@@ -174,7 +180,7 @@ public final class DataFolderChecker {
     if (archived < retiredJobs) {
       archiveLacks("the jobs %d to %d".formatted(archived + 1, retiredJobs));
     }
-    if (archive.audit().isBroken()) {
+    if (archive.audit().last() < auditMark) {
       archiveLacks("entries of the audit log from %d on".formatted(archive.audit().last() + 1));
     }
   }
