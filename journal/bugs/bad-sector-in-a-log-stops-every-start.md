@@ -7,5 +7,6 @@
 **Cause.** A failed read proves nothing: it may pass, and shared storage can fail for all members at once.
 
 **Fix.** The node asks the other members whether one leads, and has a majority confirm that. The group then has every committed entry without this log, which is set aside and copied. Otherwise the node stops as before.
+The files `plan`, `cluster-id` and `purged` can be made again, so a bad sector in one simply counts as damage.
 
-**Test.** `UnreadableLogTest`.
+**Test.** `UnreadableLogTest`, and `MetadataCacheTest.metadataThatCannotBeReadCountsAsDamaged`.

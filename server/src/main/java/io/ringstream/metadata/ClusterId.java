@@ -37,7 +37,7 @@ public final class ClusterId {
   }
 
   public static long read(Path file) throws CorruptFileException {
-    return Longs.fromByteArray(ChecksummedFile.read(file, MAGIC));
+    return Longs.fromByteArray(ChecksummedFile.readIntact(file, MAGIC));
   }
 
   /** {@link Rpc#NO_CLUSTER} until the folder is bound. Any thread may call. */

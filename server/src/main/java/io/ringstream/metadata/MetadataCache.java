@@ -45,7 +45,7 @@ public final class MetadataCache {
     if (Files.exists(file)) {
       try {
         ClusterMetadata saved =
-            CborCodec.decodeStored(ChecksummedFile.read(file, MAGIC), ClusterMetadata.class);
+            CborCodec.decodeStored(ChecksummedFile.readIntact(file, MAGIC), ClusterMetadata.class);
         if (!clusterId.bindTo(saved)) {
           throw new CorruptFileException(file, "it is another cluster's");
         }

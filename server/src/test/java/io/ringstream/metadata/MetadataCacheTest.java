@@ -34,6 +34,14 @@ class MetadataCacheTest {
     assertThat(cache.metadata().members()).hasSize(3);
   }
 
+  /** A folder in a file's place fails every read, as a bad sector does. */
+  @Test
+  void metadataThatCannotBeReadCountsAsDamaged(@TempDir Path folder) throws IOException {
+    Path plan = Files.createDirectory(folder.resolve("plan"));
+
+    assertThat(new MetadataCache(plan).latest()).isNull();
+  }
+
   @Test
   void aFolderOfAnEarlierReleaseGetsItsClustersId(@TempDir Path folder) throws IOException {
     long id = TestMetadata.metadataCache(folder, TestMetadata.founding(3)).clusterId();

@@ -21,6 +21,10 @@ public final class ChecksummedFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
 
+  private interface Read {
+    boolean into(FileChannel channel, long offset, ByteBuffer bytes) throws IOException;
+  }
+
   private ChecksummedFile() {}
 
   /** Replaces the file durably and all at once. {@code magic} says what kind of file it is. */
@@ -37,7 +41,16 @@ public final class ChecksummedFile {
    * @throws NewerFormatException if a later release wrote it
    */
   public static byte[] read(Path file, int magic) throws CorruptFileException {
-    ByteBuffer bytes = readWhole(file);
+    return payloadOf(file, readWhole(file, FileIo::read), magic);
+  }
+
+  /** Like {@link #read}, for a file that can be made again. See {@link FileIo#readIntact}. */
+  public static byte[] readIntact(Path file, int magic) throws CorruptFileException {
+    return payloadOf(file, readWhole(file, FileIo::readIntact), magic);
+  }
+
+  private static byte[] payloadOf(Path file, ByteBuffer bytes, int magic)
+      throws CorruptFileException {
     int end = bytes.limit() - Integer.BYTES;
     // The checksum comes first, so that a flipped bit is never taken for a newer version.
     if (bytes.getInt(end) != FileIo.checksum(bytes, 0, end)) {
@@ -53,18 +66,18 @@ public final class ChecksummedFile {
     return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, end);
   }
 
-  private static ByteBuffer readWhole(Path file) throws CorruptFileException {
+  private static ByteBuffer readWhole(Path file, Read read) throws CorruptFileException {
     try (var channel = FileChannel.open(file)) {
       long size = channel.size();
       if (size >= OVERHEAD_BYTES && size <= Integer.MAX_VALUE) {
         ByteBuffer bytes = ByteBuffer.allocate((int) size);
-        if (FileIo.read(channel, 0, bytes)) {
+        if (read.into(channel, 0, bytes)) {
           return bytes.flip();
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + file, e);
     }
-    throw new CorruptFileException(file, "its length is impossible");
+    throw new CorruptFileException(file, "its length is impossible, or it cannot be read");
   }
 }

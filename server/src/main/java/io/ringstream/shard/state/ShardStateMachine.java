@@ -393,7 +393,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private int readPurged() {
     Path file = folder.resolve("purged");
     try {
-      byte[] bytes = Files.exists(file) ? ChecksummedFile.read(file, PURGED_MAGIC) : new byte[0];
+      byte[] bytes =
+          Files.exists(file) ? ChecksummedFile.readIntact(file, PURGED_MAGIC) : new byte[0];
       // Version 0.1 wrote four bytes, and its purges left out the taggings.
       return bytes.length == Long.BYTES ? (int) ByteBuffer.wrap(bytes).getLong() : 0;
     } catch (CorruptFileException _) {
