@@ -43,6 +43,11 @@ public final class ClusterClock implements InstantSource {
     this.expectedOriginMillis = own.millis() - monotonicMillis.getAsLong();
   }
 
+  /** False only if that predicate surely does not use {@code now}. */
+  public static boolean isUsedBy(String predicate) {
+    return NOW.matcher(predicate).find();
+  }
+
   /** Whether two clocks that show those times agree. */
   public static boolean areClose(long oneMillis, long otherMillis) {
     return Math.abs(oneMillis - otherMillis) <= CLOSE_MILLIS;
@@ -90,7 +95,7 @@ public final class ClusterClock implements InstantSource {
    * The same, for a predicate that is compiled as of that time. Only one with {@code now} needs it.
    */
   public void requireAgreedFor(String predicate, long millis) {
-    if (NOW.matcher(predicate).find()) {
+    if (isUsedBy(predicate)) {
       requireAgreed(millis);
     }
   }

@@ -79,7 +79,7 @@ public final class InheritedJobs {
   private static List<JobRecord> undoneTaggings(List<JobRecord> jobs) {
     var undone = new ArrayList<JobRecord>();
     for (JobRecord job : jobs) {
-      undone.removeIf(earlier -> TaggingFailures.repeats(job.spec(), earlier));
+      undone.removeIf(earlier -> TaggingFailures.replaces(job.spec(), earlier));
       if (job.kind() == Job.Kind.TAGGING && hasEndedUndone(job)) {
         undone.add(job);
       }

@@ -3,11 +3,13 @@ package io.ringstream.controller.job;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.predicate.eval.LinkPredicate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -44,19 +46,15 @@ final class TaggingFailures {
   static void admit(ClusterMetadata metadata, JobSpec spec) {
     List<JobRecord> failed = failed(metadata);
     JobRecord repeated = failed.stream().filter(it -> repeats(spec, it)).findFirst().orElse(null);
+    boolean areTooMany =
+        spec.kind() == Job.Kind.TAGGING
+            && failed.size() >= MAX_UNDISMISSED
+            && failed.stream().noneMatch(it -> replaces(spec, it));
     for (JobRecord tagging : failed) {
       // A tagging that is ordered again needs only those that came before its first try.
-      if (repeats(spec, tagging) || (repeated != null && firstTry(tagging) > firstTry(repeated))) {
-        continue;
-      }
-      if (needs(spec, tagging)
-          || (spec.kind() == Job.Kind.TAGGING
-              && repeated == null
-              && failed.size() >= MAX_UNDISMISSED)) {
-        throw new Refusal(
-            Code.CONFLICT,
-            "The tagging %s has failed, so its links lack the tag %s. Order it again under a new id, or dismiss it with \"ringstream tag cancel %1$s\"."
-                .formatted(tagging.spec().id(), tagging.spec().tag()));
+      boolean isBefore = repeated == null || firstTry(tagging) < firstTry(repeated);
+      if (areTooMany || (isBefore && !repeats(spec, tagging) && needs(spec, tagging))) {
+        throw refusal(tagging.spec());
       }
     }
   }
@@ -72,7 +70,21 @@ final class TaggingFailures {
 
   /** From here on, later jobs wait behind the new tagging. */
   static void dismissIfOrderedAgain(NextControllerState pendingState, JobSpec spec) {
-    dismiss(pendingState, tagging -> repeats(spec, tagging));
+    dismiss(pendingState, tagging -> replaces(spec, tagging));
+  }
+
+  private static Refusal refusal(JobSpec failed) {
+    return new Refusal(
+        Code.CONFLICT,
+        "The tagging %s has failed, so its links lack the tag %s. %s dismiss it with \"ringstream tag cancel %1$s\"."
+            .formatted(
+                failed.id(),
+                failed.tag(),
+                ClusterClock.isUsedBy(failed.predicate())
+                    ? "Its now was "
+                        + Instant.ofEpochMilli(failed.atMillis())
+                        + ": order it again with that time in place of now, and then"
+                    : "Order it again under a new id, or"));
   }
 
   static void dismiss(NextControllerState pendingState, Predicate<JobRecord> which) {
@@ -94,7 +106,12 @@ final class TaggingFailures {
     return Objects.requireNonNullElse(tagging.spec().firstTry(), tagging.number());
   }
 
-  static boolean repeats(JobSpec spec, JobRecord tagging) {
+  /** With {@code now} in it, the same text may tag other links at a later time. */
+  static boolean replaces(JobSpec spec, JobRecord tagging) {
+    return repeats(spec, tagging) && !ClusterClock.isUsedBy(spec.predicate());
+  }
+
+  private static boolean repeats(JobSpec spec, JobRecord tagging) {
     return Objects.equals(spec.tag(), tagging.spec().tag())
         && spec.predicate().equals(tagging.spec().predicate());
   }

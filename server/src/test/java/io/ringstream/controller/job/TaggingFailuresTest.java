@@ -135,6 +135,18 @@ class TaggingFailuresTest extends JobQueueFixture {
   }
 
   @Test
+  void aRepeatWithAnotherNowLeavesTheFailureStanding() {
+    String lastHour = "time > now - duration('1h')";
+    place(tagging("recent", "fresh", lastHour));
+    end("recent", NO_ROOM);
+
+    place(tagging("recent-again", "fresh", lastHour));
+
+    assertThatThrownBy(() -> place(cut("weekly", "!('fresh' in tags)")))
+        .hasMessageContaining("Its now was 1970-01-01T00:00:00Z");
+  }
+
+  @Test
   void aFailureCanBeDismissed() {
     end("evidence", NO_ROOM);
 
