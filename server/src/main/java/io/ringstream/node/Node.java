@@ -257,7 +257,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public long nowMillis() {
-    if (!clock.isSet()) {
+    if (!clock.isCurrent()) {
       throw Refusal.unavailable("This node has yet to learn the time from the others.");
     }
     return clock.millis();

@@ -50,6 +50,19 @@ class ClockVoteTest {
   }
 
   @Test
+  void aMachineThatWasSuspendedDatesNothingUntilItsNextHeartbeat() {
+    errorMillis = 0;
+    beat(0, 1, 2);
+
+    errorMillis = Duration.ofDays(40).toMillis();
+
+    assertThat(ofNode2.isCurrent()).isFalse();
+    assertThatThrownBy(() -> ofNode2.requireAgreed(ofNode2.millis())).hasMessageContaining("time");
+    beat(0, 1, 2);
+    assertThat(ofNode2.isCurrent()).isTrue();
+  }
+
+  @Test
   void oneClockIsNoMajorityAndOfTwoThatDifferTheLaterCounts() {
     beat(2);
     assertThat(ofNode2.isSet()).isFalse();

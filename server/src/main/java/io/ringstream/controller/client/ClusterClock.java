@@ -37,6 +37,9 @@ public final class ClusterClock implements InstantSource {
   /** The same for the last agreed time, or else for this node's own clock. */
   private volatile long expectedOriginMillis;
 
+  /** The same for this node's own clock, as it was when the controller last told the time. */
+  private volatile long ownOriginMillis;
+
   public ClusterClock(InstantSource own, LongSupplier monotonicMillis) {
     this.own = own;
     this.monotonicMillis = monotonicMillis;
@@ -56,6 +59,7 @@ public final class ClusterClock implements InstantSource {
   /** A time on which a majority has once agreed is better than a later one without. */
   public void adopt(ClusterTime time) {
     long originMillis = time.millis() - monotonicMillis.getAsLong();
+    ownOriginMillis = own.millis() - monotonicMillis.getAsLong();
     if (time.agreed()) {
       expectedOriginMillis = originMillis;
     }
@@ -78,6 +82,14 @@ public final class ClusterClock implements InstantSource {
     return origin != null;
   }
 
+  /**
+   * False from a jump of this node's clock until the controller next tells the time. The jump may
+   * be real: the monotonic clock stands still while a machine is suspended.
+   */
+  public boolean isCurrent() {
+    return isSet() && areClose(own.millis(), ownOriginMillis + monotonicMillis.getAsLong());
+  }
+
   public boolean isAgreed() {
     ClusterTime known = origin;
     return known != null && known.agreed();
@@ -85,7 +97,7 @@ public final class ClusterClock implements InstantSource {
 
   /** Throws the refusal, unless a majority has that time, which was read from here a moment ago. */
   public void requireAgreed(long millis) {
-    if (!isAgreed() || !areClose(millis, millis())) {
+    if (!isAgreed() || !isCurrent() || !areClose(millis, millis())) {
       throw Refusal.unavailable(
           "This depends on the time, and most nodes' clocks have jumped, or do not agree on it. The status says what to do.");
     }

@@ -175,7 +175,8 @@ public final class ControllerClient {
             heartbeatResponse -> {
               MetadataUpdate revision = heartbeatResponse.revision();
               // A reply that this node reads after a pause has the time at which the pause began.
-              if (endpoint.loop().nowMillis() - sentMillis <= 2 * HEARTBEAT_TIMEOUT_MILLIS) {
+              if (endpoint.loop().nowMillis() - sentMillis <= 2 * HEARTBEAT_TIMEOUT_MILLIS
+                  && ClusterClock.areClose(clock.reading().millis(), beat.clock().millis())) {
                 Optional.ofNullable(heartbeatResponse.time()).ifPresent(clock::adopt);
               }
               producerBytes = heartbeatResponse.producerMemory().orKnown(producerBytes);
