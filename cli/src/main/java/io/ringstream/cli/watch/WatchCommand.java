@@ -80,13 +80,15 @@ public final class WatchCommand implements Callable<Integer> {
           boolean abandonsAlerts)
       throws IOException {
     try (Ringstream cluster = remote.connect()) {
-      if (cluster.watches().list().stream().noneMatch(watch -> watch.id().equals(id))) {
-        throw new Failure("There is no watch " + id + ": see ringstream watch list.");
-      }
+      boolean isKnown = cluster.watches().list().stream().anyMatch(watch -> watch.id().equals(id));
+      // The request also overtakes an earlier one that may still be on its way.
       if (abandonsAlerts) {
         cluster.watches().removeAbandoningAlerts(id);
       } else {
         cluster.watches().remove(id);
+      }
+      if (!isKnown) {
+        throw new Failure("There is no watch " + id + ": see ringstream watch list.");
       }
       remote.show(Map.of("removed", id), terminal -> terminal.print("Removed " + id + "."));
     }
