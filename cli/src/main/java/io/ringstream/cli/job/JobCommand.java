@@ -1,9 +1,12 @@
 package io.ringstream.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Jobs;
@@ -14,18 +17,23 @@ import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
 
 /** What cuts, mutes and taggings share: they are placed, followed, listed and shown alike. */
 public abstract class JobCommand implements Callable<Integer> {
   @Mixin LinkSelection selection;
   @Mixin SubmitOptions placing;
   @Mixin Remote remote;
+  @Spec CommandSpec spec;
 
   abstract Jobs jobs(Ringstream cluster);
 
   @Command(description = "List them all, oldest first.")
   public void list() throws IOException {
+    requireNoSelection();
     try (Ringstream cluster = remote.connect()) {
       List<Job> all = jobs(cluster).list();
       remote.show(all, terminal -> terminal.table(JobText.listing(all)));
@@ -34,6 +42,7 @@ public abstract class JobCommand implements Callable<Integer> {
 
   @Command(description = "Show one, and how far it has got.")
   public void show(@Parameters(paramLabel = "ID") String id) throws IOException {
+    requireNoSelection();
     try (Ringstream cluster = remote.connect()) {
       Job job = jobs(cluster).find(id);
       remote.show(
@@ -76,10 +85,22 @@ public abstract class JobCommand implements Callable<Integer> {
   }
 
   int withdraw(String id) throws IOException {
+    requireNoSelection();
     try (Ringstream cluster = remote.connect()) {
       Job last = follow(cluster, jobs(cluster).withdraw(id));
       report(last);
       return Exit.yesIf(last.state() != Job.State.FAILED);
+    }
+  }
+
+  /** Otherwise "tag --entity NAME list" would tag nothing, and succeed. */
+  private void requireNoSelection() {
+    ParseResult given = spec.commandLine().getParseResult();
+    if (requireNonNull(spec.mixins().get("selection")).options().stream()
+        .anyMatch(given::hasMatchedOption)) {
+      throw new Failure(
+          "\"%s\" is a command of its own, which selects no links. If it is the name of a tag, put -- before it."
+              .formatted(given.subcommand().commandSpec().name()));
     }
   }
 
