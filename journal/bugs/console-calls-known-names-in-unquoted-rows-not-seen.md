@@ -6,7 +6,7 @@
 
 **Cause:** The console guessed where each name ended, and looked up only that guess.
 
-**Fix:** It splits rows at commas, semicolons and bars, and also looks up the whole line, each cell and each word. Any of those that is known gets a row.
+**Fix:** It splits rows at commas, semicolons and bars, and also looks up the whole line, each cell and each word. Any of those that is known gets a row, whatever its prefix.
 A name with a prefix loses its port or final dot, as one without does.
 
 **Test:** `ConsoleTruthIT.knownNamesInRowsWithoutQuotesAreFound`.

@@ -71,6 +71,7 @@ class ConsoleTruthIT extends ConsoleFixture {
             "ann/CORP.LOCAL", "account:ann@corp",
             "domain:dot.example.", "domain:dot.example",
             "host:10.1.2.4:443", "host:10.1.2.4",
+            "user:ann,203.0.113.9", "user:ann",
             "10.1.2.5|443", "host:10.1.2.5",
             "account:doe, jane@corp", "account:doe, jane@corp");
     entities.values().forEach(entity -> client.save(line(entity, "rows")));

@@ -10,6 +10,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.model.search.NamePattern;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import java.util.concurrent.CompletableFuture;
@@ -54,9 +55,12 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Answer.Search> search(AdmittedRequest call) {
-    return cluster
-        .linkQueries()
-        .search(call.query().entity("q"), options(call, DEFAULT_NAMES, MAX_ROWS));
+    String pattern = call.query().entity("q");
+    // With a prefix, the text may be the beginning of a name.
+    if (!pattern.startsWith("host:") && NamePattern.isImpossibleNetwork(pattern)) {
+      throw StrictDecoding.invalid("q", "is a network with more bits than its address has");
+    }
+    return cluster.linkQueries().search(pattern, options(call, DEFAULT_NAMES, MAX_ROWS));
   }
 
   public CompletableFuture<Answer.Path> path(AdmittedRequest call) {

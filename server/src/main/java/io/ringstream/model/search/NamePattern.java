@@ -81,6 +81,13 @@ public final class NamePattern {
     ranges.sort(Comparator.comparing(Range::low, Arrays::compareUnsigned));
   }
 
+  /** Whether the text is written as a network, but has more bits than its address. */
+  public static boolean isImpossibleNetwork(String text) {
+    Matcher network = NETWORK.matcher(text);
+    byte[] address = network.matches() ? SearchKeys.address(network.group(1)) : null;
+    return address != null && Integer.parseInt(network.group(2)) > Byte.SIZE * address.length;
+  }
+
   /** Returns the ranges in the order of their low ends. One may contain another. */
   public List<Range> ranges() {
     return ranges;

@@ -135,6 +135,11 @@ class QuestionsOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void aSearchForANetworkThatCannotExistIsRefused() throws IOException {
+    assertThat(wire.get("/v1/search?q=10.1.2.0/33").code()).isEqualTo("invalid_request");
+  }
+
+  @Test
   void whatIsNotHttpGetsAProblemAndNoMore() throws IOException {
     assertThat(wire.get("/v1/group?entity=" + "a".repeat(120_000)).code())
         .isEqualTo("invalid_request");

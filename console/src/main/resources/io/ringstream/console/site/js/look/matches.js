@@ -114,7 +114,7 @@ export function indicators(text, freshness) {
         rows,
       ),
       note(
-        "Only whole names are compared. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words count only with a prefix, as in host:laptop-7.",
+        "Only whole names are compared. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words count only with a prefix, as in host:laptop-7. With another prefix than host:, domain: or account:, they are shown only if they are known.",
       ),
     );
   });

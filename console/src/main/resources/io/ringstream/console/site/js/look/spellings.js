@@ -47,7 +47,7 @@ export function otherReadingsOf(text) {
   const all = linesOf(text)
     .flatMap(readings)
     .map((it) => it.trim());
-  const mayBeName = (it) => PREFIXED.test(it) || hostIn(it) || /.[@\\/]./.test(it);
+  const mayBeName = (it) => hostIn(it) || /^[a-z][\w-]*:.|.[@\\/]./i.test(it);
   return [...new Set(all.filter((it) => mayBeName(it) && !isPattern(it)).map(rearm))];
 }
 
