@@ -9,7 +9,7 @@ silence, and a short file was later sent whole again.
 
 **Fix:** Each file has its own cursor, with its own header, and each stored state has the places of all. Rotated files
 stay open and take turns with the current one, and a restart finds them again by inode or content. A file is left as
-soon as it ends in a whole line, so a writer that never reopens no longer holds up the new file. A first fix only waited
+soon as it ends in a whole line, so a writer that never reopens no longer holds up the new file. A copy is not kept open, as no writer has it. A first fix only waited
 three seconds and then warned.
 
 **Test:** `RotatedFilesTest.lateLinesAreSentOnceThroughRestartsAndFurtherRotations`, and the four after it.

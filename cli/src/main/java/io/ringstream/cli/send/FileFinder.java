@@ -64,9 +64,11 @@ final class FileFinder {
   Optional<LogFile> findLeft(
       Fingerprint place, String key, List<Sibling> siblings, Predicate<Sibling> taken)
       throws IOException {
-    for (Sibling sibling : siblings) {
-      if (sibling.key().equals(key)
-          && (place.headBytes() > 0 || folder.isRotation(sibling.path()))) {
+    // An inode is soon used again, and a header alone may be a neighbour's too.
+    List<Sibling> candidates =
+        siblings.stream().filter(it -> place.offset() > 0 || folder.isRotation(it.path())).toList();
+    for (Sibling sibling : candidates) {
+      if (sibling.key().equals(key)) {
         Optional<LogFile> same = ifSame(openIfReadable(sibling), place, key);
         if (same.isPresent()) {
           folder.learnRotation(sibling.path());
@@ -77,7 +79,7 @@ final class FileFinder {
     Optional<LogFile> named = ifSame(folder.openNamed(), place, key);
     return named.isPresent() || place.headBytes() == 0
         ? named
-        : longest(place, key, siblings.stream().filter(taken.negate()).toList());
+        : longest(place, key, candidates.stream().filter(taken.negate()).toList());
   }
 
   /** Whether the log begins as that file did, with more than a header. */
@@ -113,6 +115,9 @@ final class FileFinder {
    */
   boolean isEmptyFileLost(Fingerprint place, String key, long bornMillis) throws IOException {
     List<Sibling> beside = folder.modifiedSince(bornMillis, 0);
+    if (beside.stream().anyMatch(it -> folder.isRotation(it.path()))) {
+      return false;
+    }
     List<Sibling> below = folder.modifiedBelow(bornMillis, 0);
     Optional<Sibling> same =
         Stream.concat(beside.stream(), below.stream())

@@ -32,8 +32,11 @@ final class FinishedFiles implements AutoCloseable {
     this.onClose = onClose;
   }
 
-  void keep(LogFile file) {
+  void keep(LogFile file) throws IOException {
     files.add(file);
+    if (file.isExhausted()) {
+      close(file);
+    }
     nextReviewNanos = System.nanoTime();
   }
 
@@ -58,7 +61,7 @@ final class FinishedFiles implements AutoCloseable {
                   .formatted(file.unreadBytes()));
         }
         close(file);
-      } else if (file.key().equals(LogFile.NO_KEY) && !file.hasUnreadBytes()) {
+      } else if (file.isExhausted()) {
         close(file);
       }
     }

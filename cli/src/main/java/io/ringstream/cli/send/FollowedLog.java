@@ -130,6 +130,9 @@ final class FollowedLog implements AutoCloseable {
     found.skipTo(fingerprint, place.bornMillis());
     files.add(found);
     sought = folder.isNamed(found.key()) ? null : found;
+    if (sought != null && !found.key().equals(place.key())) {
+      found.markCopy();
+    }
     return true;
   }
 
@@ -143,6 +146,9 @@ final class FollowedLog implements AutoCloseable {
         file.close();
       } else if (file != null) {
         file.skipTo(place.fingerprint(), place.bornMillis());
+        if (!file.key().equals(place.key())) {
+          file.markCopy();
+        }
         left.keep(file);
         found.put(place, file);
       }
@@ -255,7 +261,7 @@ final class FollowedLog implements AutoCloseable {
         && (!files.getFirst().endsMidLine() || files.getFirst().isQuiet(quietNanos));
   }
 
-  void advance() {
+  void advance() throws IOException {
     LogFile finished = files.removeFirst();
     remember(finished.headHash());
     left.keep(finished);
@@ -347,6 +353,7 @@ final class FollowedLog implements AutoCloseable {
       return;
     }
     long lacking = emptied.moveTo(copy.get());
+    emptied.markCopy();
     if (lacking > 0) {
       onLoss.accept(
           "it was emptied, and the last %d bytes are not in its copy, so they are lost."

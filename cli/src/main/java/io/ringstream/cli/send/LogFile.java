@@ -26,6 +26,7 @@ final class LogFile implements AutoCloseable {
   private long syncedBytes;
   private boolean endsMidLine;
   private boolean isDestroyed;
+  private boolean isCopy;
   private long changedNanos = System.nanoTime();
 
   /** Bytes of the file from {@code offset} on, after those that a fingerprint there would need. */
@@ -128,6 +129,16 @@ final class LogFile implements AutoCloseable {
     long lacking = Math.max(0, seenBytes - seen.offset());
     endsMidLine |= lacking > 0 && wasMidLine;
     return lacking;
+  }
+
+  /** The log's writers never had this file open, so what is added to it later is not theirs. */
+  void markCopy() {
+    isCopy = true;
+  }
+
+  /** Whether all has been taken, and no writer can add more. */
+  boolean isExhausted() {
+    return (isCopy || key.equals(NO_KEY)) && !hasUnreadBytes();
   }
 
   /** No copy has been found, so nothing more can be read. */

@@ -173,6 +173,33 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
+  void whatIsAddedToACopyIsNoLateLine() throws IOException {
+    write("a b\n");
+    read();
+    copyAndEmpty("log.1");
+    write("c d\n");
+    read();
+
+    append("log.1", "c d\n");
+
+    assertThat(read()).isEmpty();
+    restart();
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void neighbourWithTheInodeAndHeaderOfAFileThatWasLeftIsNotSent() throws IOException {
+    leaveAFile("src,dst\n", "src,dst\na,b\n");
+    log.close();
+    Files.move(dir.resolve("log.1"), dir.resolve("other"));
+    append("other", "not,ours\n");
+
+    restart();
+
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
   void zeekMayTurnFromJsonToTsv() throws IOException {
     write("{\"ts\":1,\"uid\":\"C\",\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\"}\n");
     read();
