@@ -125,6 +125,10 @@ final class CsvFormat implements LineSplitter.Reader {
   }
 
   private static List<String> separated(String cell) {
+    if (cell.startsWith("['") && cell.endsWith("']") && cell.length() > "['']".length()) {
+      // pandas writes a column of lists as Python prints them.
+      return List.of(cell.substring(2, cell.length() - 2).split("', '", Link.MAX_TAGS + 1));
+    }
     return cell.isEmpty() ? List.of() : List.of(cell.split(";", Link.MAX_TAGS + 1));
   }
 

@@ -89,7 +89,8 @@ final class EventToLinks {
     }
     String address = host(logon.ends().client());
     // Windows gives a logon at the console this address, which would join those of every machine.
-    String client = address != null && EntityNameNormalizer.isLoopback(address) ? null : address;
+    String client =
+        address != null && EntityNameNormalizer.isOfEveryMachine(address) ? null : address;
     String account = EntityNameNormalizer.account(logon.user(), logon.realm());
     join(account, client);
     joinToServer(OptionalLinkKind.ACCOUNT_TO_SERVER, account, logon.ends());

@@ -27,6 +27,13 @@ class LookAlikeEntitiesTest {
     assertThat(pairs(question.formatted("oslo"))).isNotEqualTo(pairs(question.formatted("lima")));
   }
 
+  @Test
+  void logonsFromTheUnspecifiedAddressJoinNoAccounts() {
+    String logon = "{'_path':'ntlm','ts':1,'id.orig_h':'%s','success':true,'username':'ann'}";
+
+    assertThat(pairs(logon.formatted("0.0.0.0") + logon.formatted("::"))).isEmpty();
+  }
+
   private static List<String> pairs(String record) {
     return Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(record)));
   }

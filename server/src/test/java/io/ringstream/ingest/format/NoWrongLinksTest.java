@@ -19,6 +19,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Inputs that once gave links with names or times that nobody wrote, or lost some in silence. */
 class NoWrongLinksTest {
   @Test
+  void csvTagsAsPandasWritesThemAreTags() {
+    assertThat(links(read(as(BodyFormat.CSV), "src,dst,tags\na,b,\"['x', 'y z']\"\nc,d,['x']\n")))
+        .extracting(Link::tags)
+        .containsExactly(List.of("x", "y z"), List.of("x"));
+  }
+
+  @Test
   void csvHeaderIsFoundAfterCommentsAndTitles() {
     for (String first : List.of("sep=,", "# by fw-1, today", "#fw", "Report", "Fw,report,today")) {
       assertThat(csv(first + "\nsensor,src,dst\ns,a,b\n")).as(first).containsExactly("a b");

@@ -20,6 +20,22 @@ class PasswordInNameTest {
   }
 
   @Test
+  void ntlmNamesEndAtAColonInEcsAndOcsfTooAndOthersDoNot() {
+    String ecs =
+        "{'@timestamp':1,'event.category':'authentication','event.outcome':'success','source.ip':'10.0.0.1','user.name':'a:b','network.protocol':'%s'}";
+    String ocsf =
+        "{'class_uid':3002,'activity_id':1,'status_id':1,'time':1,'src_endpoint.ip':'10.0.0.1','user.name':'a:b','auth_protocol_id':%d}";
+    String[] expected = {"account:a host:10.0.0.1", "account:a:b host:10.0.0.1"};
+
+    String both = Bodies.json(ecs.formatted("ntlm") + ecs.formatted("http"));
+    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ECS), both)))
+        .containsExactly(expected);
+    both = Bodies.json(ocsf.formatted(1) + ocsf.formatted(4));
+    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.OCSF), both)))
+        .containsExactly(expected);
+  }
+
+  @Test
   @ExpectedToFail("A password that was typed into the user name of a logon becomes an entity")
   void aPasswordIsNotSaved() {
     String record =

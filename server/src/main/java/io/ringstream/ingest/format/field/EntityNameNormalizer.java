@@ -27,9 +27,14 @@ public final class EntityNameNormalizer {
         : null;
   }
 
-  /** Whether an entity that {@link #host} spelled is every machine's name for itself. */
-  public static boolean isLoopback(String host) {
-    return host.startsWith("host:127.") || host.equals("host:::1");
+  /**
+   * Whether an entity that {@link #host} spelled is every machine's name for itself, or for none.
+   */
+  public static boolean isOfEveryMachine(String host) {
+    return host.startsWith("host:127.")
+        || host.equals("host:::1")
+        || host.equals("host:0.0.0.0")
+        || host.equals("host:::");
   }
 
   /** Only ASCII is folded, as in DNS itself: a look-alike must not become the name it imitates. */

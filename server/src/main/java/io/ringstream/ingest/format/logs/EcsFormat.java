@@ -34,6 +34,8 @@ public final class EcsFormat implements LogFormat {
   private static final Field TARGET_USER = SCHEMA.field("user.target.name");
   private static final Field TARGET_REALM = SCHEMA.field("user.target.domain");
   private static final Field USER = SCHEMA.field("user.name");
+  private static final Field WINDOWS_PACKAGE =
+      SCHEMA.field("winlog.event_data.AuthenticationPackageName");
   private static final Field REALM = SCHEMA.field("user.domain");
 
   private record Side(Field ip, Field port) {
@@ -112,8 +114,12 @@ public final class EcsFormat implements LogFormat {
 
   private static LogEvent logon(LogFieldValues record, Ends ends) {
     boolean succeeded = record.has(OUTCOME, "success");
-    return record.has(TARGET_USER)
-        ? new LogEvent.Logon(ends, record.one(TARGET_USER), record.one(TARGET_REALM), succeeded)
-        : new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded);
+    var logon =
+        record.has(TARGET_USER)
+            ? new LogEvent.Logon(ends, record.one(TARGET_USER), record.one(TARGET_REALM), succeeded)
+            : new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded);
+    return record.has(PROTOCOL, "ntlm") || record.has(WINDOWS_PACKAGE, "NTLM")
+        ? logon.byNtlm()
+        : logon;
   }
 }

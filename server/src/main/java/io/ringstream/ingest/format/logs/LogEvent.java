@@ -44,9 +44,9 @@ public sealed interface LogEvent {
      * NTLM shows the name as it was typed, and a guest's logon succeeds with any. No account of
      * Windows or Unix has a colon, so what follows one is the password of a user:password.
      */
-    static Logon byNtlm(Ends ends, String typed, String realm, boolean succeeded) {
-      int colon = typed.indexOf(':');
-      return new Logon(ends, colon < 0 ? typed : typed.substring(0, colon), realm, succeeded);
+    Logon byNtlm() {
+      int colon = user.indexOf(':');
+      return colon < 0 ? this : new Logon(ends, user.substring(0, colon), realm, succeeded);
     }
   }
 

@@ -14,6 +14,8 @@ public final class OcsfFormat implements LogFormat {
   private static final String DNS_ACTIVITY = "4003";
   private static final String SUCCESS = "1";
 
+  private static final Set<String> NTLM = Set.of("1", "NTLM");
+
   /** Logon, and the two kinds of Kerberos ticket. */
   private static final Set<String> LOGON_ACTIVITIES = Set.of("1", "3", "4");
 
@@ -37,6 +39,7 @@ public final class OcsfFormat implements LogFormat {
   private static final Field HTTP_HOST =
       SCHEMA.field("http_request.url.hostname", "dst_endpoint.hostname");
   private static final Field USER = SCHEMA.field("user.name");
+  private static final Field AUTH_PROTOCOL = SCHEMA.field("auth_protocol_id", "auth_protocol");
   private static final Field REALM = SCHEMA.field("user.domain");
 
   @Override
@@ -62,11 +65,16 @@ public final class OcsfFormat implements LogFormat {
               record.all(ANSWERS));
       case AUTHENTICATION ->
           LOGON_ACTIVITIES.contains(record.one(ACTIVITY))
-              ? new LogEvent.Logon(
-                  ends, record.one(USER), record.one(REALM), record.has(STATUS, SUCCESS))
+              ? logon(record, ends)
               : new LogEvent.Other();
       case "" -> throw new BadRecordException("class_uid is missing, so this is not an OCSF event");
       default -> new LogEvent.Other();
     };
+  }
+
+  private static LogEvent logon(LogFieldValues record, Ends ends) {
+    var logon =
+        new LogEvent.Logon(ends, record.one(USER), record.one(REALM), record.has(STATUS, SUCCESS));
+    return NTLM.contains(record.one(AUTH_PROTOCOL)) ? logon.byNtlm() : logon;
   }
 }

@@ -96,10 +96,11 @@ public final class SuricataFormat implements LogFormat {
     if (!record.has(NTLM_USER)) {
       return new LogEvent.Other();
     }
-    return LogEvent.Logon.byNtlm(
-        record.has(SOURCE_PORT, "445") ? ends.swapped() : ends,
-        record.one(NTLM_USER),
-        record.one(REALM),
-        record.has(SMB_STATUS, "STATUS_SUCCESS"));
+    return new LogEvent.Logon(
+            record.has(SOURCE_PORT, "445") ? ends.swapped() : ends,
+            record.one(NTLM_USER),
+            record.one(REALM),
+            record.has(SMB_STATUS, "STATUS_SUCCESS"))
+        .byNtlm();
   }
 }

@@ -53,7 +53,8 @@ public final class ZeekFormat implements LogFormat {
       case "ssl", "quic" -> new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
       case "http" -> new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
       case "kerberos" -> new LogEvent.Logon(ends, record.one(PRINCIPAL), "", succeeded);
-      case "ntlm" -> LogEvent.Logon.byNtlm(ends, record.one(USER), record.one(REALM), succeeded);
+      case "ntlm" ->
+          new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded).byNtlm();
       default -> new LogEvent.Other();
     };
   }
