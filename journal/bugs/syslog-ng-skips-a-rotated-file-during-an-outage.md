@@ -11,4 +11,5 @@ only the one that has the log's name.
 
 **Test:** `SyslogNgIT.losesNothingWhenItsLogIsRotatedTwiceDuringAnOutage`.
 
-**Cost:** Up to 10 GiB of the sensor's disk for each worker. An outage that fills it can still lose a file.
+**Cost:** Up to 10 GiB of the sensor's disk for each worker. An outage that fills it can still lose a file. Lowering `workers`
+strands the last worker's buffer, as an independent test showed, so the page no longer ties their number to the URLs.
