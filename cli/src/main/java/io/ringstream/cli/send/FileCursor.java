@@ -39,6 +39,9 @@ final class FileCursor {
 
   private String reportedRest = "";
 
+  /** The end of the last whole record, which may still wait in the splitter. */
+  private Fingerprint whole;
+
   /** These three are as of the end of the last excerpt. */
   private Fingerprint sent;
 
@@ -60,6 +63,7 @@ final class FileCursor {
     this.knownFormat = knownFormat;
     this.onLoss = onLoss;
     this.sent = file.place();
+    this.whole = sent;
   }
 
   /** Goes on where an earlier run ended, to which the file has been moved. */
@@ -79,6 +83,10 @@ final class FileCursor {
     undecided = null;
     LogFile.Slice slice = file.peek(BATCH_BYTES).orElse(null);
     if (slice == null) {
+      if (splitter != null) {
+        splitter.flushSoon();
+        handOver(null, sink);
+      }
       return false;
     }
     if (splitter == null) {
@@ -87,16 +95,34 @@ final class FileCursor {
     byte[] bytes = slice.bytes();
     file.take(slice, bytes.length);
     splitter.feed(bytes, bytes.length);
-    splitter.flush();
+    splitter.flushSoon();
+    handOver(slice, sink);
+    whole = splitter.wholeOffset() > slice.offset() ? slice.at(splitter.wholeOffset()) : whole;
+    return true;
+  }
+
+  /** Gives up waiting for the end of a quoted cell. */
+  void flush(Consumer<Excerpt> sink) {
+    if (splitter != null) {
+      splitter.flush();
+      handOver(null, sink);
+    }
+  }
+
+  boolean hasBegun() {
+    return splitter != null;
+  }
+
+  private void handOver(LogFile.@Nullable Slice slice, Consumer<Excerpt> sink) {
     for (Excerpt excerpt : excerpts) {
-      sent = slice.at(excerpt.end().offset());
+      long end = excerpt.end().offset();
+      sent = slice != null && end > slice.offset() ? slice.at(end) : whole;
       line = excerpt.end().line();
       header = excerpt.header();
       mayBeginMidLine = false;
       sink.accept(excerpt);
     }
     excerpts.clear();
-    return true;
   }
 
   /** Whether all that has been seen of the file is taken, or cannot be read as it is. */

@@ -3,10 +3,12 @@ package io.ringstream.cli.send;
 import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -14,14 +16,34 @@ import java.util.stream.Stream;
 /** Finds a file of a followed log again, after it has been renamed, copied or compressed. */
 final class FileFinder {
   private static final int DISTINCTIVE_BYTES = 1024;
+  private static final int MAX_TRIES = 1000;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
   private final LogFolder folder;
   private final Consumer<String> onLoss;
   private final Set<String> unreadable = new HashSet<>();
 
+  interface Search<T> {
+    T run() throws IOException;
+  }
+
   FileFinder(LogFolder folder, Consumer<String> onLoss) {
     this.folder = folder;
     this.onLoss = onLoss;
+  }
+
+  /** Searches again for as long as files are being renamed. */
+  static <T> T patiently(Search<T> search) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return search.run();
+      } catch (RotatingException rotating) {
+        if (tries == MAX_TRIES) {
+          throw rotating;
+        }
+        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      }
+    }
   }
 
   /** Prefers the same inode, and then the log's name. */

@@ -1,5 +1,7 @@
 package io.ringstream.cli.send;
 
+import static io.ringstream.cli.send.FileFinder.patiently;
+
 import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import java.io.IOException;
@@ -15,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class FollowedLog implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 256;
   private static final int REMEMBERED_FILES = 2 * FinishedFiles.MAX_FILES;
-  private static final int MAX_TRIES = 1000;
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
   /** A log that has not been looked at for this long may have been rotated more than once. */
   private static final Duration LONG_GAP = Duration.ofSeconds(2);
@@ -67,10 +66,6 @@ final class FollowedLog implements AutoCloseable {
       long bornMillis,
       List<String> finishedHeads,
       @Nullable String archive) {}
-
-  private interface Search<T> {
-    T run() throws IOException;
-  }
 
   /**
    * @param quiet how long to wait for the rest of a line that a rotated file ends with
@@ -179,6 +174,9 @@ final class FollowedLog implements AutoCloseable {
     long nowNanos = System.nanoTime();
     if (newest != null && folder.isNamed(newest.key())) {
       lookedNanos = nowNanos;
+      if (newest.mayBeRefilled()) {
+        addCopiesBefore(newest);
+      }
       return;
     }
     LogFile named = folder.openNamed().orElse(null);
@@ -190,6 +188,23 @@ final class FollowedLog implements AutoCloseable {
       if (named != null && !isKept) {
         named.close();
       }
+    }
+  }
+
+  private void addCopiesBefore(LogFile newest) throws IOException {
+    List<Sibling> copies =
+        folder.modifiedSince(newestBornMillis, 0).stream()
+            .filter(it -> folder.isRotation(it.path()) && newest.isTakenPartIn(it.head()))
+            .toList();
+    // Only a look after the listing tells a copy of what it has now from one of what it had.
+    if (newest.look() && folder.isNamed(newest.key())) {
+      files.removeLast();
+      try {
+        addUnseen(copies, newest);
+      } finally {
+        files.add(newest);
+      }
+      newest.markChecked();
     }
   }
 
@@ -328,19 +343,6 @@ final class FollowedLog implements AutoCloseable {
 
   private boolean isOpen(String key) {
     return !key.equals(LogFile.NO_KEY) && held().anyMatch(file -> file.key().equals(key));
-  }
-
-  private static <T> T patiently(Search<T> search) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        return search.run();
-      } catch (RotatingException rotating) {
-        if (tries == MAX_TRIES) {
-          throw rotating;
-        }
-        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
-      }
-    }
   }
 
   private void rescue(LogFile emptied) throws IOException {

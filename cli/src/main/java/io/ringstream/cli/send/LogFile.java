@@ -27,6 +27,7 @@ final class LogFile implements AutoCloseable {
   private boolean endsMidLine;
   private boolean isDestroyed;
   private boolean isCopy;
+  private boolean mayBeRefilled;
   private long changedNanos = System.nanoTime();
 
   /** Bytes of the file from {@code offset} on, after those that a fingerprint there would need. */
@@ -63,6 +64,7 @@ final class LogFile implements AutoCloseable {
   void skipTo(Fingerprint place, long bornThenMillis) {
     taken = place;
     bornMillis = bornThenMillis;
+    mayBeRefilled = false;
   }
 
   /** Notes what has been appended. Returns false if the content has been emptied or overwritten. */
@@ -80,6 +82,7 @@ final class LogFile implements AutoCloseable {
     }
     if (size >= seen.offset() && tail.length == size - Fingerprint.tailStart(size)) {
       if (size > seen.offset()) {
+        mayBeRefilled |= seen.offset() < Fingerprint.HEAD_BYTES;
         touch();
       }
       headOffset = newHeadOffset;
@@ -129,6 +132,23 @@ final class LogFile implements AutoCloseable {
     long lacking = Math.max(0, seenBytes - seen.offset());
     endsMidLine |= lacking > 0 && wasMidLine;
     return lacking;
+  }
+
+  /**
+   * Whether it has grown from so little, such as a header, that it may have been emptied and begun
+   * alike in between.
+   */
+  boolean mayBeRefilled() {
+    return mayBeRefilled;
+  }
+
+  void markChecked() {
+    mayBeRefilled = false;
+  }
+
+  /** Whether a file begins with all that has been taken of this one. */
+  boolean isTakenPartIn(byte[] otherHead) {
+    return taken.offset() == 0 || taken.matchesHead(otherHead);
   }
 
   /** The log's writers never had this file open, so what is added to it later is not theirs. */

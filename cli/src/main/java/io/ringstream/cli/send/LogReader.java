@@ -81,7 +81,7 @@ final class LogReader {
         if (order.get(at).equals(log.current())) {
           readCurrent();
         } else {
-          read(cursorOf(order.get(at)));
+          readRotated(order.get(at));
         }
       }
     }
@@ -105,21 +105,32 @@ final class LogReader {
       if (!cursor.isAtEnd() || !log.isCurrentOver()) {
         return;
       }
+      cursor.flush(sinkOf(cursor));
       inheritance = cursor.leave();
       log.advance();
     }
   }
 
+  private void readRotated(LogFile file) throws IOException {
+    FileCursor cursor = cursorOf(file);
+    read(cursor);
+    if (!file.hasUnreadBytes()) {
+      cursor.flush(sinkOf(cursor));
+    }
+  }
+
   private void read(FileCursor cursor) throws IOException {
-    Consumer<Excerpt> sink =
-        excerpt -> {
-          format = Objects.requireNonNull(cursor.state().layout()).format();
-          batches.add(new Batch(excerpt, state()));
-        };
     boolean hasMore = true;
     while (hasMore && batches.isEmpty()) {
-      hasMore = cursor.read(sink);
+      hasMore = cursor.read(sinkOf(cursor));
     }
+  }
+
+  private Consumer<Excerpt> sinkOf(FileCursor cursor) {
+    return excerpt -> {
+      format = Objects.requireNonNull(cursor.state().layout()).format();
+      batches.add(new Batch(excerpt, state()));
+    };
   }
 
   /** Every file's place. Only one file moves in a batch, and the others' batches are all out. */
@@ -140,6 +151,10 @@ final class LogReader {
       if (!log.holds(file)) {
         cursorOf(file).reportRest();
         cursors.remove(file);
+      } else if (!cursorOf(file).hasBegun()
+          && !file.equals(log.current())
+          && !log.rotated().contains(file)) {
+        cursors.remove(file); // A file has been put before it, whose header it will inherit.
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ final class Splitter {
 
   /** A node refuses a batch with over 50,000 unreadable records, whatever else it has. */
   private static final int MAX_RECORDS = 40_000;
+
+  /** An excerpt grows this far past its size rather than end in a quoted cell of CSV. */
+  private static final int MAX_RECORDS_IN_CELL = 49_000;
+
+  /** A quote that the input leaves open for this long is stray. */
+  private static final Duration CELL_LIMIT = Duration.ofMinutes(1);
 
   private static final int FIRST_BUFFER_BYTES = 4096;
 
@@ -42,6 +49,9 @@ final class Splitter {
   private long wholeLine = 1;
   private long recordsBefore;
   private boolean sharesLines;
+
+  /** Since when an excerpt has been due, and has waited for the end of a cell. */
+  private @Nullable Long dueNanos;
 
   Splitter(BodyFormat format, boolean isJson, int excerptBytes, Consumer<Excerpt> sink) {
     this.excerptBytes = excerptBytes;
@@ -100,14 +110,28 @@ final class Splitter {
     }
   }
 
+  /** Where the last whole record ends in the input. */
+  synchronized long wholeOffset() {
+    return offset - (length - whole);
+  }
+
+  /** Like {@link #flush}, but lets a quoted cell end first, as its text would pass for rows. */
+  synchronized void flushSoon() {
+    dueNanos = dueNanos == null ? System.nanoTime() : dueNanos;
+    if (!isInCell() || System.nanoTime() - dueNanos >= CELL_LIMIT.toNanos()) {
+      flush();
+    }
+  }
+
   /** Hands over the whole records that are waiting. */
   synchronized void flush() {
+    dueNanos = null;
     if (records > 0) {
       byte[] prefix = header.text().getBytes(UTF_8);
       byte[] body = Arrays.copyOf(prefix, prefix.length + whole);
       System.arraycopy(buffer, 0, body, prefix.length, whole);
       recordsBefore += records;
-      var end = new Excerpt.End(offset - (length - whole), wholeLine, recordsBefore, sharesLines);
+      var end = new Excerpt.End(wholeOffset(), wholeLine, recordsBefore, sharesLines);
       sink.accept(new Excerpt(body, header.text(), firstLine, lastLine, records, end));
       header.batchEnded();
     }
@@ -141,10 +165,17 @@ final class Splitter {
     }
     line += endsLine ? 1 : 0;
     wholeLine = whole == length ? line : wholeLine;
-    if ((whole >= excerptBytes && (records == 0 || !header.hasOpenQuote()))
-        || records >= MAX_RECORDS) {
+    boolean isDue = whole >= excerptBytes || records >= MAX_RECORDS || dueNanos != null;
+    if (isDue
+        && (!isInCell()
+            || records >= MAX_RECORDS_IN_CELL
+            || whole >= excerptBytes + MAX_RECORD_BYTES / 2)) {
       flush();
     }
+  }
+
+  private boolean isInCell() {
+    return records > 0 && header.hasOpenQuote();
   }
 
   private void append(byte next) {

@@ -87,7 +87,7 @@ final class Uploader implements AutoCloseable {
     boolean isJson = Splitter.isJson(format, Splitter.beginsAsJson(new String(head, UTF_8)));
     var splitter =
         new Splitter(format, isJson, EXCERPT_BYTES, excerpt -> post(input, excerpt, reading));
-    var trickle = everyTick(splitter::flush);
+    var trickle = everyTick(splitter::flushSoon);
     try {
       splitter.feed(head, head.length);
       byte[] bytes = new byte[READ_BYTES];

@@ -126,6 +126,32 @@ class LogReaderTest extends FollowedLogFixture {
   }
 
   @Test
+  void noBatchEndsInACellThatIsStillBeingWritten() throws IOException {
+    write("src,dst,note\na,b,\"one\n");
+    assertThat(read()).isEmpty();
+    write("not,a,row\nnor,");
+    assertThat(read()).isEmpty();
+
+    write("this\"\n");
+
+    assertThat(read()).containsExactly("src,dst,note", "a,b,\"one", "not,a,row", "nor,this\"");
+  }
+
+  @Test
+  void rowsAfterAStrayQuoteAreSentAtTheNextQuoteOrRotation() throws IOException {
+    write("src,dst\na,\"b\nc,d\ne,");
+    read();
+    write("\"f\ng,h\n");
+    assertThat(read()).containsExactly("src,dst", "a,\"b", "c,d");
+
+    restart();
+    rename("log.1");
+    write("i,j\n");
+
+    assertThat(read()).containsExactly("src,dst", "e,\"f", "g,h", "src,dst", "i,j");
+  }
+
+  @Test
   void logThatIsReplacedByALongerCopyIsNotSentAgain() throws IOException {
     write("a b\n");
     read();

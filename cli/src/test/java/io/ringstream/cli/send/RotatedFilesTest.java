@@ -200,6 +200,29 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
+  void copyOfALogThatWasLastSeenEmptyIsReadFirst() throws IOException {
+    read();
+    write("dst,src\na,b\n");
+    copyAndEmpty("log.1");
+    write("c,d\n");
+
+    assertThat(read()).containsExactly("dst,src", "a,b", "dst,src", "c,d");
+  }
+
+  @Test
+  void copyOfALogThatWasLastSeenWithOnlyItsHeaderIsRead() throws IOException {
+    write("src,dst\n");
+    read();
+    write("a,b\n");
+    copyAndEmpty("log.1");
+    write("src,dst\nc,d\n");
+
+    assertThat(read()).containsExactly("src,dst", "a,b", "src,dst", "c,d");
+    restart();
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
   void zeekMayTurnFromJsonToTsv() throws IOException {
     write("{\"ts\":1,\"uid\":\"C\",\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\"}\n");
     read();

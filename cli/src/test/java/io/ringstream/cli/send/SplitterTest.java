@@ -68,6 +68,13 @@ class SplitterTest {
   }
 
   @Example
+  void batchThatHasItsMostRecordsDoesNotEndInACell() {
+    String csv = "src,dst\n" + "a,b\n".repeat(39_999) + "a,\"b\nc,d\ne\"\nf,g\n";
+
+    assertThat(text(split(BodyFormat.CSV, csv, 1 << 20).getLast())).isEqualTo("src,dst\nf,g\n");
+  }
+
+  @Example
   void lineThatIsCutShortDoesNotSwallowTheRest() {
     assertThat(split(BodyFormat.SURICATA, "{\"a\":{\"b\":\"x\n{\"c\":1}\n{\"d\":2}\n", 1))
         .extracting(SplitterTest::text)
