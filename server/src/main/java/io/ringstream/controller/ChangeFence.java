@@ -72,20 +72,27 @@ final class ChangeFence {
     FencingToken fence = author.fence();
     if (fence == null) {
       decision.run();
-    } else if (isOvertaken(author, fence)) {
+      return;
+    }
+    boolean isOfThisTerm = term().equals(Optional.of(fence.term()));
+    boolean isOvertaken = !isOfThisTerm || isOvertaken(author, fence);
+    if (isOfThisTerm) {
+      // One that only looks old may succeed, and its client then counts on it.
+      remember(fence.subject(), fence);
+      remember(bySecret(author, fence), fence);
+    }
+    if (isOvertaken) {
       pendingState.refusingChanges(
           Refusal.unavailable(
               "A newer request, or a new active controller, has overtaken this one. Send it again if you still want it."),
           decision);
     } else {
-      remember(fence.subject(), fence);
-      remember(bySecret(author, fence), fence);
       decision.run();
     }
   }
 
   private boolean isOvertaken(Author author, FencingToken fence) {
-    if (!term().equals(Optional.of(fence.term())) || fence.number() <= highestForgotten.number()) {
+    if (fence.number() <= highestForgotten.number()) {
       return true;
     }
     Latest own = highest(bySecret(author, fence));

@@ -91,6 +91,19 @@ class ChangeFenceTest {
   }
 
   @Test
+  void aRequestThatLooksOldAndFindsWhatItAskedForOvertakesToo() {
+    millis.addAndGet(10_000);
+    set(request("root"));
+    Author paused = request("root");
+    millis.addAndGet(6_000);
+    set(sentUpTo(16_000));
+    millis.addAndGet(3_000);
+
+    assertThatThrownBy(() -> lift(paused)).hasMessageContaining(OVERTAKEN);
+    assertThatThrownBy(() -> lift(sentUpTo(9_000))).hasMessageContaining(OVERTAKEN);
+  }
+
+  @Test
   void aRequestOnAnIdleConnectionGoesOnIfNobodyHasAskedAboutItsSubjectSince() {
     set(request("root"));
     millis.addAndGet(60_000);
