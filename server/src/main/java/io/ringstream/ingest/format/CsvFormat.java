@@ -29,7 +29,8 @@ final class CsvFormat implements LineSplitter.Reader {
 
   /** As counts these would lie before 1977, or after 2570. Ten digits are seconds of our time. */
   private static final Pattern DATE_WITHOUT_SEPARATORS =
-      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6})?");
+      Pattern.compile(
+          "(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6}(\\.\\d+)?)?");
 
   private static final List<String> EXPORT_COLUMNS =
       List.of("src", "dst", "time", "sensor", "tags", "kind", "sender", "received");
@@ -53,14 +54,14 @@ final class CsvFormat implements LineSplitter.Reader {
     if (lines.next(line) != CsvLines.Kind.ROW) {
       return;
     }
+    if (lines.header() == null) {
+      LineSplitter.requireNoBareReturn(line);
+    }
     if (CsvLines.isComment(line)) {
       throw new BadRecordException(
           "a comment may only come first, and a name like one needs quotes");
     }
     List<String> cells = cells(line);
-    if (lines.header() == null && line.indexOf('\r') >= 0) {
-      throw new BadRecordException("a line must end with LF or CRLF, and not with CR alone");
-    }
     if (lines.mayBeHeader(cells)) {
       throw new BadRecordException(
           "this may be a header or a link: name the columns src and dst, or give the row a time");

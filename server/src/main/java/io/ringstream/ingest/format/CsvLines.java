@@ -54,6 +54,9 @@ public final class CsvLines {
     if (hasBegun && !line.equals(headerLine) && !mayNameSrc(line)) {
       return Kind.ROW;
     }
+    if (line.indexOf('\r') >= 0) {
+      return Kind.ROW; // A whole file whose lines end with CR is no header or comment.
+    }
     boolean hasHash = line.startsWith("#");
     List<String> cells = cellsIfReadable(hasHash && !hasBegun ? line.substring(1) : line);
     if (!hasBegun && hasHash && isRemarkWithCommas(line, cells)) {
@@ -75,6 +78,8 @@ public final class CsvLines {
       mayHaveUnknownHeader = true;
       hasBegun = true;
     }
+    // A title may have a line break, and the header can then not be read.
+    mayHaveUnknownHeader |= !hasBegun && cells.isEmpty();
     hasBegun |= fitsDefaultColumns(cells);
     return Kind.ROW;
   }
@@ -140,9 +145,6 @@ public final class CsvLines {
   private boolean isHeader(String line, List<String> cells) {
     if (line.equals(headerLine)) {
       return true;
-    }
-    if (line.indexOf('\r') >= 0) {
-      return false; // A whole file whose lines end with CR.
     }
     if (!hasBegun) {
       return (!fitsDefaultColumns(cells) || timeIn(cells).isEmpty())

@@ -27,6 +27,7 @@ final class EdgeListFormat implements LineSplitter.Reader {
 
   @Override
   public void read(String line) throws BadRecordException {
+    LineSplitter.requireNoBareReturn(line);
     List<String> words = words(line);
     if (words.isEmpty()) {
       return;

@@ -66,6 +66,12 @@ final class LineSplitter {
     }
   }
 
+  static void requireNoBareReturn(String line) throws BadRecordException {
+    if (line.indexOf('\r') >= 0) {
+      throw new BadRecordException("a line must end with LF or CRLF, and not with CR alone");
+    }
+  }
+
   private void release(Map<Integer, String> lines, Reader reader) {
     for (Map.Entry<Integer, String> line : lines.entrySet()) {
       try {
@@ -82,8 +88,10 @@ final class LineSplitter {
   }
 
   private static String text(ByteBuffer line) {
-    boolean endsInReturn = line.hasRemaining() && line.get(line.limit() - 1) == '\r';
-    int length = line.remaining() - (endsInReturn ? 1 : 0);
+    int length = line.remaining();
+    while (length > 0 && line.get(line.position() + length - 1) == '\r') {
+      length--;
+    }
     String text = new String(line.array(), line.position(), length, UTF_8);
     // Each of several files or messages that were joined may begin with a byte order mark.
     return text.startsWith("\ufeff") ? text.substring(1) : text;

@@ -107,7 +107,8 @@ class NoWrongLinksTest {
 
   @Test
   void csvDateWithoutSeparatorsIsNoNumberOfSeconds() {
-    for (String time : List.of("20260101", "202601011200", "20260101120000")) {
+    for (String time :
+        List.of("20260101", "202601011200", "20260101120000", "20260101120000.123")) {
       assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\na,b," + time + "\n"))
           .hasMessageContaining("RFC 3339");
     }
@@ -187,6 +188,20 @@ class NoWrongLinksTest {
   void csvWhoseLinesEndWithCrIsNoHeader() {
     assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\ra,b,7\rc,d,7\r"))
         .hasMessageContaining("CR alone");
+  }
+
+  @Test
+  void fileWhoseLinesEndWithCrIsNoComment() {
+    for (BodyFormat format : List.of(BodyFormat.CSV, BodyFormat.EDGES)) {
+      assertThat(refusal(as(format), "# on Monday\ra,b\rc d\r")).hasMessageContaining("CR alone");
+    }
+    assertThat(csv("src,dst,note\r\r\na,b,x\r\r\n")).containsExactly("a b");
+  }
+
+  @Test
+  void rowsUnderATitleWithALineBreakAreNotReadByTheDefaultColumns() {
+    assertThat(refusal(as(BodyFormat.CSV), "src_ip,port,bytes,dst_ip,\"a\nb\"\nx,443,90,y,z\n"))
+        .hasMessageContaining("No record is readable");
   }
 
   @Test
