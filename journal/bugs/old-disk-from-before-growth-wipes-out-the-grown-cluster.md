@@ -9,7 +9,7 @@
 **Fix.** While its metadata names it as the controller's only member, a node opens no log until every other node in its settings or metadata has answered with nothing newer (`SoleMemberGuard`).
 A log that has one member is set aside if the metadata says that its group has finished growing. The node is then copied like an empty one.
 A node that lists only itself has nobody to ask. So the nodes of a cluster that has grown from one keep calling each other, and a sole member listens for 1 s after a start, or 5 s if its files are copies, and asks whoever calls.
-If a call comes only when it already leads, it stops, and the others never take its metadata (`MetadataCacheTest`). A copy also waits while the controller's members are changing.
+If a call comes only when it already leads, it stops, and the others never take its metadata (`MetadataCacheTest`). While the members are changing, [another member's log decides](old-copy-from-before-growth-never-rejoins-the-controller.md).
 
 **What is left.** If it lists only itself and nobody can reach it, it has the same files and hears the same silence as a cluster of one that was moved, which must start. So it is told to list the others.
 

@@ -67,14 +67,9 @@ final class SoleMemberGuard {
 
   /** Whether the controller's log may be opened. Asks the others, until it may. */
   boolean passes(ClusterMetadata metadata) {
-    if (passed) {
+    if (passed || !metadata.control().members().equals(List.of(config.id()))) {
+      passed = true;
       return true;
-    }
-    if (!metadata.control().members().equals(List.of(config.id()))) {
-      // A log of one member is set aside only when the members have stopped changing.
-      passed = !isCopy || metadata.control().isAtRest();
-      warnOfLongWait("the controller's members to settle");
-      return passed;
     }
     List<Integer> unheard =
         Stream.of(config.members(), metadata.members(), callers)
@@ -87,17 +82,13 @@ final class SoleMemberGuard {
     unheard.stream().filter(asked::add).forEach(node -> ask(node, metadata.version()));
     long listenMillis = isCopy ? COPY_LISTENS_MILLIS : LISTEN_MILLIS;
     passed = unheard.isEmpty() && endpoint.loop().nowMillis() - sinceMillis >= listenMillis;
-    warnOfLongWait("nodes " + unheard);
-    return passed;
-  }
-
-  private void warnOfLongWait(String awaited) {
     if (!passed && !warned && endpoint.loop().nowMillis() - sinceMillis > USUAL_WAIT_MILLIS) {
       warned = true;
       LOG.warn(
-          "This node waits for {}, in case its disk is from before the cluster grew: start the other nodes, or set trust-disk if it is not",
-          awaited);
+          "This node waits for nodes {}, in case its disk is from before the cluster grew: start them, or set trust-disk if it is not",
+          unheard);
     }
+    return passed;
   }
 
   /** A cluster that was founded by one node has one shard for good. */

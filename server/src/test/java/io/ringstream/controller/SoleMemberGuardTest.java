@@ -6,9 +6,7 @@ import io.ringstream.controller.SoleMemberGuard.ClusterHasGrown;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
 import io.ringstream.controller.state.ControllerStateMachine;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeAddress;
@@ -60,16 +58,6 @@ class SoleMemberGuardTest {
     assertThat(peers.waiting(GetMetadata.class)).hasSize(1);
   }
 
-  @Test
-  void aCopyWaitsWhileTheMembersOfTheGrownControllerChange() {
-    isCopy = true;
-    SoleMemberGuard guard = guard(3);
-    ReplicaPlacement growing = ReplicaPlacement.at(List.of(0, 1, 2)).towards(List.of(0, 1, 2, 3));
-
-    assertThat(guard.passes(withControl(growing))).isFalse();
-    assertThat(guard.passes(withControl(growing.arrived()))).isTrue();
-  }
-
   /** It cannot tell this from a cluster of one whose folder has been moved. */
   @Test
   @ExpectedToFail("A disk from before the growth leads alone if it lists and hears nobody")
@@ -104,10 +92,6 @@ class SoleMemberGuardTest {
         new LoopRpc(peers, loop),
         cache,
         new RaftReplicaHandle<>(-1, data, 0, new LogsOfOne(), loop, ControllerStateMachine::new));
-  }
-
-  private ClusterMetadata withControl(ReplicaPlacement control) {
-    return cache.metadata().withPlacement(ClusterMetadata.CONTROLLER_GROUP, control);
   }
 
   private final class LogsOfOne implements ReplicatedLog.Factory {

@@ -36,6 +36,7 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   private volatile @Nullable Open<R, M> taken;
   private volatile boolean changing;
   private boolean vacated;
+  private boolean warned;
   private int openedEpoch = -1;
 
   public record Open<R, M>(ReplicatedLog<R> log, M machine) {}
@@ -128,7 +129,13 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
             // After a power cut, retrying senders would take most of the core.
             Runnable stepBack = maintenance.goFirst();
             Path log = folder.resolve("log");
-            boolean outgrown = settled && members.size() > 1 && logs.hasOneMember(log);
+            boolean lacksMembers = members.size() > 1 && logs.hasOneMember(log);
+            boolean outgrown = lacksMembers && (settled || logs.hasGrown(group, members));
+            if (lacksMembers && !outgrown && !logs.trustsDisk()) {
+              warnOfWait(log, members);
+              stepBack.run();
+              return;
+            }
             if (outgrown) {
               LOG.warn(
                   "The log in {} is from before its group had other members, and will be copied from them",
@@ -148,6 +155,16 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
                     machine);
             stepBack.run();
           });
+    }
+  }
+
+  private void warnOfWait(Path log, List<Integer> members) {
+    if (!warned) {
+      warned = true;
+      LOG.warn(
+          "The log in {} has one member, and may be from before its group grew. It stays closed until one of nodes {} says so: start them, or set trust-disk if the others never joined",
+          log,
+          members);
     }
   }
 

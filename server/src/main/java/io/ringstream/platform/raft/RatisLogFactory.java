@@ -26,13 +26,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens this node's Raft logs, and dispatches incoming messages to the log of their group. */
 public final class RatisLogFactory implements ReplicatedLog.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLogFactory.class);
-  private static final long ASK_MILLIS = 5_000;
+  private static final long ASK_MILLIS = 3_000;
   private static final long SWEEP_EVERY_MILLIS = 10_000;
 
   private final LoopRpc endpoint;
@@ -119,6 +120,21 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     }
   }
 
+  /** No list without the old one is logged before the sole member has committed the change. */
+  @Override
+  public boolean hasGrown(int group, List<Integer> members) {
+    return anyOtherReplies(
+        members,
+        new GetTermAndConfig(group),
+        its ->
+            its.membersIndex() >= 0 && its.electorates().stream().allMatch(all -> all.size() > 1));
+  }
+
+  @Override
+  public boolean trustsDisk() {
+    return trustDisk;
+  }
+
   @Override
   public boolean isCopy(Path folder) {
     try {
@@ -180,13 +196,18 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
   }
 
   private boolean isLedByAnother(int group, List<Integer> members) {
-    List<CompletableFuture<Boolean>> leads =
+    return anyOtherReplies(members, new ConfirmLeadership(group), _ -> true);
+  }
+
+  private <R> boolean anyOtherReplies(
+      List<Integer> members, RpcRequest<R> request, Predicate<R> wanted) {
+    List<CompletableFuture<Boolean>> replies =
         members.stream()
             .filter(member -> member != endpoint.self())
-            .map(member -> endpoint.peers().call(member, new ConfirmLeadership(group), ASK_MILLIS))
-            .map(reply -> reply.handle((_, failure) -> failure == null))
+            .map(member -> endpoint.peers().call(member, request, ASK_MILLIS))
+            .map(call -> call.handle((reply, failure) -> failure == null && wanted.test(reply)))
             .toList();
-    return leads.stream().anyMatch(CompletableFuture::join);
+    return replies.stream().anyMatch(CompletableFuture::join);
   }
 
   private <R> CompletableFuture<R> run(int group, Step<R> step) {

@@ -112,6 +112,16 @@ public interface ReplicatedLog<R> {
       return false;
     }
 
+    /** Whether another member's log shows that the group has had several members. Blocks. */
+    default boolean hasGrown(int group, List<Integer> members) {
+      return false;
+    }
+
+    /** Whether the operator vouches for this node's disk. */
+    default boolean trustsDisk() {
+      return false;
+    }
+
     /** Whether the files in that folder, whose log is not open, are known to be copies. */
     default boolean isCopy(Path folder) {
       return false;

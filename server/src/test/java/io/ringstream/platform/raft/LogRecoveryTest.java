@@ -9,13 +9,19 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
+import io.ringstream.platform.raft.RejoinGuard.TermAndConfig;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,18 +188,48 @@ class LogRecoveryTest {
         .satisfies(copy -> assertThat(copy).hasBinaryContent(before));
   }
 
-  @ParameterizedTest(name = "the others are known to have joined: {0}")
-  @ValueSource(booleans = {true, false})
-  void aLogOfOneMemberIsSetAsideOnceItsGroupHasGrown(boolean settled) {
-    var loop = new ManualEventLoop();
-    var logs = new RatisLogFactory(new LoopRpc(new ManualRpc(), new ManualEventLoop()), false);
-    var handle = new RaftReplicaHandle<>(0, replica, Long.MAX_VALUE, logs, loop, Text::new);
+  @Test
+  void aLogOfOneMemberIsSetAsideOnceItsGroupHasGrown() {
+    assertThat(take(true, List.of(Set.of(0)), false)).isTrue();
 
+    assertThat(replica.resolve(RaftReplicaHandle.ASIDE)).exists();
+  }
+
+  @Test
+  void whileItsMembersChangeItStaysClosedUntilAnotherLogShowsThatTheGroupHasGrown() {
+    assertThat(take(false, List.of(Set.of(0, 1), Set.of(0)), false)).isFalse();
+    assertThat(replica.resolve(RaftReplicaHandle.ASIDE)).doesNotExist();
+
+    assertThat(take(false, List.of(Set.of(0, 1)), false)).isTrue();
+    assertThat(replica.resolve(RaftReplicaHandle.ASIDE)).exists();
+  }
+
+  @Test
+  void orUntilTheOperatorVouchesForIt() {
+    assertThat(take(false, List.of(Set.of(0)), true)).isTrue();
+
+    assertThat(replica.resolve(RaftReplicaHandle.ASIDE)).doesNotExist();
+  }
+
+  /** Returns whether a log was opened. The other members' logs name those lists. */
+  private boolean take(boolean settled, List<Set<Integer>> theirs, boolean trustDisk) {
+    var others =
+        new InProcessRpc(0, new ConcurrentHashMap<>()) {
+          @Override
+          @SuppressWarnings("unchecked") // Nothing else is answered.
+          public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long millis) {
+            return request instanceof GetTermAndConfig
+                ? CompletableFuture.completedFuture((R) new TermAndConfig(2, 9, theirs, false))
+                : new CompletableFuture<>();
+          }
+        };
+    var loop = new ManualEventLoop();
+    var logs = new RatisLogFactory(new LoopRpc(others, new ManualEventLoop()), trustDisk);
+    var handle = new RaftReplicaHandle<>(0, replica, Long.MAX_VALUE, logs, loop, Text::new);
     handle.take(THREE, settled, RecoveryEpoch.ONLY);
     loop.runFor(0);
-    log = handle.taken().orElseThrow().log();
-
-    assertThat(Files.exists(replica.resolve(RaftReplicaHandle.ASIDE))).isEqualTo(settled);
+    handle.taken().ifPresent(taken -> log = taken.log());
+    return handle.taken().isPresent();
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -219,7 +221,10 @@ class LostDisksTest {
     append(word);
     stop();
     Path own = RaftLogVerifier.foldersIn(logOf(leader)).getFirst();
-    Path file = RaftLogVerifier.filesOfEntries(own).getLast();
+    Path file =
+        Collections.max(
+            RaftLogVerifier.filesOfEntries(own),
+            Comparator.comparingLong(it -> it.toFile().length()));
     byte[] bytes = Files.readAllBytes(file);
     Arrays.fill(bytes, 2048, 2560, (byte) 0);
     Files.write(file, bytes);
