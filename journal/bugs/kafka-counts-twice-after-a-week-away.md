@@ -8,7 +8,7 @@ a group's offsets after a week, and the command then read all that the topic sti
 **Cause:** A batch had no time, and a group without offsets was taken for a new one.
 
 **Fix:** A batch's metadata has its time, and an older one than a week needs `--resend-open-batches`. Each machine keeps
-the offsets that it last committed in `~/.ringstream/kafka`. If Kafka has none where that folder has one, the command ends
+the offsets that it last committed in `~/.ringstream/kafka`. If Kafka has none for any partition of the topic that the folder has, the command ends
 with code 2 and names it. It does not go on from there, as another member may have gone further.
 
 **Still open:** On a machine without those files, all that the command can read is the same as for a new group: a
@@ -16,6 +16,7 @@ sensor's token may not ask the cluster what it has. Refusing every group without
 `-X auto.offset.reset=none` does that for those who ask.
 
 **Test:** `GroupMemberTest.anOpenBatchIsNotSentAfterAWeek` and `aGroupThatKafkaHasForgottenDoesNotBeginAgain`.
+`aForgottenGroupIsKnownThoughOtherMachinesReadAllOfThisPartition` covers what a first fix missed.
 `aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine` is expected to fail.
 
 **Cost:** One small file is written for each commit. Whoever deletes a group to read a topic again must delete its files too.

@@ -53,7 +53,8 @@ final class Positions {
   Checkpoint start(
       TopicPartition partition, String topicId, @Nullable OffsetAndMetadata committed) {
     if (committed == null) {
-      return Checkpoint.at(offsetWithoutGroup(partition, topicId), topicId);
+      requireNotForgotten(partition.topic(), topicId);
+      return Checkpoint.at(firstOffset(partition), topicId);
     }
     String then = Checkpoint.topicIdIn(committed);
     if (!ownPart(then).equals(ownPart(topicId)) && isOfAnotherCluster(then, topicId)) {
@@ -117,19 +118,19 @@ final class Positions {
         && !now.startsWith(then.substring(0, then.lastIndexOf('/') + 1));
   }
 
-  private long offsetWithoutGroup(TopicPartition partition, String topicId) {
-    long first = firstOffset(partition);
-    long last = seen.read(partition, topicId).orElse(first);
-    if (last < first && first == beginning(partition)) {
-      totals.gap(
-          "Kafka has forgotten the group's offset for %s, and has deleted offsets %d to %d. Any that no other machine had saved are lost."
-              .formatted(name(partition), last, first - 1));
-    } else if (last != first) {
-      throw new Failure(
-          "Kafka has forgotten the group's offset for %s, which was %d when this machine last had it. Set it with kafka-consumer-groups; or delete %s to begin at %d, which may repeat or skip messages."
-              .formatted(name(partition), last, seen.fileOf(partition, topicId), first));
-    }
-    return first;
+  /** A partition without an offset is new, unless one that had an offset has none either. */
+  private void requireNotForgotten(String topic, String topicId) {
+    Map<TopicPartition, String> had = seen.read(topic, topicId);
+    Map<TopicPartition, OffsetAndMetadata> kept =
+        had.isEmpty() ? Map.of() : consumer.committed(had.keySet(), BROKER_LIMIT);
+    had.forEach(
+        (partition, offset) -> {
+          if (kept.get(partition) == null) {
+            throw new Failure(
+                "Kafka has forgotten the group's offset for %s, which was %s when this machine last had it. Set the topic's offsets with kafka-consumer-groups; or delete %s to begin anew, which may repeat or skip messages."
+                    .formatted(name(partition), offset, seen.folderOf(topicId)));
+          }
+        });
   }
 
   private long firstOffset(TopicPartition partition) {

@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -28,24 +27,34 @@ final class SeenOffsets {
     this.group = group;
   }
 
-  Path fileOf(TopicPartition partition, String topicId) {
-    String name = String.join("\n", group, topicId, partition.toString());
-    return folder.resolve(Hashing.sha256().hashString(name, UTF_8).toString().substring(0, 32));
+  Path folderOf(String topicId) {
+    String hash = Hashing.sha256().hashString(group + "\n" + topicId, UTF_8).toString();
+    return folder.resolve(hash.substring(0, 32));
   }
 
-  Optional<Long> read(TopicPartition partition, String topicId) {
-    try {
-      return Optional.ofNullable(Longs.tryParse(Files.readString(fileOf(partition, topicId))));
-    } catch (IOException absent) {
-      return Optional.empty();
+  /** Of each partition of the topic that this machine has had. */
+  Map<TopicPartition, String> read(String topic, String topicId) {
+    var offsets = new HashMap<TopicPartition, String>();
+    try (var files = Files.newDirectoryStream(folderOf(topicId))) {
+      for (Path file : files) {
+        Integer partition = Ints.tryParse(String.valueOf(file.getFileName()));
+        if (partition != null) {
+          offsets.put(new TopicPartition(topic, partition), Files.readString(file));
+        }
+      }
+    } catch (IOException _) {
+      // It has had none.
     }
+    return offsets;
   }
 
   void write(TopicPartition partition, Checkpoint committed) {
-    Path file = fileOf(partition, committed.topicId());
+    Path file = folderOf(committed.topicId()).resolve(Integer.toString(partition.partition()));
     if (!Long.valueOf(committed.offset()).equals(written.put(file, committed.offset()))) {
       try {
-        Path next = Files.createDirectories(folder).resolve(file.getFileName() + ".new");
+        Path next =
+            Files.createDirectories(folderOf(committed.topicId()))
+                .resolve(file.getFileName() + ".new");
         Files.move(Files.writeString(next, Long.toString(committed.offset())), file, ATOMIC_MOVE);
       } catch (IOException _) {
         // A container may have no home folder. The group works without these files.

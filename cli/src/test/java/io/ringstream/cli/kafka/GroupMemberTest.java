@@ -238,6 +238,18 @@ class GroupMemberTest {
   }
 
   @Test
+  void aForgottenGroupIsKnownThoughOtherMachinesReadAllOfThisPartition() {
+    member.turn();
+    assertThat(commits).isNotEmpty();
+    commits.clear();
+    assertThatThrownBy(() -> join("secret")).hasMessageContaining("t/0, which was 0");
+
+    home = home.resolve("another");
+    new SeenOffsets(home, "group").write(new TopicPartition("t", 1), Checkpoint.at(5, topicId));
+    assertThatThrownBy(() -> join("secret")).hasMessageContaining("t/1, which was 5");
+  }
+
+  @Test
   void anOffsetThatWasCopiedFromAnotherKafkaClusterIsRefusedUntilItIsSet() {
     topicId = "west/second-id";
     String metadata = Checkpoint.at(9, "east/first-id").toCommit().metadata();
