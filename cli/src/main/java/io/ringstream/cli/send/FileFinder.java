@@ -113,6 +113,13 @@ final class FileFinder {
     }
   }
 
+  /** The files below the log's folder that are named as its rotations. */
+  List<Sibling> archivedSince(long millis) throws IOException {
+    return folder.modifiedBelow(millis, 0).stream()
+        .filter(it -> folder.mayBeArchived(it.path()))
+        .toList();
+  }
+
   /** Learns where rotations go from a file that has lost the log's name, if it can be found. */
   boolean learnWhereItWent(LogFile file) throws IOException {
     long maxZeros = file.place().headOffset();

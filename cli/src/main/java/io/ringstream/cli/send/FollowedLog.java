@@ -128,6 +128,9 @@ final class FollowedLog implements AutoCloseable {
     if (sought != null && !found.key().equals(place.key())) {
       found.markCopy();
     }
+    if (sought != null) {
+      reportStrays(patiently(() -> finder.archivedSince(newestBornMillis)), null);
+    }
     return true;
   }
 
@@ -365,16 +368,9 @@ final class FollowedLog implements AutoCloseable {
 
   /** Adds the files that had the log's name between the newest one here and {@code named}. */
   private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws RotatingException {
+    reportStrays(siblings, named);
     long afterMillis = newestBornMillis;
     for (Sibling sibling : siblings) {
-      if (sibling.modifiedMillis() > afterMillis
-          && folder.resemblesRotation(sibling.path())
-          && !isKnown(sibling, named)
-          && doubtful.add(sibling.key())) {
-        onLoss.accept(
-            sibling.path()
-                + " is not sent, as it may be another log's. If it is a rotation of this one, send it by hand, and name such files with --rotated from now on.");
-      }
       if (sibling.modifiedMillis() > afterMillis
           && files.size() < MAX_OPEN_FILES
           && folder.isRotation(sibling.path())
@@ -382,6 +378,19 @@ final class FollowedLog implements AutoCloseable {
         // If this one must be looked for again, it may have the same time as the one before.
         newestBornMillis = sibling.modifiedMillis() - 1;
         finder.openIfReadable(sibling).ifPresent(this::add);
+      }
+    }
+  }
+
+  private void reportStrays(List<Sibling> siblings, @Nullable LogFile named) {
+    for (Sibling sibling : siblings) {
+      if (sibling.modifiedMillis() > newestBornMillis
+          && folder.resemblesRotation(sibling.path())
+          && !isKnown(sibling, named)
+          && doubtful.add(sibling.key())) {
+        onLoss.accept(
+            sibling.path()
+                + " is not sent, as it may be another log's. If it is a rotation of this one, send it by hand, and name such files with --rotated from now on.");
       }
     }
   }

@@ -45,7 +45,8 @@ final class RotationNames {
     return isRotation(path)
         || (!roughShape.isEmpty()
             && (withoutNumbers(withoutLogsName(path)).equals(roughShape)
-                || (nameOf(path).startsWith(own + ".") && roughShape.startsWith("/."))));
+                || (roughShape.matches("/[._-].*")
+                    && nameOf(path).startsWith(own + roughShape.charAt(1)))));
   }
 
   boolean hasLogsStem(Path path) {

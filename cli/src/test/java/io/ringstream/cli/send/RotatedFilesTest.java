@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are written to after their rotation, and files that are hard to find again. */
 class RotatedFilesTest extends FollowedLogFixture {
@@ -122,6 +123,31 @@ class RotatedFilesTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).containsExactly("e f");
+  }
+
+  @Test
+  void fileWhoseSuffixDiffersInLettersIsReported() throws IOException {
+    missAFile("log-31Jan2027", "log-01Feb2027");
+
+    assertThat(read()).containsExactly("e f");
+    assertThat(losses).singleElement().asString().contains("log-01Feb2027 is not sent");
+  }
+
+  @Test
+  void fileThatWentBelowAfterTheLastOneStayedBesideIsReported() throws IOException {
+    Files.createDirectory(dir.resolve("old"));
+
+    missAFile("log.1", "old/log.1");
+
+    assertThat(losses).singleElement().asString().contains("old/log.1 is not sent");
+  }
+
+  @Test
+  @ExpectedToFail("Without --rotated, a missed file whose name may be another log's is not sent")
+  void missedFileIsSentWhateverItsName() throws IOException {
+    missAFile("monday", "tuesday");
+
+    assertThat(read()).contains("c d");
   }
 
   @Test
