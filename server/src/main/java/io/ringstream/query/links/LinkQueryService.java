@@ -38,11 +38,14 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   private static final long SEARCH_MILLIS = 3_000;
 
-  /** The search for a shorter chain than the forest's ends then, with time left to fetch it. */
+  /** The search for a shorter chain than the forest's gets this long, once that one is known. */
   private static final long SHORTEN_MILLIS = 1_600;
 
+  /** The time after the search in which its chain is fetched. */
+  private static final long FETCH_MILLIS = 300;
+
   /** By then the forest's chain is returned, whatever the shards are doing. */
-  private static final long PATH_MILLIS = 1_900;
+  private static final long PATH_MILLIS = 3_500;
 
   private final LinkQueryStarter contexts;
   private final EventLoop timer;
@@ -183,7 +186,8 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
   private CompletableFuture<Answer.Path> shorten(
       Answer.Chain chain, String a, String b, Options options, long startMillis) {
     boolean direct = !chain.truncated() && chain.links().size() <= 1;
-    long leftMillis = startMillis + PATH_MILLIS - timer.nowMillis();
+    long leftMillis =
+        Math.min(SHORTEN_MILLIS + FETCH_MILLIS, startMillis + PATH_MILLIS - timer.nowMillis());
     if (!chain.connected() || direct || leftMillis <= 0) {
       return completedFuture(path(chain, chain.connected() && direct));
     }
@@ -196,7 +200,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
         .open(
             List.of(a, b),
             new Options(LinkFilter.NONE, options.limit(), freshness, options.sender()),
-            startMillis + SHORTEN_MILLIS - timer.nowMillis(),
+            leftMillis - FETCH_MILLIS,
             context ->
                 new ShortestPathSearch(context.optional(), a, b, options.limit(), options.memory())
                     .find(placed ? Integer.MAX_VALUE : 1)
