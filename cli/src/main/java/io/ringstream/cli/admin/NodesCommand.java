@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
 public final class NodesCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(250);
+  private static final int REPLICAS = 3;
 
   @Mixin private Remote remote;
 
@@ -61,11 +62,27 @@ public final class NodesCommand implements Callable<Integer> {
     }
     return run(
         nodes -> {
+          requireEnoughLeft(nodes.roll(), old, fresh);
           if (nodes.add(fresh).node(old).isPresent()) {
             empty(nodes, old);
           }
           return nodes.remove(old);
         });
+  }
+
+  /** Adding cannot be undone, and a cluster of two stops if either node does. */
+  static void requireEnoughLeft(Roll roll, int old, int fresh) {
+    List<Integer> working =
+        roll.nodes().stream()
+            .filter(node -> node.state() == Roll.State.WORKING)
+            .map(Roll.Node::id)
+            .toList();
+    long left = 1 + working.stream().filter(id -> id != old && id != fresh).count();
+    if (working.contains(old) && left < REPLICAS) {
+      throw new Failure(
+          "Without node %d there would be too few nodes for three replicas, so nothing was changed: add nodes first, or restore a backup into a new cluster."
+              .formatted(old));
+    }
   }
 
   private int run(Change change) throws IOException, InterruptedException {
