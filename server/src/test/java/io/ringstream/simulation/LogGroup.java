@@ -353,9 +353,18 @@ final class LogGroup {
 
   private List<List<Integer>> electorates(LogMember<?> member) {
     LogDisk disk = member.disk();
-    return committed == 0 && disk.held() > 0
-        ? List.of(disk.entry(disk.held()).members())
-        : List.of(settledMembers(), membersAt(log.size()));
+    if (committed > 0 || disk.held() == 0) {
+      return List.of(settledMembers(), membersAt(log.size()));
+    }
+    Entry last = disk.entry(disk.held());
+    int since = last.membersSince();
+    // The leaving member may alone have logged the change. It then stands under both lists, as
+    // InterruptedMoveTest shows of real members.
+    boolean leavesHalfway =
+        !last.members().contains(member.node()) && since > Math.max(1, epoch.floor().index());
+    return leavesHalfway
+        ? List.of(disk.entry(since - 1).members(), last.members())
+        : List.of(last.members());
   }
 
   /** Both the old members and the new, while they change. */
