@@ -267,6 +267,21 @@ class DiscardedReplicaTest {
     assertThat(replica.store().gaps()).containsExactly(new PositionRange(0, 1));
   }
 
+  @Test
+  void aMergedSegmentThatIsDamagedGivesItsLinksBeforeTheSnapshot() throws IOException {
+    metadata = metadata.withPlacement(0, ReplicaPlacement.at(List.of(0)));
+    apply(replica, 1, "a");
+    byte[] snapshot = replica.snapshot();
+    apply(replica, 1, "b");
+    replica.snapshot();
+    assertThat(replica.store().compactOnce()).isTrue();
+    damage(replica, "replica", 0.99);
+
+    reopenAndRepair(snapshot);
+
+    assertThat(stored()).containsExactly("a");
+  }
+
   /** A folder in the file's place fails every read, as a bad sector does. */
   @Test
   void aSegmentThatCannotBeReadIsFetchedAgain() throws IOException {

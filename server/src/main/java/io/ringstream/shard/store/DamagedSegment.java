@@ -3,36 +3,63 @@ package io.ringstream.shard.store;
 import io.ringstream.platform.disk.CorruptFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Reads what is still sound in a damaged segment, so that replicas which are damaged in different
  * places can mend each other. It never searches for a frame, since a sender could forge one inside
  * a name: it goes by the index, or else from the file's start to the first damage.
+ *
+ * @param limit its links from this position on are never read
  */
-record DamagedSegment(Path path, SegmentName name) {
-  /** Returns consecutive chunks from the start of a span on, or none. They may reach beyond it. */
-  List<StoredChunk> read(PositionRange span, int maxLinks) {
+record DamagedSegment(Path path, SegmentName name, long limit) {
+  static final String SUFFIX = ".damaged";
+
+  private static final Pattern FORM =
+      Pattern.compile("(.*\\.segment)(?:\\.(\\d{1,18}))?\\.damaged");
+
+  static Optional<DamagedSegment> of(Path file) {
+    Matcher form = FORM.matcher(String.valueOf(file.getFileName()));
+    if (!form.matches()) {
+      return Optional.empty();
+    }
+    long limit = form.group(2) == null ? Long.MAX_VALUE : Long.parseLong(form.group(2));
+    return SegmentName.of(file.resolveSibling(form.group(1)))
+        .map(name -> new DamagedSegment(file, name, limit));
+  }
+
+  /** Returns consecutive chunks from the start of a span on and within it, or none. */
+  List<StoredChunk> read(PositionRange wanted, int maxLinks) {
+    if (wanted.from() < name.from() || wanted.from() >= limit) {
+      return List.of();
+    }
+    var span = new PositionRange(wanted.from(), Math.min(wanted.to(), limit));
     var page = new ReadResultBuilder(span, maxLinks);
     try (SegmentFile file = SegmentFile.open(path)) {
-      if (name.from() <= span.from()) {
-        BlockIndex index = indexOf(file);
-        if (span.from() < index.to()) {
-          page.addFrom(new SegmentReader(file, index, file::read, span.from()));
-        }
+      BlockIndex index = indexOf(file);
+      if (span.from() < index.to()) {
+        page.addFrom(new SegmentReader(file, index, file::read, span.from()));
       }
     } catch (CorruptFileException _) {
       // The chunks before the damage are sound.
     }
-    return page.chunks();
+    return page.chunks().stream().map(chunk -> chunk.within(span)).toList();
   }
 
-  /** A position at and after which {@link #read} gives nothing. */
-  long reach() {
+  /** Whether {@link #read} could ever give links at or after that position. */
+  boolean mayReachBeyond(long position) {
     try (SegmentFile file = SegmentFile.open(path)) {
-      return indexOf(file).to();
+      return Math.min(limit, file.readFooter().contents().to()) > position;
     } catch (CorruptFileException _) {
-      return name.from();
+      return limit > position;
     }
+  }
+
+  /** The name under which it is read only before that position. */
+  Path limitedTo(long position) {
+    return path.resolveSibling(name.in(path).getFileName() + "." + position + SUFFIX);
   }
 
   private BlockIndex indexOf(SegmentFile file) {

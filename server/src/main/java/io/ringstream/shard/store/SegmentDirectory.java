@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
   private static final String OPEN_SEGMENT = "open";
-  private static final String DAMAGED_SUFFIX = ".damaged";
 
   private final Path path;
   private final AtomicLong lastSerial = new AtomicLong();
@@ -46,7 +45,7 @@ final class SegmentDirectory {
         inspect(file, name, found);
       } else if (name != null || isUnfinished(file)) {
         delete(file);
-      } else if (file.toString().endsWith(DAMAGED_SUFFIX)) {
+      } else if (file.toString().endsWith(DamagedSegment.SUFFIX)) {
         damaged.add(file);
       }
     }
@@ -89,18 +88,18 @@ final class SegmentDirectory {
     if (!Files.exists(file)) {
       return;
     }
-    LOG.warn("Until they do, it is kept as {}.", keepAsDamaged(file));
+    Path aside = file.resolveSibling(file.getFileName() + DamagedSegment.SUFFIX);
+    LOG.warn("Until they do, it is kept as {}.", aside);
+    keepAs(file, aside);
   }
 
-  private Path keepAsDamaged(Path file) {
-    Path aside = file.resolveSibling(file.getFileName() + DAMAGED_SUFFIX);
+  private void keepAs(Path file, Path aside) {
     try {
       Files.move(file, aside, REPLACE_EXISTING);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot set aside " + file, e);
     }
     damaged.add(aside);
-    return aside;
   }
 
   /** The files that {@link #condemn} has kept, less any that an operator has removed. */
@@ -114,33 +113,25 @@ final class SegmentDirectory {
         .map(segment -> segment.read(span, maxLinks))
         .filter(chunks -> !chunks.isEmpty())
         .findFirst()
-        .orElse(List.of())
-        .stream()
-        .map(chunk -> chunk.within(span))
-        .toList();
+        .orElse(List.of());
   }
 
-  /**
-   * The log may put other links at positions beyond the snapshot, so a damaged file that has any
-   * gets a name under which it is never read.
-   */
+  /** The log may put other links at positions beyond the snapshot, so no damaged file gives any. */
   void distrustDamagedBeyond(long end) {
     for (DamagedSegment segment : damagedSegments()) {
-      if (segment.reach() > end) {
-        keepAsDamaged(segment.path());
+      if (segment.mayReachBeyond(end)) {
+        LOG.info("{} is now kept as {}", segment.path(), segment.limitedTo(end));
+        keepAs(segment.path(), segment.limitedTo(end));
         sync();
       }
     }
   }
 
   private List<DamagedSegment> damagedSegments() {
-    var segments = new ArrayList<DamagedSegment>();
-    for (Path file : damagedFiles().stream().sorted().toList()) {
-      String name = file.getFileName().toString();
-      SegmentName.of(file.resolveSibling(name.substring(0, name.lastIndexOf(DAMAGED_SUFFIX))))
-          .ifPresent(before -> segments.add(new DamagedSegment(file, before)));
-    }
-    return segments;
+    return damagedFiles().stream()
+        .sorted()
+        .flatMap(file -> DamagedSegment.of(file).stream())
+        .toList();
   }
 
   long damagedBytes() {
