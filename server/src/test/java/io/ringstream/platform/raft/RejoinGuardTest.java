@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RejoinGuardTest {
   private static final long NONCE = 42;
@@ -82,6 +83,18 @@ class RejoinGuardTest {
 
     copy.heard(2, new TermAndConfig(5, 0, List.of(five), true));
     assertThat(copy.review(standing(4, five))).isEmpty();
+    assertThat(copy.mayFollow(4)).isFalse();
+  }
+
+  /** Members 0 and 1 had deposed member 2, whose machine was suspended and has yet to notice. */
+  @Test
+  @ExpectedToFail("two old copies of three follow a deposed leader that was suspended")
+  void twoCopiesOfThreeDoNotLearnTheTermFromTheThird() {
+    var copy = new RejoinGuard(0, NONCE, new CopiedLog(Path.of("log"), 4));
+    copy.heard(1, new TermAndConfig(4, 0, List.of(THREE), true));
+    copy.heard(2, standing(4, THREE));
+    copy.review(standing(4, THREE));
+
     assertThat(copy.mayFollow(4)).isFalse();
   }
 
