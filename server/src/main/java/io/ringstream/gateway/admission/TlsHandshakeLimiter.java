@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class TlsHandshakeLimiter {
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
+  /** Each of these holds a whole read more, which may have 64 KiB. */
+  private static final int MAX_PAUSED = 128;
+
   /**
    * Long enough for the loop to poll its sockets, and so to learn which clients have disconnected.
    */
@@ -35,6 +38,7 @@ public final class TlsHandshakeLimiter {
   private final LongSupplier nanoTime;
   private final Runnable onCrowd;
   private final SequencedSet<Handshake> waiting = new LinkedHashSet<>();
+  private int paused;
   private boolean resting;
 
   public TlsHandshakeLimiter(LongSupplier nanoTime, Runnable onCrowd) {
@@ -67,12 +71,15 @@ public final class TlsHandshakeLimiter {
 
   /**
    * Holds a client's first bytes, on the heap, until its turn. So it does with each later part of a
-   * handshake record, because a client may split its hello, or be asked for a second.
+   * handshake record, because a client may split its hello, or be asked for a second. A request can
+   * follow the last part at once, and then waits in its socket.
    */
-  private final class Handshake extends ChannelInboundHandlerAdapter {
+  private final class Handshake extends ChannelDuplexHandler {
     private final TlsRecordScanner records = new TlsRecordScanner();
     private ByteBuf bytes = Unpooled.buffer(0);
     private @Nullable ChannelHandlerContext place;
+    private boolean hasHadTurn;
+    private boolean isPaused;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
@@ -88,16 +95,26 @@ public final class TlsHandshakeLimiter {
       if (waiting.size() >= CROWD) {
         onCrowd.run();
       }
-      if (bytes.readableBytes() > MAX_HELLO_BYTES) {
+      if (bytes.readableBytes() > MAX_HELLO_BYTES && !tryPause(context)) {
         context.close();
       } else if (!resting) {
         rest(context.executor(), 0);
       }
     }
 
+    /** The TLS handler asks for more by itself while its handshake is unfinished. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (!isPaused) {
+        context.read();
+      }
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       waiting.remove(this);
+      paused -= isPaused ? 1 : 0;
+      isPaused = false;
       context.fireChannelInactive();
     }
 
@@ -105,7 +122,23 @@ public final class TlsHandshakeLimiter {
       ChannelHandlerContext context = requireNonNull(place);
       ByteBuf held = bytes;
       bytes = Unpooled.buffer(0);
+      hasHadTurn = true;
+      if (isPaused) {
+        isPaused = false;
+        paused--;
+        context.channel().config().setAutoRead(true);
+      }
       context.fireChannelRead(held).fireChannelReadComplete();
+    }
+
+    private boolean tryPause(ChannelHandlerContext context) {
+      if (!hasHadTurn || isPaused || paused == MAX_PAUSED) {
+        return false;
+      }
+      isPaused = true;
+      paused++;
+      context.channel().config().setAutoRead(false);
+      return true;
     }
   }
 }

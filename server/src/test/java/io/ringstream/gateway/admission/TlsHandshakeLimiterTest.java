@@ -92,6 +92,19 @@ class TlsHandshakeLimiterTest {
     assertThat(greeted).hasSize(4);
   }
 
+  @Test
+  void aLongRequestRightBehindAResumedHandshakeWaitsInItsSocket() {
+    nextTurn();
+    byte[] finished = {22, 3, 3, 0, 1, 0};
+    first.writeInbound(Unpooled.wrappedBuffer(finished, new byte[20_000]));
+    assertThat(first.isOpen()).isTrue();
+    assertThat(first.config().isAutoRead()).isFalse();
+
+    nextTurn();
+    assertThat(greeted.getLast()).hasSize(20_006);
+    assertThat(first.config().isAutoRead()).isTrue();
+  }
+
   private void nextTurn() {
     first.advanceTimeBy(1, TimeUnit.MINUTES);
     first.runScheduledPendingTasks();
