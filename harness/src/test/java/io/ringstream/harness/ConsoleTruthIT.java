@@ -95,6 +95,17 @@ class ConsoleTruthIT extends ConsoleFixture {
   }
 
   @Test
+  void namesWithCommasAndPlainWordsAreWatchedInEveryReading() {
+    paste("account:cn=eve,ou=staff\nhost:printer;floor-2\nlaptop-7\nuser:bob");
+
+    browser.click("#watch-these");
+    browser.await("h2", "New watch");
+
+    assertThat(browser.run("return document.querySelector('textarea').value").toString().lines())
+        .contains("account:cn=eve,ou=staff", "host:printer;floor-2", "host:laptop-7", "user:bob");
+  }
+
+  @Test
   void aSearchSaysSoIfItsGroupsAreOfALaterWatermark() {
     client.save(line("found:1", "x") + line("found:2", "x"));
     open("#/watches");

@@ -16,6 +16,7 @@ import {
   otherReadingsOf,
   refang,
   spellings,
+  wholeNamesIn,
 } from "./spellings.js";
 
 const MOST_MATCHES = 1000;
@@ -89,7 +90,7 @@ export function indicators(text, freshness) {
     const absent = isMuting ? "no unmuted link" : "not seen";
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
-      el("span.stamp", {}, indicatorActions(rows), stamp(answer)),
+      el("span.stamp", {}, indicatorActions(rows, text), stamp(answer)),
       notChecked(patterns),
       isMuting &&
         seen < checked.length &&
@@ -167,10 +168,10 @@ export async function entityMeant(text) {
   return known.length === 1 ? known[0].entity : text;
 }
 
-function indicatorActions(rows) {
+function indicatorActions(rows, text) {
   const cells = (row) => [row.indicator, row.entity, row.group ?? "", String(row.size)];
   const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
-  const names = [...new Set(rows.flatMap(toWatch))].join("\n");
+  const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text)])].join("\n");
   return el(
     "span.actions",
     {},

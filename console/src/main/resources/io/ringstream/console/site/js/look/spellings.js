@@ -137,12 +137,25 @@ export function spellings(indicator) {
   );
 }
 
-/** The names to watch for an indicator that is not known yet: its spellings of the likeliest kind. */
+/**
+ * The names to watch for an indicator that is not known yet: its spellings of the likeliest kind,
+ * or of every kind for a plain word, which could be any.
+ */
 export function namesToWatch(indicator) {
-  const [likeliest, ...others] = spellings(indicator);
-  if (!likeliest) return [];
-  const [kind] = likeliest.match(PREFIXED) ?? [likeliest];
-  return [likeliest, ...others.filter((it) => it.startsWith(kind))];
+  const all = spellings(indicator);
+  if (all.length === 0) return [];
+  if (!isSure(indicator) && !ACCOUNT.test(indicator)) return all.filter(hasAnyPrefix);
+  const [kind] = all[0].match(PREFIXED) ?? all;
+  return all.filter((it) => it.startsWith(kind));
+}
+
+/** The lines, cells and words that have a prefix, and so may be whole names as they stand. */
+export function wholeNamesIn(text) {
+  return otherReadingsOf(text).filter((it) => hasAnyPrefix(it) && spellings(it).includes(it));
+}
+
+function hasAnyPrefix(text) {
+  return PREFIXED.test(text) || (/^[a-z][\w-]*:(?!\/\/)./i.test(text) && !hostIn(text));
 }
 
 /** As the log formats spell it: by RFC 5952, without a zone, and a mapped address as IPv4. */
