@@ -1,0 +1,13 @@
+# The heap grows between snapshots, and each start reads the whole history (open)
+
+**Found by** the project's own soak test.
+
+**How it showed.** The live heap grew by 2 to 3 MB in half an hour, and no run had shown it level off.
+
+**Cause.** Ratis keeps about 350 bytes for each entry of a log until a snapshot trims it. In histograms of 25 minutes of tiny batches, those records went from 10,000 to 82,000 on one node, and they and the cached entries were what grew.
+With a cut every ten seconds, which trims the logs, they stayed under 7,000, and the heap showed no trend. A shard takes a snapshot after 65,000 entries at most, which bounds them, but the first run ended before one was due.
+The history is read at each start because a job's key is only in its file, and that read also verifies it.
+
+**Fix.** None. The growth is bounded by the code, though no run without cuts has been long enough to show that. Reading less at a start takes a new stored format.
+
+**Test.** `ArchiveLogTest.openingALongLogDoesNotReadAllOfIt` is expected to fail. The heap has none.
