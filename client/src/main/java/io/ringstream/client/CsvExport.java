@@ -79,7 +79,9 @@ record CsvExport(Consumer<String> lines) implements Export {
     lines.accept(Stream.of(cells).map(CsvExport::cell).collect(joining(",")));
   }
 
+  /** A node that loads the file restores spelled-out characters, so their mark is spelled out. */
   private static String cell(String text) {
-    return '"' + FORMULA.matcher(text).replaceAll("$1'").replace("\"", "\"\"") + '"';
+    String guarded = FORMULA.matcher(text).replaceAll("$1'").replace("‹", "‹U+2039›");
+    return '"' + guarded.replace("\"", "\"\"") + '"';
   }
 }

@@ -46,6 +46,13 @@ class ExportTest {
   }
 
   @Test
+  void aNamesOwnTextIsNotTakenForASpelledOutCharacterWhenItsCsvIsLoaded() {
+    ExportFormat.CSV.writingTo(lines::add).names(List.of("x‹U+202E›"));
+
+    assertThat(lines.getLast()).isEqualTo("\"x‹U+2039›U+202E›\"");
+  }
+
+  @Test
   void everyFieldOfALinkInACsvIsGuarded() {
     ExportFormat.CSV.writingTo(lines::add).tree(tree(MARKUP, FORMULA));
 

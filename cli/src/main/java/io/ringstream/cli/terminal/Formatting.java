@@ -31,6 +31,11 @@ public final class Formatting {
     return spellOut(text, point -> point != '‹' && isVisible(point), "‹U+%04X›"::formatted);
   }
 
+  /** The same for a line of an export, in which the opening mark is spelled out already. */
+  public static String disarmCsv(String line) {
+    return spellOut(line, Formatting::isVisible, "‹U+%04X›"::formatted);
+  }
+
   /** The same with JSON's escapes, so that compact JSON still means the same afterwards. */
   public static String disarmJson(String text) {
     return spellOut(

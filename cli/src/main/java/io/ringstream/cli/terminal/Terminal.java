@@ -37,7 +37,7 @@ public final class Terminal {
   /** Prints an export's lines. Only CSV needs the spelling for people, which a node can undo. */
   public Consumer<String> linesOf(ExportFormat format) {
     return format == ExportFormat.CSV
-        ? this::print
+        ? line -> printDisarmed(Formatting.disarmCsv(line))
         : line -> printDisarmed(Formatting.disarmJson(line));
   }
 
