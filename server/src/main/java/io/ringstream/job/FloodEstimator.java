@@ -25,6 +25,13 @@ final class FloodEstimator {
   /** Traffic follows the week, so a shorter history says little, unless all is shorter. */
   private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
 
+  /** Such a history may be that many times quieter than usual, as a weekend is. */
+  private static final int QUIET_FACTOR = 10;
+
+  /** A longer time without links is an outage, or was cut, and says nothing of the usual rate. */
+  private static final long LONGEST_LULL_MILLIS = Duration.ofDays(2).toMillis();
+
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final int MAX_POINTS = 2_000;
   private static final int STARTS = 200;
   private static final int LENGTHS = 20;
@@ -101,9 +108,11 @@ final class FloodEstimator {
     }
     // It is measured from its median, which a few very old links do not change.
     long historyMillis = 2 * (dates[start] - date(history.get(history.size() / 2)));
-    if (historyMillis < Math.min(WEEK_MILLIS, (dates[dates.length - 1] - dates[start]) / 3)) {
-      return 0;
-    }
+    int factor =
+        historyMillis < Math.min(WEEK_MILLIS, (dates[dates.length - 1] - dates[start]) / 3)
+            ? QUIET_FACTOR
+            : 1;
+    long longest = Math.min(historyMillis, Math.max(HOUR_MILLIS, coveredMillis(history, start)));
     double usualArrivals =
         history.stream()
             .mapToDouble(SampledLink::arrivedPerStored)
@@ -112,9 +121,9 @@ final class FloodEstimator {
     return IntStream.rangeClosed(1, LENGTHS)
         .mapToLong(
             part -> dates[start + (dates.length - 1 - start) * part / LENGTHS] - dates[start])
-        .map(millis -> Math.clamp(millis, historyMillis / LENGTHS, historyMillis))
+        .map(millis -> Math.clamp(millis, longest / LENGTHS, longest))
         .distinct()
-        .mapToDouble(millis -> excess(start, millis, usualArrivals))
+        .mapToDouble(millis -> excess(start, millis, usualArrivals, factor))
         .max()
         .orElse(0);
   }
@@ -135,10 +144,21 @@ final class FloodEstimator {
         .toList();
   }
 
-  private double excess(int start, long millis, double usualArrivals) {
+  private long coveredMillis(List<SampledLink> history, int start) {
+    long[] steps =
+        LongStream.concat(
+                history.stream().mapToLong(FloodEstimator::date), LongStream.of(dates[start]))
+            .toArray();
+    return IntStream.range(1, steps.length)
+        .mapToLong(i -> steps[i] - steps[i - 1])
+        .filter(gap -> gap <= LONGEST_LULL_MILLIS)
+        .sum();
+  }
+
+  private double excess(int start, long millis, double usualArrivals, int factor) {
     List<SampledLink> period = points.subList(start, firstAtOrAfter(dates[start] + millis + 1));
     double arrived = period.stream().mapToDouble(SampledLink::arrivedPerStored).sum();
-    int busiest = busiestBefore(start, millis);
+    int busiest = factor * busiestBefore(start, millis);
     return Math.min(period.size() - busiest, arrived - busiest * usualArrivals)
         - TOLERANCE * busiest;
   }

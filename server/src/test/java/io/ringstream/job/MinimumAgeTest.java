@@ -153,6 +153,25 @@ class MinimumAgeTest {
     assertThat(run().warnings()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 30", "5, 10", "1, 365"})
+  void aGapInTheHistoryMakesNoFlood(int daysBefore, int gapDays) {
+    IntStream.range(0, daysBefore)
+        .map(day -> 20 + gapDays + day)
+        .forEach(day -> store(100, "history", day, day));
+    IntStream.range(0, 20).forEach(day -> store(100, "history", day, day));
+
+    assertThat(run().warnings()).isEmpty();
+  }
+
+  @Test
+  void aFloodAfterAShortHistoryStaysOneAsTimePasses() {
+    IntStream.range(0, 20).forEach(day -> store(100, "history", day, day));
+    store(5_000, "flood", 17, 17);
+
+    assertThat(run().warnings()).singleElement().asString().contains("look for a flood");
+  }
+
   @Test
   void aSteadyStreamIsNoFlood() {
     IntStream.range(0, 30).forEach(day -> store(5, "history", day, day));
