@@ -44,7 +44,9 @@ final class ClockVote {
     }
     lastHeardMillis = now;
     if (now >= ignoreUntilMillis) {
-      offsets.put(node, new ClockReading(clock.millis() - now, clock.expectedMillis() - now));
+      offsets.put(
+          node,
+          new ClockReading(clock.millis() - now, clock.expectedMillis() - now, clock.isWitness()));
     }
   }
 
@@ -62,8 +64,8 @@ final class ClockVote {
     List<ClockReading> close =
         heard.stream().filter(clock -> ClusterClock.areClose(clock.millis(), median)).toList();
     boolean isMajority = 2 * close.size() > members.size();
-    if (isMajority && close.stream().allMatch(ClockVote::hasJumped)) {
-      long before = median(close, ClockReading::expectedMillis);
+    if (isMajority && haveJumped(close)) {
+      long before = median(witnesses(close), ClockReading::expectedMillis);
       return Optional.of(new ClusterTime(now + Math.max(median, before), false, true));
     }
     if (isMajority) {
@@ -93,7 +95,7 @@ final class ClockVote {
         continue;
       }
       boolean isClose = ClusterClock.areClose(clock.millis(), median);
-      if (time.jumped() && isClose) {
+      if (time.jumped() && isClose && hasJumped(clock)) {
         warnings.add(warningOfJump(node, clock.millis() - clock.expectedMillis()));
       } else if (!time.jumped() && !isClose) {
         warnings.add(warning(node, clock.millis() - median, time.agreed()));
@@ -108,6 +110,20 @@ final class ClockVote {
 
   private static long median(List<ClockReading> clocks, ToLongFunction<ClockReading> time) {
     return clocks.stream().mapToLong(time).sorted().toArray()[clocks.size() / 2];
+  }
+
+  /**
+   * One witness that has not jumped vouches for the time. A node that has just started vouches for
+   * nothing, but most of them outweigh one that has been away for long.
+   */
+  private static boolean haveJumped(List<ClockReading> clocks) {
+    List<ClockReading> witnesses = witnesses(clocks);
+    return 2 * witnesses.size() >= clocks.size()
+        && witnesses.stream().allMatch(ClockVote::hasJumped);
+  }
+
+  private static List<ClockReading> witnesses(List<ClockReading> clocks) {
+    return clocks.stream().filter(ClockReading::isWitness).toList();
   }
 
   private static boolean hasJumped(ClockReading clock) {

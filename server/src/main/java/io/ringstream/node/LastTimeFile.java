@@ -11,7 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.OptionalLong;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +21,10 @@ import org.slf4j.LoggerFactory;
  * a witness: it is not synced, and a file that cannot be read counts as none.
  *
  * <pre>
- * milliseconds since 1970, as 20 decimal digits | newline
+ * expected time | space | time by the clock | newline
  * </pre>
+ *
+ * Both are milliseconds since 1970, as 20 decimal digits.
  */
 final class LastTimeFile {
   static final long CHECK_EVERY_MILLIS = 1_000;
@@ -33,47 +36,57 @@ final class LastTimeFile {
 
   private final Path file;
   private final ClusterClock clock;
-  private OptionalLong writtenMillis = OptionalLong.empty();
+  private @Nullable ClockReading written;
 
   LastTimeFile(Path data, ClusterClock clock) {
     this.file = data.resolve(ClusterClock.LAST_TIME_FILE);
     this.clock = clock;
     long now = clock.reading().millis();
-    long last = read().orElse(now);
-    if (now < last || now - last > LONGEST_STOP_MILLIS) {
-      clock.expect(last);
-    }
+    read()
+        .filter(last -> hasJumpedSince(last, now))
+        .ifPresent(last -> clock.expect(last.expectedMillis()));
+  }
+
+  /** A jump ahead that the last run noticed stands, unless the clock has been put back. */
+  private static boolean hasJumpedSince(ClockReading last, long nowMillis) {
+    long stopMillis = nowMillis - last.expectedMillis();
+    boolean wasAhead =
+        last.millis() > last.expectedMillis()
+            && !ClusterClock.areClose(last.millis(), last.expectedMillis());
+    return stopMillis < 0
+        || stopMillis > LONGEST_STOP_MILLIS
+        || (wasAhead && nowMillis >= last.millis());
   }
 
   /** Writes the file about once a minute, and accepts this node's clock if it was deleted. */
   void update() {
-    if (writtenMillis.isPresent() && Files.notExists(file)) {
+    if (written != null && Files.notExists(file)) {
       LOG.info("{} was deleted, so this node's clock counts as right", file);
       clock.expect(clock.reading().millis());
-      writtenMillis = OptionalLong.empty();
+      written = null;
     }
     ClockReading now = clock.reading();
-    if (writtenMillis.isEmpty()
-        || !ClusterClock.areClose(writtenMillis.getAsLong(), now.expectedMillis())) {
+    if (written == null
+        || !ClusterClock.areClose(written.expectedMillis(), now.expectedMillis())
+        || !ClusterClock.areClose(written.millis(), now.millis())) {
+      String line = String.format(Locale.ROOT, "%020d %020d\n", now.expectedMillis(), now.millis());
       try {
-        Files.writeString(
-            file,
-            String.format(Locale.ROOT, "%020d\n", now.expectedMillis()),
-            US_ASCII,
-            CREATE,
-            WRITE);
-        writtenMillis = OptionalLong.of(now.expectedMillis());
+        Files.writeString(file, line, US_ASCII, CREATE, WRITE);
+        written = now;
       } catch (IOException failure) {
         LOG.debug("Cannot write {}", file, failure);
       }
     }
   }
 
-  private OptionalLong read() {
+  private Optional<ClockReading> read() {
     try {
-      return OptionalLong.of(Long.parseLong(Files.readString(file, US_ASCII).strip()));
+      String[] times = Files.readString(file, US_ASCII).strip().split(" ", -1);
+      return times.length == 2
+          ? Optional.of(new ClockReading(Long.parseLong(times[1]), Long.parseLong(times[0]), true))
+          : Optional.empty();
     } catch (IOException | NumberFormatException unreadable) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
   }
 }

@@ -271,7 +271,7 @@ class ActiveControllerTest {
         0,
         new NodeReport(
             1, metadataVersion, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE),
-        new ClockReading(clockMillis, clockMillis),
+        new ClockReading(clockMillis, clockMillis, true),
         0);
   }
 

@@ -82,10 +82,11 @@ class ClockVoteTest {
     var wrong =
         new ClockReading(
             now() + Duration.ofDays(days).toMillis(),
-            now() + Duration.ofDays(expectedDays).toMillis());
+            now() + Duration.ofDays(expectedDays).toMillis(),
+            true);
     vote.heard(0, wrong);
     vote.heard(1, wrong);
-    vote.heard(2, new ClockReading(now(), now()));
+    vote.heard(2, new ClockReading(now(), now(), true));
     elapsedMillis += ClockVote.WAIT_MILLIS;
 
     assertThat(vote.time(List.of(0, 1, 2, 3, 4))).hasValue(new ClusterTime(now(), false));
@@ -105,7 +106,7 @@ class ClockVoteTest {
     beat(0, 1, 2);
     long sentMillis = now();
     elapsedMillis += 600_000;
-    MEMBERS.forEach(node -> vote.heard(node, new ClockReading(sentMillis, sentMillis)));
+    MEMBERS.forEach(node -> vote.heard(node, new ClockReading(sentMillis, sentMillis, true)));
 
     assertThat(vote.time(MEMBERS)).hasValue(new ClusterTime(now(), true));
   }
@@ -145,6 +146,24 @@ class ClockVoteTest {
   }
 
   @Test
+  void aNodeThatStartsAfterTheJumpDoesNotVouchForIt() {
+    errorMillis = 0;
+    ClusterClock[] clocks = {
+      clock(() -> errorMillis), clock(() -> errorMillis), clock(() -> errorMillis)
+    };
+    beat(clocks);
+    errorMillis = Duration.ofDays(40).toMillis();
+
+    clocks[0] = clock(() -> errorMillis);
+    beat(clocks);
+    assertThat(clocks).noneMatch(ClusterClock::isAgreed);
+
+    clocks[1].expect(now() + errorMillis);
+    beat(clocks);
+    assertThat(clocks).allMatch(ClusterClock::isAgreed);
+  }
+
+  @Test
   void clocksThatAreSetToOneThatHasNotJumpedAgree() {
     ClusterClock[] clocks = {clock(() -> 0), clock(() -> errorMillis), clock(() -> -errorMillis)};
     beat(clocks);
@@ -168,7 +187,7 @@ class ClockVoteTest {
 
   private void beat(int... nodes) {
     for (int node : nodes) {
-      vote.heard(node, node == 2 ? ofNode2.reading() : new ClockReading(now(), now()));
+      vote.heard(node, node == 2 ? ofNode2.reading() : new ClockReading(now(), now(), true));
     }
     vote.time(MEMBERS).ifPresent(ofNode2::adopt);
   }

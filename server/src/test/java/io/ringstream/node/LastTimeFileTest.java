@@ -9,11 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,6 +22,7 @@ class LastTimeFileTest {
   private static final Instant FIRST_RUN = Instant.parse("2026-05-05T00:00:00Z");
 
   @TempDir private Path data;
+  private Instant now;
   private ClusterClock clock;
   private LastTimeFile file;
 
@@ -45,6 +46,17 @@ class LastTimeFileTest {
     assertThat(hasJumped()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, true", "1, false"})
+  void soDoesASmallerOneThatWasNoticedUnlessTheClockIsPutBack(int daysAtRestart, boolean stands) {
+    now = FIRST_RUN.plus(Duration.ofDays(5));
+    file.update();
+
+    start(daysAtRestart);
+
+    assertThat(hasJumped()).isEqualTo(stands);
+  }
+
   @Test
   void aStopOfSomeDaysIsNoJumpAndNeitherIsADamagedFile() throws IOException {
     start(5);
@@ -64,14 +76,14 @@ class LastTimeFileTest {
   }
 
   private void start(int daysLater) {
-    clock =
-        new ClusterClock(InstantSource.fixed(FIRST_RUN.plus(Duration.ofDays(daysLater))), () -> 0);
+    now = FIRST_RUN.plus(Duration.ofDays(daysLater));
+    clock = new ClusterClock(() -> now, () -> 0);
     file = new LastTimeFile(data, clock);
     file.update();
   }
 
   private boolean hasJumped() {
-    ClockReading now = clock.reading();
-    return !ClusterClock.areClose(now.millis(), now.expectedMillis());
+    ClockReading reading = clock.reading();
+    return !ClusterClock.areClose(reading.millis(), reading.expectedMillis());
   }
 }

@@ -40,6 +40,8 @@ public final class ClusterClock implements InstantSource {
   /** The same for this node's own clock, as it was when the controller last told the time. */
   private volatile long ownOriginMillis;
 
+  private volatile boolean isWitness;
+
   public ClusterClock(InstantSource own, LongSupplier monotonicMillis) {
     this.own = own;
     this.monotonicMillis = monotonicMillis;
@@ -61,7 +63,7 @@ public final class ClusterClock implements InstantSource {
     long originMillis = time.millis() - monotonicMillis.getAsLong();
     ownOriginMillis = own.millis() - monotonicMillis.getAsLong();
     if (time.agreed()) {
-      expectedOriginMillis = originMillis;
+      expect(time.millis());
     }
     if (time.agreed() || time.jumped() || !isAgreed()) {
       origin = new ClusterTime(originMillis, time.agreed());
@@ -69,12 +71,14 @@ public final class ClusterClock implements InstantSource {
   }
 
   public ClockReading reading() {
-    return new ClockReading(own.millis(), expectedOriginMillis + monotonicMillis.getAsLong());
+    return new ClockReading(
+        own.millis(), expectedOriginMillis + monotonicMillis.getAsLong(), isWitness);
   }
 
   /** From here on, this node's clock has jumped unless it goes on from that time. */
   public void expect(long nowMillis) {
     expectedOriginMillis = nowMillis - monotonicMillis.getAsLong();
+    isWitness = true;
   }
 
   /** Until the controller has told this node a time, it has only its own clock. */

@@ -95,14 +95,15 @@ public final class ControllerMessages {
    * A node's time of day.
    *
    * @param expectedMillis what it would be if the clock had not jumped since the last agreed time
+   * @param isWitness false while the node has only its own clock at its start to go by
    */
-  public record ClockReading(long millis, long expectedMillis) {}
+  public record ClockReading(long millis, long expectedMillis, boolean isWitness) {}
 
   /**
    * The median of the members' clocks.
    *
-   * @param agreed most members' clocks are close to it, and not all of those have jumped
-   * @param jumped most are close to it, but all of those have jumped
+   * @param agreed most members' clocks are close to it, and have not jumped there
+   * @param jumped most are close to it, but have jumped there
    */
   public record ClusterTime(long millis, boolean agreed, boolean jumped) {
     public ClusterTime(long millis, boolean agreed) {
