@@ -7,7 +7,7 @@
   nights, weekends and outages make no flood. What is beyond one and a half times that is a flood. The excess must show in the links that are stored, and in
   those that arrived, which `ArrivalSampler` reads from the gaps between positions. While a flood is over a fifth of all links, aging deletes nothing.
 - **Test:** `MinimumAgeTest.aFloodThatIsPastTheMinimumAgeCostsNoneOfTheHistoryEither`, and its neighbours for what is no flood. `aCutSparesLinksThatAreRecentByEitherTime`
-  has more history, since by this rule its 400 young links beside 100 old ones were a flood. `PoliciesIT` expects the warning's new words.
+  has more history, since by this rule its 400 young links beside 100 old ones were a flood. `PoliciesIT` expects the warning's new words and count.
 - **Cost:** If real traffic about triples, aging waits until an operator has cut the links before that. Its count has larger replies.
 - **Still open:** A flood that is backdated evenly over the history has the same times, arrivals and positions as an import of real logs, so no rule
   can spare the one and age the other (`norDoesOneThatIsBackdatedOverTheWholeHistory`, expected to fail). A history of under 1% of the links is too
