@@ -98,10 +98,13 @@ final class FileFinder {
         }
       }
     }
+    // A header fits later files too. That does no harm only if they cannot grow.
+    Predicate<Sibling> mayBeCopy =
+        it -> place.offset() > 0 || !it.path().endsWith(RotationNames.nameOf(it.path()));
     Optional<LogFile> named = ifSame(folder.openNamed(), place, key);
     return named.isPresent() || place.headBytes() == 0
         ? named
-        : longest(place, key, candidates.stream().filter(taken.negate()).toList());
+        : longest(place, key, candidates.stream().filter(taken.negate().and(mayBeCopy)).toList());
   }
 
   /** Whether the log begins as that file did, with more than a header. */

@@ -96,10 +96,10 @@ final class FollowedLog implements AutoCloseable {
   boolean resume(Place place) throws IOException {
     finishedHeads.addAll(place.finishedHeads());
     folder.restoreArchive(place.archive());
-    newestBornMillis = place.bornMillis();
+    // That file may be still to be found, and a later one may have the same time.
+    newestBornMillis = place.bornMillis() - 1;
     Fingerprint fingerprint = place.fingerprint();
     if (fingerprint.offset() == 0) {
-      newestBornMillis--; // Nothing has been read, so that file itself is still to be found.
       if (patiently(() -> finder.isEmptyFileLost(fingerprint, place.key(), place.bornMillis()))) {
         onLoss.accept(
             "it has been rotated since the last run, and no file beside it has what it held. Any such lines are lost."
@@ -124,11 +124,10 @@ final class FollowedLog implements AutoCloseable {
     }
     found.skipTo(fingerprint, place.bornMillis());
     files.add(found);
-    sought = folder.isNamed(found.key()) ? null : found;
-    if (sought != null && !found.key().equals(place.key())) {
-      found.markCopy();
-    }
-    if (sought != null) {
+    if (!folder.isNamed(found.key())) {
+      found.markCopyUnless(place.key());
+      patiently(() -> finder.learnWhereItWent(found));
+      sought = found;
       reportStrays(patiently(() -> finder.archivedSince(newestBornMillis)), null);
     }
     return true;
@@ -144,9 +143,7 @@ final class FollowedLog implements AutoCloseable {
         file.close();
       } else if (file != null) {
         file.skipTo(place.fingerprint(), place.bornMillis());
-        if (!file.key().equals(place.key())) {
-          file.markCopy();
-        }
+        file.markCopyUnless(place.key());
         left.keep(file);
         found.put(place, file);
       }
@@ -199,8 +196,7 @@ final class FollowedLog implements AutoCloseable {
         folder.modifiedSince(newestBornMillis, 0).stream()
             .filter(it -> folder.isRotation(it.path()) && newest.isTakenPartIn(it.head()))
             .toList();
-    // Only a look after the listing tells a copy of what it has now from one of what it had.
-    if (newest.look() && folder.isNamed(newest.key())) {
+    if (folder.isNamed(newest.key())) {
       files.removeLast();
       try {
         addUnseen(copies, newest);
@@ -358,7 +354,7 @@ final class FollowedLog implements AutoCloseable {
       return;
     }
     long lacking = emptied.moveTo(copy.get());
-    emptied.markCopy();
+    emptied.markCopyUnless(LogFile.NO_KEY);
     if (lacking > 0) {
       onLoss.accept(
           "it was emptied, and the last %d bytes are not in its copy, so they are lost."
@@ -367,7 +363,13 @@ final class FollowedLog implements AutoCloseable {
   }
 
   /** Adds the files that had the log's name between the newest one here and {@code named}. */
-  private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws RotatingException {
+  private void addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws IOException {
+    // A short file may have grown since it was last seen, and its copy would then seem new.
+    for (LogFile file : Stream.concat(held(), Stream.ofNullable(named)).toList()) {
+      if (!file.look()) {
+        throw new RotatingException();
+      }
+    }
     reportStrays(siblings, named);
     long afterMillis = newestBornMillis;
     for (Sibling sibling : siblings) {

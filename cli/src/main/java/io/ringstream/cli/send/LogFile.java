@@ -151,9 +151,12 @@ final class LogFile implements AutoCloseable {
     return taken.offset() == 0 || taken.matchesHead(otherHead);
   }
 
-  /** The log's writers never had this file open, so what is added to it later is not theirs. */
-  void markCopy() {
-    isCopy = true;
+  /**
+   * Without the log's own inode, its writers never had it open, so what is added to it later is not
+   * theirs.
+   */
+  void markCopyUnless(String originalKey) {
+    isCopy = !key.equals(originalKey);
   }
 
   /** Whether all has been taken, and no writer can add more. */

@@ -3,10 +3,12 @@ package io.ringstream.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -246,6 +248,48 @@ class RotatedFilesTest extends FollowedLogFixture {
     assertThat(read()).containsExactly("src,dst", "a,b", "src,dst", "c,d");
     restart();
     assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void missedFileIsNotTakenForTheCopyOfOneThatHadOnlyItsHeader() throws IOException {
+    leaveAFile("src,dst\n", "src,dst\na,b\n");
+    compress(dir.resolve("log.1"));
+    rename("log.2");
+    write("src,dst\nc,d\n");
+    rename("log.3");
+    write("src,dst\ne,f\n");
+    restart();
+    read();
+    log.poll();
+
+    append("log.3", "late,1\n");
+
+    assertThat(read()).containsExactly("src,dst", "late,1");
+  }
+
+  @Test
+  void shortFileThatGrowsAndIsCompressedJustBeforeAListingIsSentOnce() throws IOException {
+    write("a b\n");
+    log.close();
+    var compressesFirst =
+        new LogFolder(path, dir, null) {
+          @Override
+          List<Sibling> modifiedSince(long millis, long maxZeros) throws IOException {
+            if (Files.exists(dir.resolve("log.1"))) {
+              append("log.1", "late 1\n");
+              compress(dir.resolve("log.1"));
+            }
+            return super.modifiedSince(millis, maxZeros);
+          }
+        };
+    log = new FollowedLog(compressesFirst, Duration.ZERO, losses::add);
+    reader = new LogReader(log, null, losses::add);
+    log.start();
+    read();
+    rename("log.1");
+    write("c d\n");
+
+    assertThat(Iterables.concat(read(), read())).containsExactlyInAnyOrder("late 1", "c d");
   }
 
   @Test
