@@ -9,10 +9,11 @@ the other's file, under its own sensor.
 
 **Fix:** Only a date may vary, or a number that a renaming added to the log's own name. A first fix let any last number
 vary, so `fw-2.txt` still passed for the successor of `fw-1.txt`. Nothing but its name says that a file once was the
-log, so such a file is now named in a warning and not sent, and `--rotated` lets the user say which files are the log's.
+log, so the command now ends with code 2 before such a file, until `--rotated` says which files are the log's.
 
 **Test:** `LogReaderTest.neighbourWhoseNameDiffersInADigitIsReportedAndNotSent`, and
-`RotatedFilesTest.neighbourWhoseNameDiffersInItsLastNumberIsReportedAndNotSent`.
-`LogReaderTest.missedFilesAreKnownByTheNameThatTheLastOneWasGiven` required the guess, with `old-1.txt`. It now uses `old-log-1.txt`.
+`RotatedFilesTest.fileWhoseNameDiffersInItsLastNumberIsRefusedUntilTheUserSaysWhoseItIs`.
+`LogReaderTest.missedFilesAreKnownByTheNameThatTheLastOneWasGiven` required the guess, with `old-1.txt`. It now uses `old-log-1.txt`,
+and the new test has the old names.
 
-**Cost:** A missed rotation with such a name is sent only with `--rotated`. A neighbour's file can draw the warning.
+**Cost:** A missed rotation with such a name is sent only with `--rotated`. A neighbour's file can draw the refusal, or a warning.

@@ -390,6 +390,7 @@ final class FollowedLog implements AutoCloseable {
           && folder.resemblesRotation(sibling.path())
           && !isKnown(sibling, named)
           && doubtful.add(sibling.key())) {
+        folder.requireUnambiguous(sibling.path());
         onLoss.accept(
             sibling.path()
                 + " is not sent, as it may be another log's. If it is a rotation of this one, send it by hand, and name such files with --rotated from now on.");

@@ -3,6 +3,7 @@ package io.ringstream.cli.send;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.common.collect.Maps;
+import io.ringstream.cli.terminal.Failure;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -171,6 +172,14 @@ class LogFolder {
   /** Whether the file may be a rotation, and may as well be another log's. */
   boolean resemblesRotation(Path path) {
     return glob == null && !isRotation(path) && names.resemblesRotation(path);
+  }
+
+  /** Refuses to pass a file that is as likely to be the log's as not. */
+  void requireUnambiguous(Path path) {
+    if (names.isAmbiguous(path)) {
+      throw new Failure(
+          path + " may be a rotation of it or another log's: name its rotations with --rotated.");
+    }
   }
 
   /** Whether the file is named as a rotation, in a folder that has no such log of its own. */

@@ -23,6 +23,7 @@ final class RotationNames {
   private final String stem;
   private final Pattern usual;
   private String learnedShape = "";
+  private String ambiguousShape = "";
   private String roughShape = "";
 
   RotationNames(Path log) {
@@ -49,6 +50,11 @@ final class RotationNames {
                     && nameOf(path).startsWith(own + roughShape.charAt(1)))));
   }
 
+  /** Whether only the last number tells the name from that of a file of the log. */
+  boolean isAmbiguous(Path path) {
+    return shapeOf(path).equals(ambiguousShape);
+  }
+
   boolean hasLogsStem(Path path) {
     return nameOf(path).contains(stem);
   }
@@ -65,9 +71,13 @@ final class RotationNames {
       return;
     }
     roughShape = withoutNumbers(withoutLogsName(path));
-    if (!withoutNumbers(nameOf(path)).equals(withoutNumbers(own))
-        && (DATE.matcher(nameOf(path)).find() || (wasRenamed && hasLogsStem(path)))) {
+    if (withoutNumbers(nameOf(path)).equals(withoutNumbers(own))) {
+      return;
+    }
+    if (DATE.matcher(nameOf(path)).find() || (wasRenamed && hasLogsStem(path))) {
       learnedShape = shapeOf(path);
+    } else {
+      ambiguousShape = shapeOf(path);
     }
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -92,11 +93,14 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void neighbourWhoseNameDiffersInItsLastNumberIsReportedAndNotSent() throws IOException {
-    missAFile("fw-1.txt", "fw-2.txt");
+  void fileWhoseNameDiffersInItsLastNumberIsRefusedUntilTheUserSaysWhoseItIs() throws IOException {
+    missAFile("old-2.txt", "old-1.txt");
+    assertThatThrownBy(this::read).hasMessageContainingAll("old-1.txt", "--rotated");
 
-    assertThat(read()).containsExactly("e f");
-    assertThat(losses).singleElement().asString().contains("fw-2.txt is not sent", "--rotated");
+    glob = new RotationGlob(dir.resolve("old-*.txt"));
+    restart();
+
+    assertThat(read()).containsExactly("c d", "e f");
   }
 
   @Test
