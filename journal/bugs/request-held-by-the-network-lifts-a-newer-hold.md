@@ -13,4 +13,4 @@ What is left cannot be fixed in the node. A request that a proxy held, and sends
 
 **Test:** `ChangeFenceTest.aLiftThatTheNetworkHeldDoesNotLiftTheNewerHoldButItsRepeatDoes`, `ChangeGateTest.aChangeIsAsOldAsTheSilenceOnItsConnectionWhichItsRefusalEnds` and `RingstreamTest.aChangeThatWasRefusedForItsIdleConnectionGoesToTheSameNodeAgain`. `ChangeFenceTest.aLiftThatAProxyHeldDoesNotLiftTheNewerHold` is expected to fail.
 
-**Cost:** A change on an idle connection gets one 503 if its subject was changed, or the active controller was replaced, in the meantime. An upload that takes over 4.5 s can be refused again and again while others keep changing the same watch.
+**Cost:** A change on an idle connection gets 503 if its subject was changed, or the active controller was replaced, in the meantime. A pool can get one for each of its idle connections. An upload that takes over 4.5 s can be refused again and again while others keep changing the same watch.

@@ -27,6 +27,8 @@ final class CsvFormat implements LineSplitter.Reader {
   /** In 1973. A port or a count, read as seconds, lies before that. */
   private static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
 
+  private static final Pattern PORT = Pattern.compile("\\d{1,5}");
+
   /** As counts these would lie before 1977, or after 2570. Ten digits are seconds of our time. */
   private static final Pattern DATE_WITHOUT_SEPARATORS =
       Pattern.compile(
@@ -77,6 +79,10 @@ final class CsvFormat implements LineSplitter.Reader {
         && TimestampParser.ofLog(time) < MIN_LIKELY_MILLIS) {
       throw new BadRecordException(
           "the first line does not say which columns are src and dst, and the third is no time");
+    }
+    if (lines.mayHaveUnknownHeader() && cells.size() > 3 && PORT.matcher(cells.get(1)).matches()) {
+      throw new BadRecordException(
+          "the first line does not say which columns are src and dst, and the second may be a port");
     }
     if (header == null && cells.size() > DEFAULT_COLUMNS.size()) {
       throw new BadRecordException(

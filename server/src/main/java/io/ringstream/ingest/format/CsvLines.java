@@ -30,7 +30,7 @@ public final class CsvLines {
       Pattern.compile(
           "(?i)((src|source|orig|client|from|dst|dest|destination|target|resp|server|to|local|remote"
               + "|user|account|host|machine|computer|device|workstation|domain|query|url|entity"
-              + "|parent|child|ip|addr|address|name|id)[ ._]?)+");
+              + "|parent|child|ip|addr|address|port|name|id)[ ._]?)+");
   private static final Pattern PROSE = Pattern.compile("[^\\s,#] [^\\s,]");
   private static final List<String> SRC_WORDS = List.of("src", "source", "orig", "client", "from");
 
@@ -55,6 +55,7 @@ public final class CsvLines {
       return Kind.ROW;
     }
     if (line.indexOf('\r') >= 0) {
+      mayHaveUnknownHeader |= !hasBegun;
       return Kind.ROW; // A whole file whose lines end with CR is no header or comment.
     }
     boolean hasHash = line.startsWith("#");
@@ -78,9 +79,10 @@ public final class CsvLines {
       mayHaveUnknownHeader = true;
       hasBegun = true;
     }
-    // A title may have a line break, and the header can then not be read.
-    mayHaveUnknownHeader |= !hasBegun && cells.isEmpty();
-    hasBegun |= fitsDefaultColumns(cells);
+    // A title may have any characters, even a line break.
+    boolean fits = fitsDefaultColumns(cells);
+    mayHaveUnknownHeader |= !hasBegun && !fits;
+    hasBegun |= fits;
     return Kind.ROW;
   }
 
@@ -101,9 +103,9 @@ public final class CsvLines {
 
   /** Whether this row is as likely to be a header, so that neither reading is safe. */
   boolean mayBeHeader(List<String> cells) {
-    return (header != null || mayHaveUnknownHeader)
-        && areTwoTitles(cells)
-        && (header == null || CsvHeader.columnsOf(cells) != null);
+    return header == null
+        ? mayHaveUnknownHeader && beginsWithTitles(cells)
+        : areTwoTitles(cells) && CsvHeader.columnsOf(cells) != null;
   }
 
   /** The field in each column, or null if no header has come. */
@@ -128,9 +130,12 @@ public final class CsvLines {
   }
 
   private static boolean mayBeUnknownHeader(List<String> cells) {
-    return cells.size() > 2
-        ? cells.stream().allMatch(TITLE.asMatchPredicate())
-        : areTwoTitles(cells);
+    return beginsWithTitles(cells)
+        || (cells.size() > 2 && cells.stream().allMatch(TITLE.asMatchPredicate()));
+  }
+
+  private static boolean beginsWithTitles(List<String> cells) {
+    return cells.size() >= 2 && timeIn(cells).isEmpty() && areTwoTitles(cells.subList(0, 2));
   }
 
   /** Two columns have no time that could tell a link from a header. Only their words can. */

@@ -205,6 +205,18 @@ class NoWrongLinksTest {
   }
 
   @Test
+  void anyFirstLineThatIsNoRowMayBeAHeader() {
+    for (String titles :
+        List.of("Quelle,Port,Größe,Ziel", ",ip,port,peer", "host,port,,peer", "src,a\rb,c,dst")) {
+      for (String row : List.of("x,y,90,z", "x,443,1767225600,z")) {
+        assertThat(refusal(as(BodyFormat.CSV), titles + "\n" + row + "\n"))
+            .as(titles)
+            .hasMessageContaining("No record is readable");
+      }
+    }
+  }
+
+  @Test
   void byteOrderMarkOfAJoinedMessageIsNoPartOfAName() {
     assertThat(csv("\ufeffa,b\n\ufeffb,c\n")).containsExactly("a b", "b c");
   }
