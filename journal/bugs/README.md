@@ -17,7 +17,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A new journal's name was never synced, so a power cut could force a rebuild of the forest](power-cut-loses-journals-whose-names-were-never-synced.md)
 - [A power cut in the middle of a log write lost a shard's links, or stopped the controller for good](power-cut-torn-log-loses-acknowledged-links.md)
 - [After a kill, an entry that was never synced was acknowledged](restart-acknowledges-unsynced-log-entry.md)
-- [Two old disks and an absent member turn the controller back](two-old-disks-turn-the-controller-back.md)
+- [Two old disks and an absent member turned the controller back](two-old-disks-turn-the-controller-back.md)
 
 ## Deleting
 
@@ -108,7 +108,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A watch that a feed kept lengthening raised no alert during a scan](growing-watch-never-alerts-during-a-scan.md)
 - [A search for an IPv6 network missed some spellings of its addresses](ipv6-search-misses-addresses-with-dotted-end.md)
 - [The libraries skipped dropped alerts without a word](libraries-skip-dropped-alerts-in-silence.md)
-- ["Links ever saved" counts batches without links (open)](links-ever-saved-counts-batches-without-links.md)
+- ["Links ever saved" counted batches without links](links-ever-saved-counts-batches-without-links.md)
 - [A `where` with a list of 1,000 names was refused as "not valid HTTP"](long-where-is-refused-as-bad-http.md)
 - [`lookup` called the first name of a file from Windows unknown](lookup-calls-the-first-name-of-a-windows-file-unknown.md)
 - [When 18 analysts listed a hub's neighbours, all got empty pages for ever](neighbors-of-a-hub-never-come-when-18-ask.md)
@@ -116,7 +116,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [Python's `links` and `tree` were silent about a name that is no entity](python-links-of-a-misspelt-name-do-not-warn.md)
 - [Python's `lookup` of one name looked up its letters](python-lookup-of-one-name-looks-up-its-letters.md)
 - [A search left out thousands of names in the middle of its list](search-skips-names-in-the-middle.md)
-- [A cursor of small groups gets 409 when a stage retires (open)](small-groups-cursor-dies-when-a-stage-retires.md)
+- [A cursor of small groups got 409 when a stage retired](small-groups-cursor-dies-when-a-stage-retires.md)
 - [After a few long taggings, a tree's cursor got 503 for ever](tree-cursor-gets-503-for-ever-after-taggings.md)
 - [A watch on a target without its prefix got no warning](watch-target-without-a-prefix-never-alerts-and-no-warning.md)
 - [A webhook that answered 2xx with a slow or misdeclared body got one alert for ever](webhook-2xx-not-accepted.md)
@@ -166,26 +166,58 @@ The README lists [those that are still open](../../README.md#known-issues).
 
 ## Found while those were being fixed
 
+- [On saturated nodes a cut never takes effect](a-cut-never-takes-effect-on-saturated-nodes.md)
+- [A disk that something else fills to the last byte stops its node (open)](a-disk-filled-to-the-last-byte-stops-its-node.md)
 - [A loop other than the main one could spin for ever](a-loop-that-spins-is-never-ended.md)
+- [A loss and a restart stop a cluster of three or four nodes (open)](a-loss-and-a-restart-stop-a-controller-of-three.md)
+- [A name that held the text of an escape was printed like the escaped character](a-name-prints-like-anothers-escape.md)
+- [A node with little bandwidth is not marked as slow (open)](a-node-with-little-bandwidth-is-not-marked-slow.md)
+- [A repair under heavy load once interrupted fresh answers (open)](a-repair-under-load-interrupts-fresh-answers.md)
+- [A stage can retire with one copy (open)](a-stage-retires-with-one-copy.md)
 - [A hold that no longer compiled made every backup unrestorable](accepted-hold-makes-every-backup-unrestorable.md)
-- [Aging takes a steady stream for a flood, if a regular cut thins the older links (open)](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
-- [Nodes that all return at new addresses never find each other (open)](all-nodes-at-new-addresses-never-find-each-other.md)
+- [Aging cannot thin links that share one time (open)](aging-cannot-thin-links-that-share-one-time.md)
+- [Aging took a steady stream for a flood after a gap in the history, and missed a flood after a short history](aging-stops-after-a-lifted-hold-or-an-outage.md)
+- [Aging took a steady stream for a flood, if a regular cut thinned the older links](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
+- [Nodes that all return at new addresses never find each other](all-nodes-at-new-addresses-never-find-each-other.md)
+- [An analyst could fill the audit log by changing watches](analyst-fills-the-audit-log-through-watches.md)
+- [`audit --after` was silent about a number that the cluster had never given](audit-after-a-number-never-given-is-silent.md)
 - [`backup` and `restore` never finished over 10 Mbit/s](backup-and-restore-never-finish-over-a-slow-link.md)
 - [A backup by the command of 0.1 had no holds and no watches](backup-by-the-old-command-loses-holds-and-watches.md)
+- [A sound backup with many holds that name a time zone could not be restored](backup-of-0.2.0-with-zoned-holds-cannot-be-restored.md)
+- [A bad sector in a log stopped its node at every start](bad-sector-in-a-log-stops-every-start.md)
+- [A hold of 0.2.0 with a pattern near the limit of size kept every link](bound-on-patterns-voids-a-hold-of-0.2.0.md)
+- [A body with a broken chunk got no reply](broken-chunk-gets-no-reply.md)
+- [A body that a busy node cannot parse in time never gets a final refusal (open)](busy-node-gives-a-slow-body-no-final-refusal.md)
+- [`check` called a folder sound that had lost its audit log](check-calls-a-folder-without-its-audit-log-sound.md)
 - [`connected` exited with 1, "not connected", when its JVM could not start](connected-exits-1-when-java-cannot-start.md)
+- [The console called an indicator "not seen" if all its links were muted](console-calls-a-muted-indicator-not-seen.md)
+- [The console called known entities "not seen" in rows without quotes](console-calls-known-names-in-unquoted-rows-not-seen.md)
 - [The console called names "not seen" that were pasted as the logs spell them](console-calls-names-as-the-logs-spell-them-not-seen.md)
 - [The console cut a pasted account at the space in its realm](console-cuts-a-pasted-account-at-the-space-in-its-realm.md)
 - [The console dropped indicators after a pasted account](console-drops-indicators-that-follow-a-pasted-account.md)
+- [The console said "Nothing was done" of a change in doubt, and could upload a file twice](console-says-nothing-was-done-after-a-try-in-doubt.md)
+- [The console showed a search's groups under the watermark of its names](console-search-mixes-two-watermarks.md)
+- ["Watch these…" set names that could never alert](console-watch-these-sets-names-that-never-alert.md)
+- ["Watch these…" watched a name only up to its comma, and a plain word only as a domain](console-watches-a-name-only-up-to-its-comma.md)
+- [A costly mute, cut, hold or dry run held a node's loop for seconds](costly-predicate-holds-a-loop-for-seconds.md)
+- [A CSV date such as 20260101 became a time in 1970](csv-date-is-read-as-seconds.md)
 - [A CSV header with a hash and spaces passed for a remark](csv-header-with-a-hash-and-spaces-is-dropped.md)
 - [A later CSV header of addresses was saved as a link](csv-later-header-with-client-ip-is-saved-as-a-link.md)
+- [The text of a CSV cell that spans lines became links, and a file with CR line ends vanished](csv-line-breaks-invent-links-or-drop-a-file-in-silence.md)
+- [A remark or a row passed for a CSV header, and a header of two titles for a link](csv-mended-headers-break-other-files.md)
 - [One bad first row made all of a CSV file without a header unreadable](csv-one-bad-first-row-makes-the-whole-file-unreadable.md)
 - [A CSV row `client,server` became the header, and later rows lost their times and tags](csv-row-client-server-is-taken-for-a-header.md)
 - [The CSV columns `source` and `source_name` won over `src_host` and `client_ip`](csv-source-still-wins-over-src-host-and-clientip.md)
+- [A list of tags in a CSV file from pandas became one tag that no hold matched](csv-tags-of-pandas-become-one-odd-tag.md)
 - [A CSV column `server` won over `dest_ip`](csv-takes-a-column-named-server-over-dest-ip.md)
 - [A CSV column `SourceName` or `source_host` won over `client_ip` and `server_ip`](csv-takes-source-name-over-client-ip.md)
+- [Under a CSV title with a line break the wrong columns were linked, and a commented file with CR line ends vanished](csv-title-with-a-line-break-links-the-wrong-columns.md)
+- [Under an unknown CSV header with an umlaut, a bracket or an empty title, the wrong columns were linked](csv-title-with-an-umlaut-or-bracket-links-the-wrong-columns.md)
 - [Under unknown CSV titles with a dot or a digit, ports were saved as times in 1970](csv-unknown-titles-with-a-dot-or-digit-give-ports-as-times.md)
 - [The titles `from` and `to` won over titles of addresses](csv-vague-pair-wins-over-src-ip.md)
 - [A CSV file with unknown titles was read by the default columns](csv-with-unknown-titles-is-read-by-the-default-columns.md)
+- [With a member away, cuts are refused once their copies of the holds take 8 MiB (open)](cuts-refused-once-their-holds-take-8-mib.md)
+- [Copies of a segment that were damaged in different places could not mend each other](damaged-segments-cannot-mend-each-other.md)
 - [`DeposedLeaderTest` sometimes waits for a snapshot that is never sent](deposed-leader-test-erases-too-early.md)
 - [A large batch gets `disk_full` long before aging's threshold, and nothing warns](disk-full-comes-before-aging-and-ingest-stops-for-good.md)
 - [A disk of an earlier cluster of one was served beside the new cluster](disk-of-an-earlier-cluster-of-one-is-served-beside-the-new-cluster.md)
@@ -193,46 +225,131 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`drain` and `remove` lose the part of the audit log that the other nodes have not copied yet](drain-loses-the-audit-log-that-new-nodes-have-not-copied.md)
 - [A node with an empty disk joined the cluster of a foreign disk beside it](empty-node-binds-itself-to-a-foreign-disks-cluster.md)
 - [Emptying the disks in turn lost the audit log](emptying-disks-in-turn-loses-the-audit-log.md)
+- [A link without a sensor came back from a CSV export with the file's name as its sensor](exported-csv-link-gets-the-files-name-as-its-sensor.md)
+- [A CSV export with hidden characters loaded again as other entities](exported-csv-loads-other-names.md)
 - [After a cut of noise, a flood made aging delete all old history](flood-after-a-cut-of-noise-makes-aging-delete-all-history.md)
+- [A flood that had outlasted the minimum age made aging delete the history before it](flood-past-the-minimum-age-costs-the-history.md)
+- [With `copytruncate`, `send --follow` can lose lines that are written between the copy and the truncation](follow-cannot-read-what-copytruncate-destroys.md)
+- [`send --follow` counted a batch twice if it was killed and then given another token](follow-counts-twice-after-a-kill-and-another-token.md)
 - [`send --follow` dropped a whole first line if the last file had been moved away](follow-drops-a-whole-first-line-after-its-last-file-is-archived.md)
 - [`send --follow` hung beside a large sparse file](follow-hangs-beside-a-sparse-file.md)
 - [`send --follow` lost, or doubled, lines that reached a rotated file late](follow-loses-lines-of-a-writer-that-reopens-late.md)
+- [`send --follow` missed files that were rotated into another folder while it was down](follow-misses-files-in-another-folder.md)
 - [`send --follow` sent a neighbour's log as its own](follow-sends-a-neighbours-log-as-its-own.md)
+- [After a power cut on the sensor, `send --follow` stored the whole log a second time](follow-sends-the-whole-log-again-after-a-power-cut.md)
+- [`send --follow` skipped a file that svlogd had rotated while it was down](follow-skips-a-missed-file-of-svlogd-in-silence.md)
 - [`send --follow` skipped a rotated file that lay beside the log](follow-skips-a-missed-rotation-in-silence.md)
+- [`send --follow` skipped missed files in silence if their suffixes differed in letters](follow-skips-files-dated-with-a-months-name-in-silence.md)
+- [`send --follow` spoiled Zeek's rows after Zeek turned from JSON to TSV](follow-spoils-zeeks-rows-after-json.md)
+- [After a restart, `send --follow` took a missed file for the copy of one that had only a header](follow-takes-a-missed-file-for-the-copy-of-a-header-only-one.md)
 - [A follower could acknowledge entries before its snapshot's name was durable](follower-acknowledges-entries-before-its-snapshot-has-a-name.md)
 - [The test of a full disk could wait for a refusal that was not due](full-disk-test-takes-a-merge-for-a-full-disk.md)
+- [A hold that was confirmed over an idle connection was lifted by an older request](hold-confirmed-on-an-idle-connection-is-lifted-by-an-older-request.md)
+- [A 422 after a try in doubt was reported as "not saved"](invalid-after-a-try-in-doubt-is-called-not-saved.md)
+- [A search for an IPv6 network found names that are no addresses](ipv6-search-finds-hardware-addresses.md)
+- [A search for an IPv6 network missed an address behind a prefix such as `dc:`](ipv6-search-misses-an-address-behind-a-hexadecimal-prefix.md)
 - [The Java client answered about another entity if a name had half a surrogate pair](java-answers-about-another-entity-for-a-lone-surrogate.md)
 - [Closing the Java client ended a producer that another thread was closing](java-client-close-aborts-a-producer-that-is-closing.md)
 - [Closing the Java client dropped the links of a producer that was idle](java-client-close-drops-links-of-a-producer-that-was-idle.md)
 - [Closing the Java client dropped what its producers had accepted](java-client-close-drops-what-producers-accepted.md)
+- [A CSV tree that the Java client exported loaded as other names](java-clients-csv-export-loads-as-other-names.md)
 - [One bad name made a Java producer drop some 2,000 good links that it had accepted](java-producer-drops-accepted-links-for-one-bad-name.md)
+- [After an interrupted `close`, the Java producer's `unsaved()` was empty](java-unsaved-omits-links-when-close-is-interrupted.md)
+- [A jump of the only clock, or of most clocks, made a cut by age drop young links](jump-of-the-only-clock-makes-a-cut-drop-young-links.md)
+- [`kafka` warned of lost links when Kafka had deleted only a transaction's marker](kafka-calls-a-transactions-marker-lost.md)
+- [With `group.protocol=consumer`, a pause just before a commit can rewind `kafka`'s group](kafka-can-rewind-after-a-pause-before-its-commit.md)
+- [`kafka` counted messages twice after it had been away for over a week](kafka-counts-twice-after-a-week-away.md)
+- [One message that the token may not send ended `kafka` at every start](kafka-ends-at-every-start-for-one-forbidden-message.md)
 - [A paused member of `kafka` woke, moved the group's offsets back, and saved messages again](kafka-member-that-wakes-rewinds-the-group-and-counts-twice.md)
+- [`kafka` read everything again when its offsets were copied to another Kafka cluster](kafka-reads-all-again-with-copied-offsets.md)
 - [`kafka` read Zeek's rows by another log's header, and passed over them in silence](kafka-reads-zeek-rows-by-another-logs-header.md)
 - [With one broker cut off, `kafka` went back to the start of a partition and saved it all again](kafka-rewinds-and-saves-all-again-when-a-broker-is-cut-off.md)
+- [`kafka` took quadratic time for messages that are compressed one by one](kafka-takes-quadratic-time-for-compressed-messages.md)
 - [A killed `export` went on writing](killed-export-goes-on-writing.md)
+- [A leader with more memory admits more producers than its followers can hold](larger-leader-admits-more-producers-than-a-follower-holds.md)
+- [A shard's last replica does not serve links of whose commit it has not heard](last-replica-lacks-the-news-of-a-commit.md)
 - [A dead leader's late report could put a watermark beyond its successor's links](late-report-of-a-dead-leader-claims-other-links.md)
+- [Links that were set aside could not be restored after a thousand changes of leader](links-set-aside-are-lost-after-1000-terms.md)
 - [`local add` gives the new node the last one's `trust-disk` and data folder](local-add-copies-the-last-nodes-disk-settings.md)
+- [Logons from `0.0.0.0` joined unrelated accounts](logon-from-the-unspecified-address-joins-accounts.md)
 - [A long watch could not be read, or backed up, while links arrived](long-watch-cannot-be-read-or-backed-up-during-ingest.md)
+- [A lost member cannot be removed while a disk is full](lost-member-cannot-be-removed-beside-a-full-disk.md)
+- [Members, trees and paths of a group that spans thousands of stages may never be answered (open)](members-over-thousands-of-stages-time-out.md)
 - [A log without its empty folder of snapshots stopped the node at every start](missing-empty-sm-folder-stops-the-node-for-good.md)
-- [A new listing of a hub's neighbours waits for as long as others page (open)](neighbors-wait-for-as-long-as-others-page.md)
+- [A sum of durations got 422 if it was negative and had a fraction of a second](negative-duration-with-a-fraction-gets-422.md)
+- [Neighbours were in another order than search results](neighbors-are-in-utf-16-order.md)
+- [A new listing of a hub's neighbours waited for as long as others paged](neighbors-wait-for-as-long-as-others-page.md)
+- [A node deletes the log of a group that it has just joined again](node-deletes-the-log-of-a-group-that-it-has-rejoined.md)
+- [A copy of the first node's disk from before the growth never rejoined the controller](old-copy-from-before-growth-never-rejoins-the-controller.md)
 - [One older disk, from when the cluster had one node, replaced the grown cluster](old-disk-from-before-growth-wipes-out-the-grown-cluster.md)
+- [The machine that a node has left speaks for it](old-machine-of-a-moved-node-speaks-for-it.md)
+- [An old mute that was still in force could be missing from the list of mutes](old-mute-in-force-is-not-listed.md)
+- [A snapshot from before the growth led alone while the controller's members were changing](old-snapshot-leads-alone-while-the-controller-changes.md)
+- [After a jump of all clocks, one node's restart or empty disk made the cluster accept the wrong time](one-new-disk-makes-all-accept-a-clock-jump.md)
+- [One node without room for its replicas stops the ingest of every shard](one-node-without-room-for-its-replicas-stops-all-shards.md)
+- [One failed read of a sound file made a cluster of one refuse every job](one-read-error-stops-all-cuts-on-a-cluster-of-one.md)
 - [One node's slow link made the healthy nodes run out of heap](one-slow-link-kills-healthy-nodes-with-oom.md)
 - [One stage's host with a slow uplink puts the ring in a loop of new epochs](one-slow-uplink-stops-all-answers-in-a-loop-of-ring-epochs.md)
 - [A command whose output went to a full disk exited with 130, and said nothing](output-to-a-full-disk-fails-in-silence.md)
+- [A password that was typed into a user name became an entity that every viewer could search](password-in-a-user-name-becomes-an-entity.md)
 - [A hold of 50 names in capitals became too costly, and so kept every link](pattern-that-0.2.0-accepted-stops-all-cuts-and-restores.md)
+- [`send --follow` skipped a `copytruncate` copy if it had last seen the log empty, or with only its header](paused-follow-misses-the-copy-of-a-log-that-was-empty.md)
+- [A pipelined request's body could be read without a bound while its token was checked](pipelined-request-is-read-while-it-is-paused.md)
 - [One sensor's producers could fill the heaps of a cluster that had shrunk](producers-of-one-sensor-fill-the-heaps-of-a-shrunk-cluster.md)
 - [A Python client hung in a child that was forked while another thread was sending](python-child-hangs-for-ever-if-forked-during-a-send.md)
+- [Python's paged listings did not say that they were stale](python-listings-hide-that-they-are-stale.md)
+- [`/readyz` gives 200 on a node that has yet to purge](readyz-does-not-wait-for-the-purge.md)
+- [Accounts whose realms share their first label, and equal private addresses at two sites, become one entity](realms-and-sites-become-one-entity.md)
+- [A removed node that still runs goes on copying the metadata (open)](removed-node-copies-the-metadata.md)
+- [Removing a watch lost its due alerts once a job had waited for two minutes](removing-a-watch-loses-its-due-alerts.md)
+- [A repeated tagging that used `now` tagged other links, and still let cuts go on](repeated-tagging-with-now-tags-other-links.md)
+- [`nodes replace` in a cluster of one leaves a cluster of two](replace-in-a-cluster-of-one-leaves-two-nodes.md)
+- [A reply can take over five seconds on a saturated node (open)](replies-take-over-five-seconds-on-a-saturated-node.md)
+- [A request that a short partition held back lifted a newer hold](request-held-by-the-network-lifts-a-newer-hold.md)
+- [Members relay their requests through a node that was removed](requests-are-relayed-through-removed-nodes.md)
+- [After a restart, a minority of wrong clocks dated links on every node](restart-lets-a-minority-clock-stamp-links.md)
 - [A node that has just restarted is marked as slow](restarted-node-is-marked-slow.md)
+- [`restore` took a mute with another `now` for the backup's own, and recorded a backup that was never made](restore-accepts-a-mute-with-another-now.md)
 - [`restore` left out mutes that were in force, and then set the watches](restore-leaves-out-mutes-that-are-in-force.md)
 - [`restore` took another mute with the same id for the backup's](restore-takes-another-mute-with-the-same-id-for-the-backups.md)
+- [`restore` replaced the new cluster's hold with the backup's weaker one](restore-weakens-a-newer-hold-in-silence.md)
+- [Restoring a lost tag can bring back a link that 0.2.0 had dropped (open)](restored-tag-brings-back-a-link-that-0.2.0-dropped.md)
 - [`restore --resume` took any backup, and counted links twice](resume-with-another-backup-doubles-links.md)
+- [A batch on a resumed TLS 1.2 session was cut off without a reply](resumed-tls-1.2-upload-is-cut-off.md)
 - [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
 - [The scrub verified the page cache, and not the disk](scrub-reads-the-page-cache.md)
+- [A search for a mistyped network said that nothing matches](search-for-an-impossible-network-finds-nothing.md)
+- [A search gives no names while a large index is being built (open)](search-gives-no-names-while-the-index-is-built.md)
+- [A second TLS hello, or the rest of a split one, was not paced](second-tls-hello-is-not-paced.md)
 - [`send` dropped all good records after a `null` in a JSON array on one line](send-drops-the-rest-of-a-json-array-after-a-null.md)
+- [`send` ended batches inside CSV cells that span lines, and their text became links](send-ends-batches-inside-csv-cells-and-invents-links.md)
+- [A batch that a shipper retries counts twice](shippers-retries-count-twice.md)
 - [A viewer's pattern with many alternatives stopped nodes](short-pattern-with-many-alternatives-stops-nodes.md)
+- [The simulation's leaving member cannot stand in a new epoch](simulated-leaver-cannot-stand-in-a-new-epoch.md)
+- [A slow chain in the forest left the search for a shortest path no time](slow-chain-leaves-no-time-for-the-shortest-path.md)
+- [Snapshots from the leader that were never installed stayed on disk for good](snapshots-from-the-leader-pile-up.md)
+- [A slow node causes a loop of ring epochs](stages-go-back-to-a-slow-node-in-a-loop-of-ring-epochs.md)
+- [The stages in the ring can outgrow the margin of a small disk](stages-outgrow-the-margin-of-a-small-disk.md)
 - [The status is silent about what stands still, or says that it will mend itself](status-is-silent-about-what-stands-still.md)
+- [The jobs that 0.2.0 had stored still used each node's own rules for a time zone](stored-jobs-use-each-nodes-own-zone-rules.md)
+- [One stray byte between JSON objects on one line lost all the objects after it](stray-byte-loses-the-rest-of-a-line-of-objects.md)
+- [A machine that woke from a suspension dated its first links too early](suspended-machine-dates-links-too-early.md)
+- [The documented syslog-ng configuration skipped a file that was rotated during an outage](syslog-ng-skips-a-rotated-file-during-an-outage.md)
+- [A tag that was named like a subcommand tagged nothing, and succeeded](tag-named-like-a-subcommand-tags-nothing.md)
 - [A tagging that was ordered again ran without one that had failed twice](tagging-ordered-again-runs-without-one-that-failed-twice.md)
 - [A tagging that was ordered again ran without the failed one before it](tagging-ordered-again-runs-without-the-failed-one-before-it.md)
+- [An old failure gave two taggings that read each other's tags the wrong order](tagging-repeats-lose-their-order-after-a-cut.md)
 - [Taggings that read each other's tags were repeated in the wrong order](taggings-that-read-each-other-are-repeated-in-the-wrong-order.md)
+- [The heap grows between snapshots, and each start reads the whole history (open)](the-heap-grows-and-the-history-is-read-whole.md)
+- [Three failed taggings that read each other's tags in a cycle could not be ordered again](three-failed-taggings-each-wait-for-another.md)
+- [A token could overdraw its rate by many large batches at once](token-overdraws-its-rate-with-many-large-batches.md)
+- [Two listings of one hub at one watermark got only empty pages](two-listings-of-one-hub-replace-each-others-count.md)
+- [Under `(?i)`, Unicode classes lacked the characters of newer versions of Unicode](unicode-classes-lack-newer-characters-under-ignore-case.md)
 - [In a log without a mark, one lost sector passed for a torn end](upgrade-cuts-acknowledged-entries-behind-one-lost-sector.md)
+- [One wrong clock at the upgrade from 0.1 dated all old links, for good](upgrade-dates-old-links-by-one-wrong-clock.md)
+- [After the upgrade, a cut still ran without the tags of a tagging that had failed under 0.2.0](upgrade-runs-a-cut-behind-a-failed-tagging.md)
+- [After the upgrade, holds with many uses of a time zone stopped every cut](upgrade-with-zoned-holds-stops-every-cut-in-silence.md)
 - [A node cut off all but 128 uploads whose heads had about 1 KB](uploads-with-a-1-kb-head-are-cut-off-beyond-128.md)
+- [`watch remove` did not overtake a request that was still on its way](watch-remove-does-not-overtake-a-late-request.md)
+- [The watchdog would not have noticed a deadlock, or a gateway that spins](watchdog-misses-deadlocks-and-the-gateway.md)
+- [A webhook whose 2xx reply had a malformed header got one alert for ever](webhook-2xx-with-a-malformed-header.md)

@@ -37,7 +37,8 @@ public final class SearchKeys {
    * eight bytes follow it, which is how hardware addresses are written.
    */
   private static final Pattern NO_ADDRESS_AFTER_A_KIND =
-      Pattern.compile("\\p{XDigit}{0,4}:.*|[^:]*(:\\p{XDigit}{2}){8}", Pattern.DOTALL);
+      Pattern.compile(
+          ":.*|(\\p{XDigit}{4}|\\d{1,3}):.*:\\d+|[^:]*(:\\p{XDigit}{2}){8}", Pattern.DOTALL);
 
   private SearchKeys() {}
 

@@ -387,6 +387,13 @@ class TightBudgetTest {
   }
 
   @Test
+  void anIpv6AddressIsFoundBehindAShortPrefixOfHexadecimalLetters() {
+    shards.append(0, linksOf(List.of("dc:2001:db8:1:2:3:4:5:6")));
+
+    assertThat(await(search("2001:db8::/32", 5)).entities()).hasSize(1);
+  }
+
+  @Test
   void namesThatDifferInLengthAndFirstByteAreDistinctNeighbours() {
     List<String> names = List.of("200000000", "3000000000", "20000000000");
     shards.append(
