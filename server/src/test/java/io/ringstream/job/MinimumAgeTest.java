@@ -206,6 +206,15 @@ class MinimumAgeTest {
   }
 
   @Test
+  @ExpectedToFail("A history of under a hundredth of the links is not protected from a flood")
+  void norDoesOneThatIsOverAHundredTimesAsLarge() {
+    IntStream.range(9, 34).forEach(day -> store(1, "history", day, day));
+    store(5_000, "flood", 8, 8);
+
+    assertThat(run().warnings()).isNotEmpty();
+  }
+
+  @Test
   @ExpectedToFail("Aging cannot thin links that share one time, so the disk fills")
   void linksThatShareOneTimeAreThinned() {
     Instant time = NOW.minus(Duration.ofDays(30));

@@ -157,10 +157,18 @@ class NoWrongLinksTest {
   }
 
   @Test
+  @ExpectedToFail("Under unknown titles, a time in the third column makes the first two a link")
+  void csvRowsUnderUnknownTitlesAreNotReadByPosition() {
+    assertThat(csv("Gerät,Dienst,Zeit,Ziel\npc,https,1767225600,web\n")).doesNotContain("pc https");
+  }
+
+  @Test
   void csvRowThatMayBeAHeaderIsReportedAndTurnsNoLaterRowRound() {
     ParsedBody body = read(as(BodyFormat.CSV), "src,dst\nserver,client\na,b\n");
 
     assertThat(pairs(body)).containsExactly("a b");
+    assertThat(read(as(BodyFormat.CSV), "src,dst\nclient,server\na,b\n").firstProblems())
+        .hasSize(1);
     assertThat(body.firstProblems())
         .singleElement()
         .satisfies(it -> assertThat(it.detail()).contains("may be a header or a link"));
