@@ -176,6 +176,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A stage can retire with one copy (open)](a-stage-retires-with-one-copy.md)
 - [A hold that no longer compiled made every backup unrestorable](accepted-hold-makes-every-backup-unrestorable.md)
 - [Aging cannot thin links that share one time (open)](aging-cannot-thin-links-that-share-one-time.md)
+- [After a history that came in weekly runs, aging saw no flood and deleted that history](aging-misses-a-flood-after-a-weekly-history.md)
 - [Aging took a steady stream for a flood after a gap in the history, and missed a flood after a short history](aging-stops-after-a-lifted-hold-or-an-outage.md)
 - [Aging took a steady stream for a flood, if a regular cut thinned the older links](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
 - [Nodes that all return at new addresses never find each other](all-nodes-at-new-addresses-never-find-each-other.md)
@@ -193,6 +194,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The console called an indicator "not seen" if all its links were muted](console-calls-a-muted-indicator-not-seen.md)
 - [The console called known entities "not seen" in rows without quotes](console-calls-known-names-in-unquoted-rows-not-seen.md)
 - [The console called names "not seen" that were pasted as the logs spell them](console-calls-names-as-the-logs-spell-them-not-seen.md)
+- ["Watch these…" was refused for rows that were pasted from a spreadsheet](console-cannot-watch-rows-pasted-with-tabs.md)
 - [The console cut a pasted account at the space in its realm](console-cuts-a-pasted-account-at-the-space-in-its-realm.md)
 - [The console dropped indicators after a pasted account](console-drops-indicators-that-follow-a-pasted-account.md)
 - [The console said "Nothing was done" of a change in doubt, and could upload a file twice](console-says-nothing-was-done-after-a-try-in-doubt.md)
@@ -232,6 +234,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [With `copytruncate`, `send --follow` can lose lines that are written between the copy and the truncation](follow-cannot-read-what-copytruncate-destroys.md)
 - [`send --follow` counted a batch twice if it was killed and then given another token](follow-counts-twice-after-a-kill-and-another-token.md)
 - [`send --follow` dropped a whole first line if the last file had been moved away](follow-drops-a-whole-first-line-after-its-last-file-is-archived.md)
+- [Restarted between an unknown CSV header and its first row, `send --follow` links the wrong columns](follow-forgets-an-unknown-csv-header-at-a-restart.md)
 - [`send --follow` hung beside a large sparse file](follow-hangs-beside-a-sparse-file.md)
 - [`send --follow` lost, or doubled, lines that reached a rotated file late](follow-loses-lines-of-a-writer-that-reopens-late.md)
 - [`send --follow` missed files that were rotated into another folder while it was down](follow-misses-files-in-another-folder.md)
@@ -335,6 +338,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [One stray byte between JSON objects on one line lost all the objects after it](stray-byte-loses-the-rest-of-a-line-of-objects.md)
 - [A machine that woke from a suspension dated its first links too early](suspended-machine-dates-links-too-early.md)
 - [The documented syslog-ng configuration skipped a file that was rotated during an outage](syslog-ng-skips-a-rotated-file-during-an-outage.md)
+- [The documented syslog-ng configuration lost a worker's buffer when a node's URL was taken out](syslog-ng-strands-its-buffer-when-a-node-is-removed.md)
 - [A tag that was named like a subcommand tagged nothing, and succeeded](tag-named-like-a-subcommand-tags-nothing.md)
 - [A tagging that was ordered again ran without one that had failed twice](tagging-ordered-again-runs-without-one-that-failed-twice.md)
 - [A tagging that was ordered again ran without the failed one before it](tagging-ordered-again-runs-without-the-failed-one-before-it.md)

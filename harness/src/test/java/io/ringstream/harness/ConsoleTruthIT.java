@@ -96,13 +96,14 @@ class ConsoleTruthIT extends ConsoleFixture {
 
   @Test
   void namesWithCommasAndPlainWordsAreWatchedInEveryReading() {
-    paste("account:cn=eve,ou=staff\nhost:printer;floor-2\nlaptop-7\nuser:bob");
+    paste("account:cn=eve,ou=staff\nhost:printer;floor-2\nlaptop-7\nuser:bob\nhost:a\thigh");
 
     browser.click("#watch-these");
     browser.await("h2", "New watch");
 
     assertThat(browser.run("return document.querySelector('textarea').value").toString().lines())
-        .contains("account:cn=eve,ou=staff", "host:printer;floor-2", "host:laptop-7", "user:bob");
+        .contains("account:cn=eve,ou=staff", "host:printer;floor-2", "host:laptop-7", "user:bob")
+        .noneMatch(name -> name.contains("\t"));
   }
 
   @Test

@@ -28,7 +28,7 @@ final class FloodEstimator {
   /** Such a history may be that many times quieter than usual, as a weekend is. */
   private static final int QUIET_FACTOR = 10;
 
-  /** A longer time without links is an outage, or was cut, and says nothing of the usual rate. */
+  /** One longer time without links is an outage, or was cut, and says nothing of the usual rate. */
   private static final long LONGEST_LULL_MILLIS = Duration.ofDays(2).toMillis();
 
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
@@ -149,10 +149,12 @@ final class FloodEstimator {
         LongStream.concat(
                 history.stream().mapToLong(FloodEstimator::date), LongStream.of(dates[start]))
             .toArray();
-    return IntStream.range(1, steps.length)
-        .mapToLong(i -> steps[i] - steps[i - 1])
-        .filter(gap -> gap <= LONGEST_LULL_MILLIS)
-        .sum();
+    long[] gaps =
+        IntStream.range(1, steps.length).mapToLong(i -> steps[i] - steps[i - 1]).sorted().toArray();
+    // A long gap that recurs is the history's rhythm, as with a weekly import.
+    long usual = Math.max(LONGEST_LULL_MILLIS, gaps.length < 2 ? 0 : gaps[gaps.length - 2]);
+    long countedForLongest = usual > LONGEST_LULL_MILLIS ? usual : 0;
+    return LongStream.of(gaps).map(gap -> gap <= usual ? gap : countedForLongest).sum();
   }
 
   private double excess(int start, long millis, double usualArrivals, int factor) {

@@ -165,6 +165,15 @@ class MinimumAgeTest {
   }
 
   @Test
+  void aHistoryThatCameInWeeklyRunsHidesNoFlood() {
+    IntStream.rangeClosed(1, 10)
+        .forEach(week -> store(100, "history", 13 + 7 * week, 13 + 7 * week));
+    IntStream.range(9, 14).forEach(day -> store(1_000, "flood", day, day));
+
+    assertThat(run().warnings()).singleElement().asString().contains("look for a flood");
+  }
+
+  @Test
   void aFloodAfterAShortHistoryStaysOneAsTimePasses() {
     IntStream.range(0, 20).forEach(day -> store(100, "history", day, day));
     store(5_000, "flood", 17, 17);

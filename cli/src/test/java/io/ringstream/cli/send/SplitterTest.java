@@ -22,6 +22,8 @@ import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitterTest {
   enum Layout {
@@ -72,6 +74,16 @@ class SplitterTest {
     String csv = "src,dst\n" + "a,b\n".repeat(39_999) + "a,\"b\nc,d\ne\"\nf,g\n";
 
     assertThat(text(split(BodyFormat.CSV, csv, 1 << 20).getLast())).isEqualTo("src,dst\nf,g\n");
+  }
+
+  @Test
+  @ExpectedToFail("A header of unknown titles is remembered only once a row has come")
+  void anUnknownCsvHeaderOutlastsARestart() {
+    byte[] titles = "Quelle,Port,Größe,Ziel\n".getBytes(UTF_8);
+    var splitter = new Splitter(BodyFormat.CSV, false, 1, _ -> {});
+    splitter.feed(titles, titles.length);
+
+    assertThat(splitter.header()).contains("#unknown-header");
   }
 
   @Example

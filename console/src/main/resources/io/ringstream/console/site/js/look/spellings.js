@@ -151,7 +151,8 @@ export function namesToWatch(indicator) {
 
 /** The lines, cells and words that have a prefix, and so may be whole names as they stand. */
 export function wholeNamesIn(text) {
-  return otherReadingsOf(text).filter((it) => hasAnyPrefix(it) && spellings(it).includes(it));
+  const mayBeName = (it) => !/\p{Cc}/u.test(it) && spellings(it).includes(it);
+  return otherReadingsOf(text).filter((it) => hasAnyPrefix(it) && mayBeName(it));
 }
 
 function hasAnyPrefix(text) {

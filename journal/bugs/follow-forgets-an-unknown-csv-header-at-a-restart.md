@@ -1,0 +1,11 @@
+# Restarted between an unknown CSV header and its first row, `send --follow` links the wrong columns
+
+**Found by:** an independent test of the last fixes of CSV.
+
+**How it showed:** The log had only `Quelle,Port,Größe,Ziel` at the restart. Its later rows linked each address to a port.
+
+**Cause:** The marker `#unknown-header` is stored only once a row has come. Stored earlier, it would keep a real header after a preamble from counting as the first.
+
+**Fix:** None yet. It needs a marker that says that no row has come.
+
+**Test:** `SplitterTest.anUnknownCsvHeaderOutlastsARestart` is expected to fail.
