@@ -185,6 +185,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`backup` and `restore` never finished over 10 Mbit/s](backup-and-restore-never-finish-over-a-slow-link.md)
 - [A backup by the command of 0.1 had no holds and no watches](backup-by-the-old-command-loses-holds-and-watches.md)
 - [A sound backup with many holds that name a time zone could not be restored](backup-of-0.2.0-with-zoned-holds-cannot-be-restored.md)
+- [`BackupUnderLoadIT` could fail to finish a backup between a cut's order and its effect](backup-under-load-test-misses-its-race.md)
 - [A bad sector in a log stopped its node at every start](bad-sector-in-a-log-stops-every-start.md)
 - [A hold of 0.2.0 with a pattern near the limit of size kept every link](bound-on-patterns-voids-a-hold-of-0.2.0.md)
 - [A body with a broken chunk got no reply](broken-chunk-gets-no-reply.md)

@@ -3,6 +3,7 @@ package io.ringstream.harness;
 import static io.ringstream.harness.Promises.assertDone;
 import static io.ringstream.harness.Promises.assertKept;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -49,6 +51,7 @@ class BackupUnderLoadIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   private static final int MAX_CUTS = 10;
+  private static final int TERMS_A_STEP = 12;
   private static final int OVERTAKEN = 3;
 
   private final Workload workload = Traffic.SCAN.of(72, 3_000_000);
@@ -89,7 +92,8 @@ class BackupUnderLoadIT {
   /** It is a race, and a backup that a cut overtakes gives up. Returns once that cut is done. */
   private Taken duringACut(LocalCluster cluster, Recorder recorder) throws Exception {
     for (int day = 1; day <= MAX_CUTS; day++) {
-      Instruction cut = Instruction.cut("day-" + day, Rule.before(Workload.day(day)));
+      Instruction cut =
+          Instruction.cut("day-" + day, slower(Rule.before(Workload.day(day)), day - 1));
       Optional<Taken> taken =
           backUp(cluster, cut.id(), backup -> jobAheadOf(backup, cut, cluster, recorder));
       Job done = assertDone(recorder, cut);
@@ -101,6 +105,18 @@ class BackupUnderLoadIT {
       }
     }
     throw new AssertionError("No backup had its watermark between a cut's order and its effect");
+  }
+
+  /**
+   * The same links, at a higher cost. A plain cut takes hardly longer than a backup, so on some
+   * machines it would win every race.
+   */
+  private static Rule slower(Rule rule, int steps) {
+    String never =
+        IntStream.range(0, TERMS_A_STEP * steps)
+            .mapToObj("src.contains('never-%d.')"::formatted)
+            .collect(joining(" || "));
+    return steps == 0 ? rule : rule.or(new Rule(never, (_, _, _) -> false));
   }
 
   /**
