@@ -1,13 +1,13 @@
-# After a history that came in weekly runs, aging saw no flood and deleted that history
+# After a history with gaps, aging saw no flood and deleted that history
 
-**Found by:** an independent test of [the fix for outages](aging-stops-after-a-lifted-hold-or-an-outage.md).
+**Found by:** independent tests of [the fix for outages](aging-stops-after-a-lifted-hold-or-an-outage.md).
 
-**How it showed:** Ten weekly runs of 1,000 links were followed by 50,000 in five days. Aging left none of the history.
+**How it showed:** Ten weekly runs of 1,000 links were followed by 50,000 in five days. Aging left none of the history. The same happened after two runs, and after one import and a pause.
 
 **Cause:** That fix left out every gap of over two days. So ten weeks covered ten hours, and no longer period was compared.
 
-**Fix:** Only the longest gap is an outage. If another is over two days long too, it counts as much as that one.
+**Fix:** Gaps count again. Counting only those that recur mended the first case alone, and still stopped aging after a hold on two separate days was lifted.
 
-**Test:** `MinimumAgeTest.aHistoryThatCameInWeeklyRunsHidesNoFlood`.
+**Test:** `MinimumAgeTest.aHistoryThatCameInWeeklyRunsHidesNoFlood` and `oneImportAndAPauseHideNoFlood`.
 
-**Cost:** After two long outages, aging can again take a steady stream for a flood. It then warns, and waits for a cut by hand.
+**Cost:** After a long gap, aging can again take a steady stream for a flood. It then warns and waits, which can be undone, as a deletion cannot.

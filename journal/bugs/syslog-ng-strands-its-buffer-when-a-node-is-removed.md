@@ -10,4 +10,4 @@
 
 **Test:** `SyslogNgIT` runs the page's configuration, with a node killed and another frozen. It does not change `workers`.
 
-**Cost:** A shipper sends one batch at a time, to one node.
+**Cost:** A shipper sends one batch at a time, to one node. While a node is frozen, it stalls for about 8 s now and then.

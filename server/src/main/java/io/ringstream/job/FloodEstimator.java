@@ -28,10 +28,6 @@ final class FloodEstimator {
   /** Such a history may be that many times quieter than usual, as a weekend is. */
   private static final int QUIET_FACTOR = 10;
 
-  /** One longer time without links is an outage, or was cut, and says nothing of the usual rate. */
-  private static final long LONGEST_LULL_MILLIS = Duration.ofDays(2).toMillis();
-
-  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final int MAX_POINTS = 2_000;
   private static final int STARTS = 200;
   private static final int LENGTHS = 20;
@@ -112,7 +108,6 @@ final class FloodEstimator {
         historyMillis < Math.min(WEEK_MILLIS, (dates[dates.length - 1] - dates[start]) / 3)
             ? QUIET_FACTOR
             : 1;
-    long longest = Math.min(historyMillis, Math.max(HOUR_MILLIS, coveredMillis(history, start)));
     double usualArrivals =
         history.stream()
             .mapToDouble(SampledLink::arrivedPerStored)
@@ -121,7 +116,7 @@ final class FloodEstimator {
     return IntStream.rangeClosed(1, LENGTHS)
         .mapToLong(
             part -> dates[start + (dates.length - 1 - start) * part / LENGTHS] - dates[start])
-        .map(millis -> Math.clamp(millis, longest / LENGTHS, longest))
+        .map(millis -> Math.clamp(millis, historyMillis / LENGTHS, historyMillis))
         .distinct()
         .mapToDouble(millis -> excess(start, millis, usualArrivals, factor))
         .max()
@@ -142,19 +137,6 @@ final class FloodEstimator {
         .limit(start)
         .filter(link -> link.matches() && byArrival.compare(link, early) < 0)
         .toList();
-  }
-
-  private long coveredMillis(List<SampledLink> history, int start) {
-    long[] steps =
-        LongStream.concat(
-                history.stream().mapToLong(FloodEstimator::date), LongStream.of(dates[start]))
-            .toArray();
-    long[] gaps =
-        IntStream.range(1, steps.length).mapToLong(i -> steps[i] - steps[i - 1]).sorted().toArray();
-    // A long gap that recurs is the history's rhythm, as with a weekly import.
-    long usual = Math.max(LONGEST_LULL_MILLIS, gaps.length < 2 ? 0 : gaps[gaps.length - 2]);
-    long countedForLongest = usual > LONGEST_LULL_MILLIS ? usual : 0;
-    return LongStream.of(gaps).map(gap -> gap <= usual ? gap : countedForLongest).sum();
   }
 
   private double excess(int start, long millis, double usualArrivals, int factor) {

@@ -53,6 +53,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * A disk that is too full, under an aging policy that keeps half and has the default minimum age.
  */
 class MinimumAgeTest {
+  private static final String GAP =
+      "A long gap in the history makes the steady stream after it look like a flood";
   private static final Instant NOW = Instant.parse("2026-05-05T05:05:05Z");
 
   private final List<Link> stored = new ArrayList<>();
@@ -153,9 +155,25 @@ class MinimumAgeTest {
     assertThat(run().warnings()).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 30", "5, 10", "1, 365"})
-  void aGapInTheHistoryMakesNoFlood(int daysBefore, int gapDays) {
+  @Test
+  @ExpectedToFail(GAP)
+  void aGapInTheHistoryMakesNoFlood() {
+    assertNoFloodAfter(1, 30);
+  }
+
+  @Test
+  @ExpectedToFail(GAP)
+  void norDoesAnOutageOfTenDays() {
+    assertNoFloodAfter(5, 10);
+  }
+
+  @Test
+  @ExpectedToFail(GAP)
+  void norDoesADayThatWasHeldForAYear() {
+    assertNoFloodAfter(1, 365);
+  }
+
+  private void assertNoFloodAfter(int daysBefore, int gapDays) {
     IntStream.range(0, daysBefore)
         .map(day -> 20 + gapDays + day)
         .forEach(day -> store(100, "history", day, day));
@@ -169,6 +187,14 @@ class MinimumAgeTest {
     IntStream.rangeClosed(1, 10)
         .forEach(week -> store(100, "history", 13 + 7 * week, 13 + 7 * week));
     IntStream.range(9, 14).forEach(day -> store(1_000, "flood", day, day));
+
+    assertThat(run().warnings()).singleElement().asString().contains("look for a flood");
+  }
+
+  @Test
+  void oneImportAndAPauseHideNoFlood() {
+    store(500, "history", 25, 25);
+    IntStream.range(9, 17).forEach(day -> store(1_000, "flood", day, day));
 
     assertThat(run().warnings()).singleElement().asString().contains("look for a flood");
   }

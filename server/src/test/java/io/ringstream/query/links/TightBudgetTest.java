@@ -394,6 +394,14 @@ class TightBudgetTest {
   }
 
   @Test
+  @ExpectedToFail("With a prefix such as dc:, a short address is another valid address")
+  void soIsAShortOne() {
+    shards.append(0, linksOf(List.of("dc:2001:db8::1")));
+
+    assertThat(await(search("2001:db8::/32", 5)).entities()).hasSize(1);
+  }
+
+  @Test
   void namesThatDifferInLengthAndFirstByteAreDistinctNeighbours() {
     List<String> names = List.of("200000000", "3000000000", "20000000000");
     shards.append(
