@@ -122,6 +122,7 @@ class PredicateCompilerTest {
         arguments("'a'.matches('((a{1000}){1000}){1000}')", "too large"),
         arguments("src.matches('a{1000}b{1000}c{1000}')", "too large"),
         arguments("src.matches(r'(?i)[\\x{80}-\\x{2000}]')", "(?i)"),
+        arguments("src.matches('(?i)[a-😀]')", "(?i)"),
         arguments("src.matches('(?si:\u1C80)')", "(?i)"));
   }
 

@@ -49,6 +49,10 @@ class RegexPrefilterTest {
   }
 
   private static boolean isValid(String regex) {
+    // RE2/J never returns from folding the case of such a range, and nodes refuse it.
+    if (regex.contains("(?i)") && regex.contains("-😀")) {
+      return false;
+    }
     try {
       Pattern.compile(regex);
       return true;
