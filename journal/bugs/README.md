@@ -322,6 +322,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [Restoring a lost tag can bring back a link that 0.2.0 had dropped (open)](restored-tag-brings-back-a-link-that-0.2.0-dropped.md)
 - [`restore --resume` took any backup, and counted links twice](resume-with-another-backup-doubles-links.md)
 - [A batch on a resumed TLS 1.2 session was cut off without a reply](resumed-tls-1.2-upload-is-cut-off.md)
+- [A returning node fills its own small disk, stops, and cannot start](returning-node-fills-its-own-small-disk-and-cannot-start.md)
 - [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
 - [The scrub verified the page cache, and not the disk](scrub-reads-the-page-cache.md)
 - [A search for a mistyped network said that nothing matches](search-for-an-impossible-network-finds-nothing.md)
