@@ -8,6 +8,6 @@
 
 **Fix:** Gaps count again. Counting only those that recur mended the first case alone, and still stopped aging after a hold on two separate days was lifted.
 
-**Test:** `MinimumAgeTest.aHistoryThatCameInWeeklyRunsHidesNoFlood` and `oneImportAndAPauseHideNoFlood`.
+**Test:** `MinimumAgeTest.aHistoryThatCameInWeeklyRunsHidesNoFlood` and `oneImportAndAPauseHideNoFlood`. `PoliciesIT` has a gap of decades, so the flood that its warning names is now 250 links, and not 429.
 
 **Cost:** After a long gap, aging can again take a steady stream for a flood. It then warns and waits, which can be undone, as a deletion cannot.

@@ -88,8 +88,8 @@ class PoliciesIT {
     assertThat(client.cuts()).isEmpty();
 
     set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 1L));
-    // The busiest three minutes of the history have 181 links, and half as many again are no flood.
-    awaitWarning(client, "about 429 of 1,000 links, from");
+    // The history has 300 links, and half as many again are no flood.
+    awaitWarning(client, "about 250 of 1,000 links, from");
     assertThat(client.cuts()).as("cuts that would make room for a flood").isEmpty();
 
     client.send(Request.put("/v1/cuts/flood", Map.of("drop", "dst.matches('^new:(...|[5-9].)$')")));
