@@ -342,7 +342,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [One stray byte between JSON objects on one line lost all the objects after it](stray-byte-loses-the-rest-of-a-line-of-objects.md)
 - [A machine that woke from a suspension dated its first links too early](suspended-machine-dates-links-too-early.md)
 - [The documented syslog-ng configuration skipped a file that was rotated during an outage](syslog-ng-skips-a-rotated-file-during-an-outage.md)
-- [The documented syslog-ng configuration lost a worker's buffer when a node's URL was taken out](syslog-ng-strands-its-buffer-when-a-node-is-removed.md)
+- [The documented syslog-ng configuration loses a worker's buffer if `workers` is lowered](syslog-ng-strands-its-buffer-when-a-node-is-removed.md)
 - [A tag that was named like a subcommand tagged nothing, and succeeded](tag-named-like-a-subcommand-tags-nothing.md)
 - [A tagging that was ordered again ran without one that had failed twice](tagging-ordered-again-runs-without-one-that-failed-twice.md)
 - [A tagging that was ordered again ran without the failed one before it](tagging-ordered-again-runs-without-the-failed-one-before-it.md)
