@@ -6,6 +6,9 @@
 
 **Cause.** The earlier release admitted those links under a reserve of 1.25 times the forest. The serving forest does not grow into the reserve, which is now larger.
 
-**Fix.** None yet: **this is open.** The serving forest could grow until only the former reserve is left. The larger reserve stays, because without it a cut fails on a disk that the cluster has filled.
+**Fix.** While no job builds a forest, the serving forest grows until only the former reserve is left. Batches are still refused at the larger one, because without it a cut fails on a disk that the cluster has filled.
+On the same disk, the node now answers after the upgrade, and a cut fits.
 
-**Test.** `DataFolderTest.roomThatAnEarlierReleaseCountedOnIsStillThere` is expected to fail.
+**Test.** `DataFolderTest.roomThatAnEarlierReleaseCountedOnIsStillThere` and `aJobHasTheWholeReserve`.
+
+**Cost.** Links that were acknowledged before a disk became full can take part of the reserve.

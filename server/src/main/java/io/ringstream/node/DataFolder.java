@@ -173,13 +173,16 @@ final class DataFolder {
       total = config.diskLimitBytes();
       free = Math.min(free, total - usedBytes(folder));
     }
-    free -= cutReserve(new ForestFolders(config.data()).forest().toFile());
+    LongSummaryStatistics generations =
+        generationBytes(new ForestFolders(config.data()).forest().toFile());
+    double highestFill = hasRoomForBacklog(free, generations) ? Math.nextDown(1.0) : 1;
+    free -= cutReserve(generations);
     long margin =
         Math.min(
             total / MARGINS_PER_DISK,
             MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
     return new NodeReport.Disk(
-        Math.clamp(1 - (double) free / total, 0, 1),
+        Math.clamp(1 - (double) free / total, 0, highestFill),
         free < margin,
         free,
         margin,
@@ -191,13 +194,23 @@ final class DataFolder {
    * Twice the largest generation, less what a cut has written. A merge holds its input and its
    * output at once, and all partitions merge after the same stage.
    */
-  private static long cutReserve(File forest) {
-    LongSummaryStatistics generations =
-        Stream.of(requireNonNullElse(forest.listFiles(), new File[0]))
-            .mapToLong(DataFolder::usedBytes)
-            .summaryStatistics();
+  private static long cutReserve(LongSummaryStatistics generations) {
     long largest = Math.max(0, generations.getMax());
     return Math.max(0, 2 * largest - (generations.getSum() - largest));
+  }
+
+  /**
+   * The serving forest stops growing at a fill of 1. Version 0.2.0 reserved only 1.25 times the
+   * forest, so the links that it acknowledged may need the rest of the reserve, unless a job does.
+   */
+  private static boolean hasRoomForBacklog(long free, LongSummaryStatistics generations) {
+    return generations.getCount() == 1 && free > generations.getMax() * 5 / 4;
+  }
+
+  private static LongSummaryStatistics generationBytes(File forest) {
+    return Stream.of(requireNonNullElse(forest.listFiles(), new File[0]))
+        .mapToLong(DataFolder::usedBytes)
+        .summaryStatistics();
   }
 
   /** A File gives 0 if it fails, and a disk that passed for full could set off aging. */

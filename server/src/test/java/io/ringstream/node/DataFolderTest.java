@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataFolderTest {
   @Test
@@ -80,13 +79,26 @@ class DataFolderTest {
 
   /** The serving forest stops growing on a disk that has only its reserve. */
   @Test
-  @ExpectedToFail("After an upgrade, the larger reserve can leave no room for acknowledged links")
   void roomThatAnEarlierReleaseCountedOnIsStillThere(@TempDir Path data) throws Exception {
     Files.write(
         Files.createDirectories(data.resolve("forest/1/0")).resolve("0-4.run"), new byte[4 << 20]);
 
+    NodeReport.Disk disk = DataFolder.measure(data.toFile(), limitedTo(10 << 20, data));
+
+    assertThat(disk.hasOnlyItsReserve()).isFalse();
+    assertThat(disk.full()).isTrue();
+    assertThat(DataFolder.measure(data.toFile(), limitedTo(9 << 20, data)).hasOnlyItsReserve())
+        .isTrue();
+  }
+
+  @Test
+  void aJobHasTheWholeReserve(@TempDir Path data) throws Exception {
+    Files.write(
+        Files.createDirectories(data.resolve("forest/1/0")).resolve("0-4.run"), new byte[4 << 20]);
+    Files.createDirectories(data.resolve("forest/2/0"));
+
     assertThat(DataFolder.measure(data.toFile(), limitedTo(10 << 20, data)).hasOnlyItsReserve())
-        .isFalse();
+        .isTrue();
   }
 
   private static NodeConfig limitedTo(long bytes, Path data) {

@@ -11,6 +11,9 @@ final class TimeToFullEstimator {
   /** A fall of more than this is a cut or new room, and what came before says nothing any more. */
   private static final double RELIEF = 0.02;
 
+  /** A full disk stays just below 1 while its forest may still grow. */
+  private static final double FULL = Math.nextDown(1.0);
+
   private final Deque<Sample> samples = new ArrayDeque<>();
 
   private record Sample(long seconds, double fill) {}
@@ -26,7 +29,7 @@ final class TimeToFullEstimator {
     }
     long elapsed = nowSeconds - samples.getFirst().seconds();
     double growth = fill - samples.getFirst().fill();
-    if (fill >= 1) {
+    if (fill >= FULL) {
       return 0;
     }
     return growth > 0 && elapsed >= STEP_SECONDS

@@ -15,6 +15,11 @@ class TimeToFullEstimatorTest {
   }
 
   @Test
+  void aDiskThatOnlyItsForestMayFillIsFull() {
+    assertThat(trend.secondsUntilFull(0, Math.nextDown(1.0))).isZero();
+  }
+
+  @Test
   void steadyGrowthGoesOn() {
     trend.secondsUntilFull(0, 0.4);
     assertThat(trend.secondsUntilFull(600, 0.5)).isCloseTo(3_000, within(1.0));
