@@ -263,7 +263,23 @@ final class RaftRpcHandler {
     } else {
       machine.syncLogFolder();
     }
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      requireNoLaterVote(request.getLeaderTerm());
+    }
     return reply;
+  }
+
+  /**
+   * Ratis releases its lock between accepting entries and logging them. A vote in between has not
+   * seen them, so its candidate may lack them, and they must not count towards a commit.
+   */
+  private void requireNoLaterVote(long leaderTerm) throws IOException {
+    // A vote reads the log and raises the term under this lock.
+    synchronized (division.get()) {
+      if (term() > leaderTerm) {
+        throw new IOException("a later term began during the append");
+      }
+    }
   }
 
   /** Ratis would forget to load a snapshot that arrives while the last one is being loaded. */
