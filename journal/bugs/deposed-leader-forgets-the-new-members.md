@@ -7,7 +7,7 @@
 **Cause.** Ratis takes the configurations of an append before it truncates the entries that the append replaces. The truncation then drops the new configurations from memory too. The log had them, but the member counted votes by the old list. Shards run the same code.
 
 **Fix.** After each append, a member adopts those of its configurations that its log has and that are newer than the one in memory (`MembershipElections.restore`).
-That comes just after Ratis has restarted the election timer. So a thread that stood still there for a whole timeout could still leave the old list in force for one election.
+No election [begins before that](stalled-thread-lets-a-member-stand-by-a-wrong-list.md).
 
 **Test.** `TruncatedMembersTest`, which failed in three runs of four without the fix.
 

@@ -11,7 +11,7 @@ The guard against such logs looked only when it opened one.
 **Fix.** A member that was opened with others never goes by a list of itself alone while it rejoins. It goes by the members that it was opened with, as it does while its log is empty (`MembershipElections`).
 That holds for the controller too, for a snapshot from before the growth, and for a first node that has left a group and joins it again. `trust-disk` ends the rejoin phase, so it still lets a sole member lead.
 
-**What is left.** The list is replaced just after Ratis has taken the entries, which restarts its election timer. By reading, that one thread would have to stand still for a whole timeout between the two.
+At first [a thread that stood still](stalled-thread-lets-a-member-stand-by-a-wrong-list.md) could still let that happen.
 
 **Test.** `SecondMemberTest.theFirstDoesNotElectItselfWhileItCopiesTheLogFromBeforeTheGrowth`. A case of `LogRecoveryTest` relied on such an election, and now opens its log again as a sole member before it reads it.
 

@@ -50,6 +50,10 @@ final class MembershipElections {
 
   private record Substitution(RaftConfiguration logged, RaftConfiguration union) {}
 
+  interface RatisCall<R> {
+    R run() throws IOException;
+  }
+
   MembershipElections(
       Supplier<RaftServer.Division> division, List<Integer> hint, RejoinGuard rejoinGuard) {
     this.division = division;
@@ -73,10 +77,40 @@ final class MembershipElections {
   }
 
   /**
+   * Runs a call in which Ratis may take another configuration, and corrects that. No election of
+   * this member begins in between, however long the thread stands still. Ratis ends one that is
+   * under way before it takes anything from a leader. Calls must not overlap.
+   *
+   * @param appended the entries that the call brings
+   */
+  <R> R correcting(List<LogEntryProto> appended, RatisCall<R> call) throws IOException {
+    pause();
+    try {
+      return call.run();
+    } finally {
+      restore(appended);
+      unite();
+      resume();
+    }
+  }
+
+  /** Keeps this member from beginning an election. It still votes, which depends on no list. */
+  void pause() throws IOException {
+    RatisInternals.pauseElections(division.get());
+  }
+
+  void resume() throws IOException {
+    RaftServer.Division member = division.get();
+    synchronized (member) {
+      RatisInternals.resumeElections(member);
+    }
+  }
+
+  /**
    * Ratis takes the configurations of an append first, and then drops them from memory together
    * with the uncommitted entries that the append replaces. This puts back those that the log has.
    */
-  void restore(List<LogEntryProto> appended) throws IOException {
+  private void restore(List<LogEntryProto> appended) throws IOException {
     RaftServer.Division member = division.get();
     for (LogEntryProto entry : appended) {
       if (entry.hasConfigurationEntry()) {

@@ -11,6 +11,7 @@ import io.ringstream.platform.raft.RaftMessages.RaftReply;
 import io.ringstream.platform.raft.RaftMessages.TermConfirmed;
 import io.ringstream.platform.raft.RaftMessages.Vote;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -248,14 +249,8 @@ final class RaftRpcHandler {
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    AppendEntriesReplyProto reply;
-    try {
-      reply = server.appendEntries(request);
-    } finally {
-      // The election timer runs again, and a sync can outlast it.
-      elections.restore(request.getEntriesList());
-      elections.unite();
-    }
+    AppendEntriesReplyProto reply =
+        elections.correcting(request.getEntriesList(), () -> server.appendEntries(request));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
         && request.getEntriesCount() > 0) {
       isShortOfRoom = false;
@@ -307,8 +302,8 @@ final class RaftRpcHandler {
     machine.expect(incoming);
     // Ratis swaps the folder, in which the state machine may be saving a snapshot of its own.
     synchronized (machine.getStateMachineStorage()) {
-      InstallSnapshotReplyProto reply = server.installSnapshot(incoming.forRatis());
-      elections.unite();
+      InstallSnapshotReplyProto reply =
+          elections.correcting(List.of(), () -> server.installSnapshot(incoming.forRatis()));
       installed =
           request.getSnapshotChunk().getDone()
               && reply.getResult() == InstallSnapshotResult.SUCCESS;

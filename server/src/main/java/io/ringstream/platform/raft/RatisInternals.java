@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -34,6 +35,9 @@ final class RatisInternals {
       method("ConfigurationManager", "addRaftConfigurationImpl");
   private static final Method ADOPT_MEMBERS =
       method("ServerState", "setRaftConf", LogEntryProto.class);
+  private static final Method GET_ROLE = method("RaftServerImpl", "getRole");
+  private static final Method PAUSE_ELECTIONS = method("RoleInfo", "setLeaderElectionPause");
+  private static final Field ELECTION = field("RoleInfo", "leaderElection");
   private static final Field CONFIGURATIONS = field("ServerState", "configurationManager");
 
   private RatisInternals() {}
@@ -41,6 +45,27 @@ final class RatisInternals {
   /** Takes a member out of the state {@code STARTING}, and starts its election timer. */
   static void startAsFollower(RaftServer.Division member) throws IOException {
     call(START_AS_PEER, member, RaftPeerRole.FOLLOWER);
+  }
+
+  /** If its timer runs out from now on, the member becomes a candidate that holds no election. */
+  static void pauseElections(RaftServer.Division member) throws IOException {
+    call(PAUSE_ELECTIONS, role(member), true);
+  }
+
+  /** Such a candidate would wait for ever, so it becomes a follower with a new timer. */
+  static void resumeElections(RaftServer.Division member) throws IOException {
+    call(PAUSE_ELECTIONS, role(member), false);
+    if (member.getInfo().isCandidate() && member.getInfo().isAlive() && !holdsElection(member)) {
+      call(CHANGE_TO_FOLLOWER, member, member.getInfo().getCurrentTerm(), false, "resumed");
+    }
+  }
+
+  private static boolean holdsElection(RaftServer.Division member) throws IOException {
+    try {
+      return ((AtomicReference<?>) ELECTION.get(role(member))).get() != null;
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
   }
 
   /** The last entry of the log, or of the snapshot if the log is empty. */
@@ -82,6 +107,10 @@ final class RatisInternals {
   /** Goes by the configuration in that entry of the log, as when the entry arrives. */
   static void adopt(RaftServer.Division member, LogEntryProto entry) throws IOException {
     call(ADOPT_MEMBERS, state(member), entry);
+  }
+
+  private static Object role(RaftServer.Division member) throws IOException {
+    return requireNonNull(call(GET_ROLE, member));
   }
 
   private static Object state(RaftServer.Division member) throws IOException {

@@ -140,6 +140,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
 
   void start(boolean trustDisk) throws IOException {
     division = server.getDivision(groupId);
+    elections.pause();
     server.start();
     // Ratis would wait for the missing entries for ever.
     SnapshotInfo snapshot = machine.getLatestSnapshot();
@@ -154,6 +155,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     }
     snapshotCheck.opened(machine.lastOfSnapshot(), entryNearestFloor());
     elections.allowStanding();
+    elections.resume();
     endpoint
         .loop()
         .execute(new RejoinDriver(group, this, hint, rejoinGuard, fence, endpoint)::proceed);

@@ -9,8 +9,10 @@ import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -148,6 +150,60 @@ class SecondMemberTest {
 
     group.network = InProcessGroup.Network.SOUND;
     group.awaitText(BOTH, "first " + large + large + "second");
+  }
+
+  /** The thread that has handed the first entries to Ratis stands still as it reads the members. */
+  @Test
+  void norDoesItIfAThreadStandsStillBeforeItsListIsCorrected() throws Exception {
+    String large = "x".repeat(ReplicatedLog.MAX_ENTRY_BYTES * 2 / 3);
+    group.append(FIRST, large);
+    group.append(FIRST, large);
+    growUntilBothAreMembers();
+    group.append(BOTH, "second");
+    group.stop(0);
+    DurableFiles.deleteTree(group.folderOf(0));
+    group.network = (_, _, _) -> false;
+    var members = new StallingMembers();
+    RatisLog<?> first = (RatisLog<?>) group.open(0, members, RecoveryEpoch.ONLY);
+    group.network = InProcessGroup.Network.SOUND;
+
+    await(() -> members.hasStalled);
+    group.network = (from, to, _) -> from == to;
+    Thread.sleep(4 * RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS + 1_000);
+    boolean led = first.division().getInfo().isLeader();
+    members.goOn.complete(true);
+    assertThat(led).isFalse();
+
+    // Its timer ran out meanwhile, and must run again.
+    var votesAsked = new AtomicInteger();
+    group.network =
+        (from, to, request) -> {
+          votesAsked.addAndGet(from == 0 && request instanceof AskVote ? 1 : 0);
+          return from == to;
+        };
+    await(() -> votesAsked.get() > 0);
+    group.network = InProcessGroup.Network.SOUND;
+    group.awaitText(BOTH, "first " + large + large + "second");
+  }
+
+  private static final class StallingMembers extends AbstractList<Integer> {
+    final CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+    volatile boolean hasStalled;
+
+    @Override
+    public Integer get(int index) {
+      if (StackWalker.getInstance()
+          .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("append")))) {
+        hasStalled = true;
+        goOn.join();
+      }
+      return BOTH.get(index);
+    }
+
+    @Override
+    public int size() {
+      return BOTH.size();
+    }
   }
 
   private void growUntilBothAreMembers() throws InterruptedException {
