@@ -208,6 +208,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A node with little bandwidth is not marked as slow (open)](a-node-with-little-bandwidth-is-not-marked-slow.md)
 - [A repair under heavy load once interrupted fresh answers (open)](a-repair-under-load-interrupts-fresh-answers.md)
 - [A stage can retire with one copy (open)](a-stage-retires-with-one-copy.md)
+- [A cluster of one that restarts waits for a second node that died while joining (open)](sole-node-waits-for-a-dead-joiner.md)
 - [A hold that no longer compiled made every backup unrestorable](accepted-hold-makes-every-backup-unrestorable.md)
 - [The 409 for a failed tagging with `now` advised an order that was itself refused](advice-for-a-failed-tagging-with-now-is-refused.md)
 - [Aging cannot thin links that share one time (open)](aging-cannot-thin-links-that-share-one-time.md)

@@ -210,6 +210,7 @@ public final class LocalShardReplicas {
             placement.joinersOf(config.id()),
             placement.isAtRest(),
             placement.epoch().seenBy(incarnation));
+        askIfJoinersAreNeeded(shard, replica);
       }
     } else if (replica.replicaHandle.isVacated()) {
       replicas.remove(shard);
@@ -259,6 +260,22 @@ public final class LocalShardReplicas {
   private boolean mayOpen(ReplicaPlacement placement) {
     return !placement.members().equals(List.of(config.id()))
         || controller.isConfirmed(metadataCache.metadata());
+  }
+
+  /**
+   * A sole member whose log has all that was acknowledged need not wait for a silent joiner. A
+   * controller of one member cannot tell, since it may be on the same older disk.
+   */
+  private void askIfJoinersAreNeeded(int shard, Replica replica) {
+    if (replica.replicaHandle.waitsForJoiners()
+        && !metadataCache.metadata().control().members().equals(List.of(config.id()))
+        && replica.leaderlessTicks++ % LEADERLESS_TICKS == 0) {
+      main.loop()
+          .when(
+              controller.call(floorRead(shard, replica), FLOOR_TIMEOUT_MILLIS),
+              replica.replicaHandle::learnFloor,
+              _ -> {});
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.raft.ReplicatedLog.Growth;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,6 +36,8 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   private final Supplier<M> newMachine;
   private volatile @Nullable Open<R, M> taken;
   private volatile boolean changing;
+  private volatile boolean waitsForJoiners;
+  private volatile @Nullable LogEntryId floor;
   private boolean vacated;
   private boolean warned;
   private int openedEpoch = -1;
@@ -132,16 +135,25 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
             Runnable stepBack = maintenance.goFirst();
             Path log = folder.resolve("log");
             boolean lacksMembers = members.size() > 1 && logs.hasOneMember(log);
-            boolean outgrown = lacksMembers && (settled || logs.hasGrown(group, members));
+            boolean outgrown =
+                lacksMembers && (settled || logs.growthOf(group, members) == Growth.SHOWN);
             if (lacksMembers && !outgrown && !logs.trustsDisk()) {
               warnOfWait(log, members);
               stepBack.run();
               return;
             }
-            boolean hasBeenJoined =
-                !joiners.isEmpty()
-                    && (logs.hasOneMember(log) || logs.isEmpty(log))
-                    && logs.hasGrown(group, joiners);
+            Growth growth =
+                !joiners.isEmpty() && (logs.hasOneMember(log) || logs.isEmpty(log))
+                    ? logs.growthOf(group, joiners)
+                    : Growth.DENIED;
+            waitsForJoiners = growth == Growth.UNKNOWN && !mayLeadAlone(log);
+            if (waitsForJoiners) {
+              warnOfWait(log, joiners);
+              stepBack.run();
+              return;
+            }
+            floor = null;
+            boolean hasBeenJoined = growth == Growth.SHOWN;
             outgrown |= hasBeenJoined;
             if (outgrown && Files.exists(log)) {
               LOG.warn(
@@ -165,6 +177,23 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
             stepBack.run();
           });
     }
+  }
+
+  /** Whether a sole member's log stays closed, because a silent joiner may have a later one. */
+  public boolean waitsForJoiners() {
+    return waitsForJoiners;
+  }
+
+  /** Ends that wait if the log reaches that entry, the last that the group's witness acted on. */
+  public void learnFloor(LogEntryId acknowledged) {
+    if (waitsForJoiners) {
+      floor = acknowledged;
+    }
+  }
+
+  private boolean mayLeadAlone(Path log) {
+    LogEntryId known = floor;
+    return logs.trustsDisk() || (known != null && logs.reaches(log, known));
   }
 
   private void warnOfWait(Path log, List<Integer> members) {

@@ -17,6 +17,7 @@ import io.ringstream.platform.raft.RaftMessages.GetTermAndConfig;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.raft.RaftMessages.Rejoin;
 import io.ringstream.platform.raft.RaftMessages.Reopen;
+import io.ringstream.platform.raft.ReplicatedLog.Growth;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -26,11 +27,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,14 +152,39 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     }
   }
 
-  /** No list without the old one is logged before the sole member has committed the change. */
   @Override
-  public boolean hasGrown(int group, List<Integer> members) {
-    return anyOtherReplies(
-        members,
-        new GetTermAndConfig(group),
-        its ->
-            its.membersIndex() >= 0 && its.electorates().stream().allMatch(all -> all.size() > 1));
+  public boolean reaches(Path folder, LogEntryId entry) {
+    try {
+      List<Path> own = RaftLogVerifier.foldersIn(folder);
+      if (own.isEmpty()) {
+        return LogEntryId.NONE.isAtLeast(entry);
+      }
+      LogRecovery log = LogRecovery.plan(own.getFirst(), true);
+      return new LogEntryId(log.lastTerm(), log.lastIndex()).isAtLeast(entry);
+    } catch (CorruptFileException _) {
+      return false;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public Growth growthOf(int group, List<Integer> members) {
+    var growth = Growth.DENIED;
+    for (var reply : askOthers(members, new GetTermAndConfig(group))) {
+      Optional<RejoinGuard.TermAndConfig> its = reply.join();
+      if (its.isEmpty()) {
+        growth = Growth.UNKNOWN;
+      } else if (showsGrowth(its.get())) {
+        return Growth.SHOWN;
+      }
+    }
+    return growth;
+  }
+
+  /** No list without the old one is logged before the sole member has committed the change. */
+  private static boolean showsGrowth(RejoinGuard.TermAndConfig its) {
+    return its.membersIndex() >= 0 && its.electorates().stream().allMatch(all -> all.size() > 1);
   }
 
   @Override
@@ -233,18 +259,18 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
   }
 
   private boolean isLedByAnother(int group, List<Integer> members) {
-    return anyOtherReplies(members, new ConfirmLeadership(group), _ -> true);
+    return askOthers(members, new ConfirmLeadership(group)).stream()
+        .anyMatch(reply -> reply.join().isPresent());
   }
 
-  private <R> boolean anyOtherReplies(
-      List<Integer> members, RpcRequest<R> request, Predicate<R> wanted) {
-    List<CompletableFuture<Boolean>> replies =
-        members.stream()
-            .filter(member -> member != endpoint.self())
-            .map(member -> endpoint.peers().call(member, request, ASK_MILLIS))
-            .map(call -> call.handle((reply, failure) -> failure == null && wanted.test(reply)))
-            .toList();
-    return replies.stream().anyMatch(CompletableFuture::join);
+  /** The reply of a member that fails or is silent is empty. */
+  private <R> List<CompletableFuture<Optional<R>>> askOthers(
+      List<Integer> members, RpcRequest<R> request) {
+    return members.stream()
+        .filter(member -> member != endpoint.self())
+        .map(member -> endpoint.peers().call(member, request, ASK_MILLIS))
+        .map(call -> call.handle((reply, _) -> Optional.ofNullable(reply)))
+        .toList();
   }
 
   private <R> CompletableFuture<R> run(int group, Step<R> step) {

@@ -91,6 +91,16 @@ public interface ReplicatedLog<R> {
 
   void close();
 
+  /** Whether a group that had one member has had several since, by the logs of other nodes. */
+  enum Growth {
+    /** One of them shows it. */
+    SHOWN,
+    /** All have answered, and none shows it. */
+    DENIED,
+    /** One that is silent might show it. */
+    UNKNOWN
+  }
+
   /** Opens logs. */
   interface Factory {
     /** Whether that folder's disk has those bytes now, beside what the logs have yet to apply. */
@@ -122,9 +132,14 @@ public interface ReplicatedLog<R> {
       return false;
     }
 
-    /** Whether another member's log shows that the group has had several members. Blocks. */
-    default boolean hasGrown(int group, List<Integer> members) {
-      return false;
+    /** Whether the log in that folder, which is not open, ends at or after that entry. */
+    default boolean reaches(Path folder, LogEntryId entry) {
+      return true;
+    }
+
+    /** Asks the logs of the others among those members. Blocks. */
+    default Growth growthOf(int group, List<Integer> members) {
+      return Growth.DENIED;
     }
 
     /** Whether the operator vouches for this node's disk. */

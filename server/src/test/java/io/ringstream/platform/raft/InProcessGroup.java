@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Real members of one group in one process, on a network that the test controls. */
 final class InProcessGroup implements AutoCloseable {
@@ -76,6 +77,17 @@ final class InProcessGroup implements AutoCloseable {
 
   /** Opens a sole member's log as its node does, while the metadata has those nodes joining. */
   void take(int node, List<Integer> joiners) {
+    if (!taker(node, joiners).opens(null)) {
+      throw new AssertionError("the log stays closed");
+    }
+  }
+
+  interface Taker {
+    /** Tries once, after the node has heard that floor, if any. */
+    boolean opens(@Nullable LogEntryId floor);
+  }
+
+  Taker taker(int node, List<Integer> joiners) {
     Text machine = new Text();
     machines.put(node, machine);
     var endpoint = new LoopRpc(new FaultyRpc(node), new ThreadEventLoop("member-" + node));
@@ -88,9 +100,15 @@ final class InProcessGroup implements AutoCloseable {
             new RatisLogFactory(endpoint, false),
             loop,
             () -> machine);
-    handle.take(List.of(node), joiners, false, RecoveryEpoch.ONLY);
-    loop.runFor(0);
-    logs.put(node, handle.taken().orElseThrow().log());
+    return floor -> {
+      if (floor != null) {
+        handle.learnFloor(floor);
+      }
+      handle.take(List.of(node), joiners, false, RecoveryEpoch.ONLY);
+      loop.runFor(0);
+      handle.taken().ifPresent(taken -> logs.put(node, taken.log()));
+      return handle.taken().isPresent();
+    };
   }
 
   ReplicatedLog<String> log(int node) {

@@ -68,20 +68,47 @@ class SecondMemberTest {
   }
 
   @Test
-  @ExpectedToFail("An older disk of the first node opens alone if the second is silent just then")
   void anOlderDiskOfTheFirstDoesNotOpenAloneWhileTheSecondIsAway() throws Exception {
     Path older = folder.resolve("older");
     copy(group.folderOf(0), older);
     growUntilBothAreMembers();
-    group.append(BOTH, "second");
+    LogEntryId floor = group.append(BOTH, "second");
     group.stop(0);
     group.stop(1);
     DurableFiles.deleteTree(group.folderOf(0));
     copy(older, group.folderOf(0));
 
-    group.take(0, List.of(1));
+    InProcessGroup.Taker first = group.taker(0, List.of(1));
+    assertThat(first.opens(null)).isFalse();
+    assertThat(first.opens(floor)).isFalse();
 
+    group.open(1, FIRST, RecoveryEpoch.ONLY);
+    assertThat(first.opens(floor)).isTrue();
     assertThat(((RatisLog<?>) group.log(0)).standing().electorates()).doesNotContain(Set.of(0));
+    group.awaitText(BOTH, "first second");
+  }
+
+  @Test
+  void aDiskWithAllThatWasAcknowledgedGoesOnWithoutASecondThatDied() throws Exception {
+    LogEntryId floor = group.append(FIRST, "second ");
+    group.stop(0);
+    group.stop(1);
+
+    InProcessGroup.Taker first = group.taker(0, List.of(1));
+    assertThat(first.opens(null)).isFalse();
+    assertThat(first.opens(floor)).isTrue();
+
+    group.append(FIRST, "third");
+    assertThat(group.text(0)).isEqualTo("first second third");
+  }
+
+  @Test
+  @ExpectedToFail("A cluster of one that restarts waits for a second node that never joined")
+  void withoutAWitnessTheFirstGoesOnThoughTheSecondDiedBeforeItJoined() {
+    group.stop(0);
+    group.stop(1);
+
+    assertThat(group.taker(0, List.of(1)).opens(null)).isTrue();
   }
 
   @Test
