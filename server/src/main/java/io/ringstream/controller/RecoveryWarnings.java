@@ -92,14 +92,25 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
       return Optional.empty();
     }
     List<Integer> holders = metadata().placement(shard).holders();
-    List<Integer> down = holders.stream().filter(liveness::isDown).toList();
     return Optional.of(
-        "Shard %d has no leader and takes no links: ".formatted(shard)
-            + (down.isEmpty()
-                ? "if that lasts, check the network between nodes %s, and their logs."
-                    .formatted(holders)
-                : "bring back nodes %s. If they are gone for good, see the trust-disk setting for nodes %s."
-                    .formatted(down, holders.stream().filter(liveness::isUp).toList())));
+        "Shard %d has no leader and takes no links: ".formatted(shard) + wayToALeader(holders));
+  }
+
+  /** A follower without room for what it has missed is in no majority, however it is trusted. */
+  private String wayToALeader(List<Integer> holders) {
+    List<Integer> down = holders.stream().filter(liveness::isDown).toList();
+    if (down.isEmpty()) {
+      return "if that lasts, check the network between nodes %s, and their logs."
+          .formatted(holders);
+    }
+    List<Integer> full =
+        holders.stream()
+            .filter(node -> liveness.nodeReport(node).filter(it -> it.disk().full()).isPresent())
+            .toList();
+    return full.isEmpty()
+        ? "bring back nodes %s. If they are gone for good, see the trust-disk setting for nodes %s."
+            .formatted(down, holders.stream().filter(liveness::isUp).toList())
+        : "bring back nodes %s, or free some space on nodes %s.".formatted(down, full);
   }
 
   private Optional<String> whatLacksRoom(int leaver) {

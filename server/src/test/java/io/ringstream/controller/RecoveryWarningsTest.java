@@ -26,6 +26,7 @@ class RecoveryWarningsTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
   private ClusterMetadata metadata = TestMetadata.founding(5);
   private List<Integer> running = List.of(0, 1, 2, 3, 4);
+  private List<Integer> full = List.of();
   private boolean hasLeader = true;
   private boolean isComplete = true;
   private long progressEachSecond;
@@ -40,6 +41,17 @@ class RecoveryWarningsTest {
         .contains(
             "Shard 0 has no leader", "bring back nodes [0]", "trust-disk setting for nodes [1, 2]")
         .doesNotContain("still saved", "by themselves", "made elsewhere");
+  }
+
+  @Test
+  void aShardWhoseSurvivorHasAFullDiskNeedsRoomAndNoTrust() {
+    running = List.of(1, 2, 3, 4);
+    hasLeader = false;
+    full = List.of(2, 3);
+
+    assertThat(warningsAfter(10))
+        .contains("Shard 0 has no leader", "bring back nodes [0], or free some space on nodes [2].")
+        .doesNotContain("trust-disk");
   }
 
   @Test
@@ -113,7 +125,7 @@ class RecoveryWarningsTest {
             .toList();
     long progress = progressEachSecond * nowMillis;
     var disk =
-        new NodeReport.Disk(0, false)
+        new NodeReport.Disk(0, full.contains(node))
             .including(List.of(new NodeReport.ShardSize(0, progress, 0, progress)));
     liveness.heard(
         node,
