@@ -428,6 +428,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The jobs that 0.2.0 had stored still used each node's own rules for a time zone](stored-jobs-use-each-nodes-own-zone-rules.md)
 - [One stray byte between JSON objects on one line lost all the objects after it](stray-byte-loses-the-rest-of-a-line-of-objects.md)
 - [A machine that woke from a suspension dated its first links too early](suspended-machine-dates-links-too-early.md)
+- [Heartbeats from before all machines were suspended outvoted the first after it](old-heartbeats-outvote-the-first-after-a-suspension.md)
 - [The documented syslog-ng configuration skipped a file that was rotated during an outage](syslog-ng-skips-a-rotated-file-during-an-outage.md)
 - [The documented syslog-ng configuration loses a worker's buffer if `workers` is lowered](syslog-ng-strands-its-buffer-when-a-node-is-removed.md)
 - [A tag that was named like a subcommand tagged nothing, and succeeded](tag-named-like-a-subcommand-tags-nothing.md)

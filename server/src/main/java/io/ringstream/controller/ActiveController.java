@@ -7,6 +7,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.InheritedJobs;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.job.JobScheduler;
@@ -127,7 +128,7 @@ final class ActiveController implements CommitBatcher.Listener {
       ControllerStateMachine machine,
       NodeConfig config,
       long startedMillis,
-      InstantSource calendar,
+      ClusterClock calendar,
       JobAndAuditArchive archive,
       WatchEnvironment watchEnvironment) {
     this.security = config.security();
@@ -157,7 +158,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
 
-    this.heartbeats = new Heartbeats(endpoint, liveness);
+    this.heartbeats = new Heartbeats(endpoint, liveness, () -> calendar.reading().millis());
     this.polls = new LongPolls(loop, rounds::state);
     this.fence = new ChangeFence(log, loop::nowMillis);
     this.progressFence = new ProgressFence(fence::issue);

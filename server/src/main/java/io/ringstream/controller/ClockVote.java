@@ -23,22 +23,30 @@ final class ClockVote {
   private static final long DRAIN_MILLIS = 1_000;
 
   private final LongSupplier monotonicMillis;
-  private final long sinceMillis;
+  private final LongSupplier ownMillis;
 
   /** Each node's last reading, less this node's monotonic clock. */
   private final Map<Integer, ClockReading> offsets = new HashMap<>();
 
+  private long sinceMillis;
+  private long ownOffsetMillis;
   private long lastHeardMillis;
   private long ignoreUntilMillis = Long.MIN_VALUE;
 
-  ClockVote(LongSupplier monotonicMillis) {
+  /**
+   * @param ownMillis this machine's time of day
+   */
+  ClockVote(LongSupplier monotonicMillis, LongSupplier ownMillis) {
+    this.ownMillis = ownMillis;
     this.monotonicMillis = monotonicMillis;
     this.sinceMillis = monotonicMillis.getAsLong();
     this.lastHeardMillis = sinceMillis;
+    this.ownOffsetMillis = ownMillis.getAsLong() - sinceMillis;
   }
 
   void heard(int node, ClockReading clock) {
     long now = monotonicMillis.getAsLong();
+    startOverIfSuspended(now);
     if (now - lastHeardMillis > STALL_MILLIS) {
       ignoreUntilMillis = now + DRAIN_MILLIS;
     }
@@ -60,6 +68,7 @@ final class ClockVote {
    */
   Optional<ClusterTime> time(List<Integer> members) {
     long now = monotonicMillis.getAsLong();
+    startOverIfSuspended(now);
     List<ClockReading> heard = heardOf(members);
     if (heard.isEmpty()) {
       return Optional.empty();
@@ -111,6 +120,19 @@ final class ClockVote {
       }
     }
     return warnings;
+  }
+
+  /**
+   * If this machine's time of day has leapt ahead, its monotonic clock may have stood still. All
+   * readings are then too early, so the vote begins again, as under a new leader.
+   */
+  private void startOverIfSuspended(long now) {
+    long offset = ownMillis.getAsLong() - now;
+    if (offset > ownOffsetMillis && !ClusterClock.areClose(offset, ownOffsetMillis)) {
+      offsets.clear();
+      sinceMillis = now;
+    }
+    ownOffsetMillis = offset;
   }
 
   private List<ClockReading> heardOf(List<Integer> members) {

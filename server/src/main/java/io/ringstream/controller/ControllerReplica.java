@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.job.HoldUpdater;
 import io.ringstream.controller.job.PolicyUpdater;
@@ -64,7 +65,6 @@ import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.WatchEnvironment;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -91,7 +91,7 @@ public final class ControllerReplica {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final ControllerClient client;
-  private final InstantSource calendar;
+  private final ClusterClock calendar;
   private final Supplier<Label> newKey;
   private final WatchEnvironment watches;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
@@ -111,7 +111,7 @@ public final class ControllerReplica {
       ReplicatedLog.Factory logs,
       MetadataCache metadataCache,
       ControllerClient client,
-      InstantSource calendar,
+      ClusterClock calendar,
       Supplier<Label> newKey,
       WatchEnvironment watches) {
     this.calendar = calendar;

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -47,10 +48,10 @@ final class Heartbeats {
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
   private record Probe(long sender, long answerer) {}
 
-  Heartbeats(LoopRpc endpoint, NodeLiveness liveness) {
+  Heartbeats(LoopRpc endpoint, NodeLiveness liveness, LongSupplier ownMillis) {
     this.endpoint = endpoint;
     this.liveness = liveness;
-    this.clocks = new ClockVote(endpoint.loop()::nowMillis);
+    this.clocks = new ClockVote(endpoint.loop()::nowMillis, ownMillis);
   }
 
   void heard(Heartbeat beat, ClusterMetadata metadata) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
@@ -66,7 +67,7 @@ class ActiveControllerTest {
             machine,
             Configs.of("c", 0, TestMetadata.members(SHARDS), data, day, day),
             0,
-            InstantSource.fixed(Instant.EPOCH),
+            new ClusterClock(InstantSource.fixed(Instant.EPOCH), loop::nowMillis),
             new JobAndAuditArchive(data),
             new WatchEnvironment(null, null, new Random(1)));
     for (int shard = 0; shard < SHARDS; shard++) {

@@ -25,7 +25,9 @@ class ClockVoteTest {
 
   private long elapsedMillis;
   private long errorMillis = Duration.ofDays(-40).toMillis();
-  private final ClockVote vote = new ClockVote(() -> elapsedMillis);
+  private long leadersErrorMillis;
+  private final ClockVote vote =
+      new ClockVote(() -> elapsedMillis, () -> now() + leadersErrorMillis);
   private final ClusterClock ofNode2 =
       new ClusterClock(() -> Instant.ofEpochMilli(now() + errorMillis), () -> elapsedMillis - 77);
 
@@ -48,6 +50,23 @@ class ClockVoteTest {
     errorMillis = Duration.ofDays(40).toMillis();
 
     assertThat(ofNode2.millis()).isEqualTo(now());
+  }
+
+  /** As when one host runs them all. No monotonic clock has moved, the leader's neither. */
+  @Test
+  void readingsFromBeforeAllMachinesWereSuspendedDoNotOutvoteTheFirstAfterIt() {
+    errorMillis = 0;
+    beat(0, 1, 2);
+
+    errorMillis = Duration.ofDays(40).toMillis();
+    leadersErrorMillis = errorMillis;
+    beat(2);
+    assertThat(ofNode2.isCurrent()).isFalse();
+
+    vote.heard(0, new ClockReading(now() + errorMillis, now(), true));
+    beat(2);
+    assertThat(ofNode2.isCurrent()).isTrue();
+    assertThat(ofNode2.millis()).isEqualTo(now() + errorMillis);
   }
 
   @Test

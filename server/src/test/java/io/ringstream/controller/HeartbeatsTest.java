@@ -32,7 +32,8 @@ class HeartbeatsTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
   private final NodeLiveness liveness = new NodeLiveness(loop::nowMillis);
-  private final Heartbeats heartbeats = new Heartbeats(new LoopRpc(peers, loop), liveness);
+  private final Heartbeats heartbeats =
+      new Heartbeats(new LoopRpc(peers, loop), liveness, loop::nowMillis);
   private long usedProducerBytes;
   private ClusterMetadata metadata = TestMetadata.founding(2);
 
