@@ -181,7 +181,7 @@ public final class SlowNodeDetector {
     List<Comparison> all =
         Stream.of(Cause.values()).map(cause -> compare(metadata, liveness, node, cause)).toList();
     History history = history(node);
-    history.noteSecond(liveness.nodeReport(node).orElseThrow().incarnation());
+    history.noteSecond(liveness.lastNodeReport(node).orElseThrow().incarnation());
     Optional<Cause> cause =
         all.stream()
             .filter(Comparison::lags)

@@ -89,7 +89,7 @@ public final class StallTracker {
         if (liveness.isUp(node) && !liveness.isCurrent(node, serving, partition)) {
           // A node's partitions share its network and its disk, so one may wait for another.
           long bytes =
-              liveness.nodeReport(node).orElseThrow().partitions().stream()
+              liveness.lastNodeReport(node).orElseThrow().partitions().stream()
                   .mapToLong(NodeReport.Partition::bytes)
                   .sum();
           marks.put(new Work(Kind.PARTITION_COPY, node, partition), bytes);

@@ -3,11 +3,13 @@ package io.ringstream.controller.reconcile;
 import static io.ringstream.controller.reconcile.SlowNodeDetector.CLEAR_AFTER_SECONDS;
 import static io.ringstream.controller.reconcile.SlowNodeDetector.MARK_AFTER_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ringstream.api.Status.Delays;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.SlowNode;
 import io.ringstream.metadata.SlowNode.Cause;
 import io.ringstream.metadata.TestMetadata;
@@ -21,8 +23,9 @@ class SlowNodeDetectorTest {
   private static final Delays SLOW_DISK = new Delays(0, 450, 1);
 
   private long nowMillis;
+  private long millisEachReading;
   private long incarnation = 1;
-  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis += millisEachReading);
   private final SlowNodeDetector slowNodes = new SlowNodeDetector(liveness, () -> nowMillis);
   private ClusterMetadata metadata = TestMetadata.founding(8);
 
@@ -114,6 +117,26 @@ class SlowNodeDetectorTest {
   void ofTwoNodesNeitherIsMarked() {
     metadata = TestMetadata.founding(2);
     assertThat(pass(60, Map.of(1, SLOW_DISK))).isEmpty();
+  }
+
+  /** Each round begins a little earlier before the nodes count as down. */
+  @Test
+  void nodesMayGoDownAtAnyMomentOfARound() {
+    var directory = new DirectoryAssignment(List.of(List.of(0, 1, 2)), 1, 1);
+    metadata = metadata.with(metadata.serving().with(directory));
+    for (int millisLeft = 1; millisLeft < 1_000; millisLeft++) {
+      for (Runnable check :
+          List.<Runnable>of(
+              () -> slowNodes.judge(metadata),
+              () -> liveness.stalls().observe(metadata, liveness, nowMillis))) {
+        millisEachReading = 0;
+        pass(1, Map.of());
+        nowMillis += NodeLiveness.SILENCE_MILLIS - millisLeft;
+        millisEachReading = 1;
+
+        assertThatCode(check::run).doesNotThrowAnyException();
+      }
+    }
   }
 
   private List<SlowNode> pass(int seconds, Map<Integer, Delays> unusual) {
