@@ -12,7 +12,7 @@ And for the moment in which the log has both the old list and the new, Ratis let
 For the controller the answer is sure to come, since the joiner calls the first node, and answers its guard only once its log is open (`SoleMemberGuard`).
 In the joint configuration both members go by the new list alone, so both must vote (`MembershipElections`).
 
-**The second fix.** At first a shard asked once, and opened its log if the joiner was silent, since a node that died while joining must not stop the cluster. The older log could then overwrite the joiner's.
+**The second fix.** At first a shard asked once, and opened its log if the joiner was silent, since a node that died while joining must not stop the cluster. On real processes it was enough that the joiner's disk was slow at the start: the shard then refused for lost links that the joiner had. With this fix, the same run kept every link.
 Now the log stays closed, and asks again, until one of three things happens: the joiner answers, even with an empty folder; the controller names a last acknowledged entry that the log has; or `trust-disk` is set.
 A controller whose only member is that node is not asked, since it may be on the same older disk. Such a controller [waits for the joiner](sole-node-waits-for-a-dead-joiner.md) anyway.
 
