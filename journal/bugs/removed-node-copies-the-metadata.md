@@ -7,7 +7,7 @@
 **Cause:** The controller sent news in reply to every heartbeat, and the node needed them to check tokens for its status.
 
 **Fix:** The version that tells a node of its removal is its last. Its heartbeats say so, and it asks no peer for more. It trusts no token by that
-copy, but asks the controller about each secret. A node that was away at its removal still gets one version, the newest.
+copy, but asks the controller about each secret. A node that was away at its removal still got one version, the newest, [until a later fix](node-that-missed-its-removal-gets-later-secrets.md).
 This protects a machine that was forgotten. Whoever holds its key can pose as any node, so SECURITY.md still says to replace the certificates.
 
 **Test:** `LockoutIT.aRemovedNodeCopiesNoLaterTokenButJudgesThemAll`. It replaces a case of `ActiveControllerTest` that was expected to fail.

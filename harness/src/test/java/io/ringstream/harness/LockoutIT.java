@@ -90,10 +90,41 @@ class LockoutIT {
       }
       assertThat(sureStatusFor(outside.bearing(later))).isEqualTo(200);
       assertThat(sureStatusFor(outside.bearing(earlier))).isEqualTo(401);
-      assertThat(Files.readString(cluster.data(removed).resolve("plan"), ISO_8859_1))
-          .contains(Secrets.sha256(cluster.token()))
-          .doesNotContain(Secrets.sha256(later));
+      assertThat(metadataOf(cluster, 0)).contains(Secrets.sha256(later));
+      assertThat(metadataOf(cluster, removed)).doesNotContain(Secrets.sha256(later));
     }
+  }
+
+  @Test
+  void aNodeThatWasAwayAtItsRemovalLearnsOfThatAndOfNoSecret() throws IOException {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(4));
+    int removed = 3;
+    Path replica = cluster.data(removed).resolve("shard-3");
+    Await.until("a replica", () -> Files.exists(replica), exists -> exists);
+    cluster.kill(removed);
+    for (String step : List.of("drain", "remove")) {
+      Script.run("nodes", step, removed, "--dir", cluster.dir()).requireSuccess();
+    }
+    String later = createToken(cluster, "later");
+    for (Request set :
+        List.of(
+            Request.put("/v1/holds/case", Map.of("keep", "src == 'suspect'")),
+            Request.put("/v1/mutes/case", Map.of("where", "src == 'suspect'")))) {
+      Await.until("a predicate", () -> cluster.endpoint(0).send(set), Reply::isSuccess);
+    }
+
+    cluster.restart(removed);
+
+    Await.until("its notice", () -> cluster.log(removed), log -> log.contains("has been removed"));
+    Await.until("its replica to go", () -> Files.exists(replica), exists -> !exists);
+    assertThat(metadataOf(cluster, 0)).contains(Secrets.sha256(later), "suspect");
+    assertThat(metadataOf(cluster, removed)).doesNotContain(Secrets.sha256(later), "suspect");
+    assertThat(sureStatusFor(cluster.endpoint(removed))).isEqualTo(200);
+    assertThat(cluster.crashed()).isEmpty();
+  }
+
+  private static String metadataOf(LocalCluster cluster, int node) throws IOException {
+    return Files.readString(cluster.data(node).resolve("plan"), ISO_8859_1);
   }
 
   private static int sureStatusFor(Endpoint caller) {

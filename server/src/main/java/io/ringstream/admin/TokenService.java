@@ -131,7 +131,9 @@ public final class TokenService implements ClusterApi.Tokens {
   }
 
   private Optional<Token> yetToOffer(AccessTokens accessTokens) {
-    return configured.filter(first -> !accessTokens.configured().contains(first.sha256()));
+    // A removed node is not told which hashes have been offered.
+    return configured.filter(
+        first -> !controller.isRemoved() && !accessTokens.configured().contains(first.sha256()));
   }
 
   /** The metadata shows when the controller has accepted the offer, so the reply is not needed. */

@@ -297,12 +297,15 @@ public final class ControllerReplica {
 
   private MetadataResponse metadataResponse(GetMetadata ask) {
     ClusterMetadata metadata = metadataCache.latest();
+    if (metadata != null && metadata.removed().contains(config.id())) {
+      throw RpcException.declined("this node has been removed, and its metadata is incomplete");
+    }
     if (metadata != null && soleMemberGuard.mustKeepSilent(metadata)) {
       throw RpcException.declined("this node is opening its log of the controller");
     }
     return new MetadataResponse(
         metadata != null && metadata.version() > ask.knownVersion()
-            ? MetadataUpdate.page(metadata, ask.endedJobs())
+            ? MetadataUpdate.pageFor(ask.node(), metadata, ask.endedJobs())
             : null,
         configured(),
         client.isControllerReachable());

@@ -91,7 +91,9 @@ final class Heartbeats {
 
   HeartbeatResponse reply(Heartbeat beat, ControllerState state) {
     return new HeartbeatResponse(
-        hasNews(beat, state) ? MetadataUpdate.page(state.metadata(), beat.endedJobs()) : null,
+        hasNews(beat, state)
+            ? MetadataUpdate.pageFor(beat.node().id(), state.metadata(), beat.endedJobs())
+            : null,
         ready,
         // A node serves once it has the time, and must know by then when the oldest links arrived.
         state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null),

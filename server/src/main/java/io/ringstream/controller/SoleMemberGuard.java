@@ -166,7 +166,8 @@ final class SoleMemberGuard {
     endpoint
         .loop()
         .when(
-            endpoint.call(node, new GetMetadata(version, metadataCache.endedJobs()), ASK_MILLIS),
+            endpoint.call(
+                node, new GetMetadata(config.id(), version, metadataCache.endedJobs()), ASK_MILLIS),
             response -> {
               asked.remove(node);
               MetadataUpdate newer = response.revision();

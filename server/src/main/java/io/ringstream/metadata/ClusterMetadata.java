@@ -347,6 +347,22 @@ public record ClusterMetadata(
             .noneMatch(mute -> LinkPredicate.of(mute.spec().formula()).readsTags());
   }
 
+  /**
+   * What a removed node is told: no token, and no predicate of a job, hold or policy. It must
+   * neither pass that on, nor read links by it.
+   */
+  ClusterMetadata withoutSecrets() {
+    return edit(
+        copy -> {
+          copy.accessTokens = AccessTokens.EMPTY;
+          copy.jobs = List.of();
+          copy.failedTaggings = List.of();
+          copy.retiredFailures = List.of();
+          copy.holds = Map.of();
+          copy.policies = Map.of();
+        });
+  }
+
   public ClusterMetadata withVersion(long next) {
     return edit(copy -> copy.version = next);
   }

@@ -28,6 +28,13 @@ public record MetadataUpdate(
     return with(metadata, leftOut, metadata.jobs(leftOut, metadata.placedJobs()), false);
   }
 
+  /** The next page for that node. One that has been removed gets no secrets. */
+  public static MetadataUpdate pageFor(int node, ClusterMetadata metadata, int endedJobsKnown) {
+    return metadata.removed().contains(node)
+        ? of(metadata.withoutSecrets(), 0)
+        : page(metadata, endedJobsKnown);
+  }
+
   /**
    * Returns one page of an update, for a node that may lack more jobs than one message holds, as a
    * new one does.

@@ -376,10 +376,12 @@ public final class LocalShardReplicas {
 
   /**
    * A new epoch may put other links at positions beyond the last watermark. So a reader must first
-   * make sure that this node's metadata is as new as its positions.
+   * make sure that this node's metadata is as new as its positions. A removed node's metadata lacks
+   * the jobs, so it reads nothing.
    */
   private ShardStateMachine machine(int shard) {
     return Optional.ofNullable(replicas.get(shard))
+        .filter(_ -> !controller.isRemoved())
         .flatMap(replica -> replica.replicaHandle.taken())
         .filter(
             taken ->

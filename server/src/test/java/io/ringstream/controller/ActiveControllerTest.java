@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
@@ -203,7 +204,6 @@ class ActiveControllerTest {
   }
 
   @Test
-  @ExpectedToFail("A node that was away at its removal still gets the newest metadata")
   void aNodeThatMissedItsRemovalIsNotSentLaterTokens() {
     List<NodeAddress> members = TestMetadata.members(SHARDS);
     Author cluster = Author.cluster("test");
@@ -215,7 +215,26 @@ class ActiveControllerTest {
     controller.tokens(cluster, state -> AccessTokenUpdater.set(state, admin("later")));
     commitFor(100);
 
-    assertThat(Heartbeats.hasNews(beat(members.get(2), known), machine.state())).isFalse();
+    ClusterMetadata told = newsFor(members.get(2), known);
+    assertThat(told.removed()).containsExactly(members.get(2).id());
+    assertThat(told.accessTokens().tokens()).isEmpty();
+    assertThat(newsFor(members.get(1), known).accessTokens().named("later")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("A node that waits to be added gets the hashes of tokens")
+  void aNodeThatWaitsToBeAddedIsNotSentTokens() {
+    controller.tokens(
+        Author.cluster("test"), state -> AccessTokenUpdater.set(state, admin("root")));
+    commitFor(100);
+
+    assertThat(newsFor(new NodeAddress(9, "new", 1, 2), 0).accessTokens().tokens()).isEmpty();
+  }
+
+  private ClusterMetadata newsFor(NodeAddress node, long knownVersion) {
+    var reply = controller.heartbeat(beat(node, knownVersion));
+    commitFor(100);
+    return requireNonNull(reply.resultNow().revision()).metadata();
   }
 
   @Test

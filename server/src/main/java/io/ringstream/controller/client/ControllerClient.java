@@ -145,7 +145,9 @@ public final class ControllerClient {
   /** Asks a member for newer metadata, and adopts that. Only the main loop may call. */
   public CompletableFuture<MetadataResponse> askForMetadata(int member, long timeoutMillis) {
     ClusterMetadata known = metadataCache.latest();
-    var ask = new GetMetadata(known == null ? 0 : known.version(), metadataCache.endedJobs());
+    var ask =
+        new GetMetadata(
+            config.id(), known == null ? 0 : known.version(), metadataCache.endedJobs());
     CompletableFuture<MetadataResponse> reply = endpoint.call(member, ask, timeoutMillis);
     endpoint
         .loop()

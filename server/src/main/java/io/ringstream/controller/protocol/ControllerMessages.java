@@ -123,9 +123,9 @@ public final class ControllerMessages {
 
   /**
    * Sent to any node by one that cannot find the controller. It asks for metadata newer than {@code
-   * knownVersion}.
+   * knownVersion}. {@code node} is the asker.
    */
-  public record GetMetadata(long knownVersion, int endedJobs)
+  public record GetMetadata(int node, long knownVersion, int endedJobs)
       implements RpcRequest<MetadataResponse> {}
 
   /** {@code configured} are the members in the settings of the node that was asked. */
