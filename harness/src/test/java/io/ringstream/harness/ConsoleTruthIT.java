@@ -206,6 +206,20 @@ class ConsoleTruthIT extends ConsoleFixture {
   }
 
   @Test
+  void aStrayQuoteHidesNoQuotedCellAfterIt() {
+    client.save(line("Miller, J", "account:miller, jo@corp") + line("(lab), east", "Miller, J"));
+
+    paste(
+        """
+        9.9.9.7,5" disk,"Miller, J",3" tape
+        9.9.9.7,"open,"account:miller, jo@corp"
+        9.9.9.7,(5)" disk,"(lab), east"
+        """);
+
+    browser.await("main h2", "3 of 4 ");
+  }
+
+  @Test
   void halfACharacterDoesNotFailAList() {
     client.save(line("host:10.3.0.1", "host:10.3.0.2"));
 

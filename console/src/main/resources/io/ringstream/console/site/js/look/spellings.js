@@ -21,6 +21,10 @@ const OPENING = /^['`‘“(<[{*|]+/;
 const CLOSING = /(?<!['`’”)>\]}.:!?*^])['`’”)>\]}.:!?*^]+$/;
 const KEY = /^(?!host:|domain:|account:)[a-z][\w.-]*[=:](?!\/\/)/i;
 
+/** A cell of CSV. A quote that touches a word from outside is stray, as in 5" disk, and pairs with none. */
+const QUOTED = String.raw`(?<![\p{L}\d])"((?:[^"]|"")*)"(?![\p{L}\d"])`;
+const CELL = new RegExp(String.raw`${QUOTED}|[^\t,;"]+`, "gu");
+
 /** An address or a domain anywhere in a text, unless it is part of an account or of a pattern. */
 const SHAPE = new RegExp(
   String.raw`(?<![\p{L}\p{M}\d_@-]|[\p{L}\p{M}\d*]\.)${DOMAIN}(?![\p{L}\p{M}\d_@-]|\.[\p{L}\d])` +
@@ -100,8 +104,11 @@ function trimmingsOf(word) {
   });
 }
 
+/** Quotes are paired from the line's start, and again from each cell's, since one may be stray. */
 function inQuotes(line) {
-  return [...line.matchAll(/"((?:[^"]|"")*)"/g)].map(([, cell]) => cell.replaceAll('""', '"'));
+  return [/"((?:[^"]|"")*)"/g, /[,;|\t] *(?="((?:[^"]|"")*)" *(?:[,;|\t]|$))/g]
+    .flatMap((pair) => [...line.matchAll(pair)])
+    .map(([, cell]) => cell.replaceAll('""', '"'));
 }
 
 function shapesIn(line) {
@@ -139,7 +146,7 @@ function plainCellsOf(line) {
 
 /** No name has a tab, and a quote that begins a field of CSV is no part of its name. */
 function quotedCellsOf(line) {
-  return [...line.matchAll(/"((?:[^"]|"")*)"|[^\t,;"]+/g)]
+  return [...line.matchAll(CELL)]
     .map(([cell, quoted]) => quoted?.replaceAll('""', '"') ?? cell.trim())
     .filter(Boolean);
 }
