@@ -8,8 +8,6 @@
 
 **Fix:** The bytes that identify a file reach at least 2 KiB past its comments and its first line.
 
-**Still open:** Files whose first records are the same too, as sorted dumps without times may be. To tell those apart, every compressed
-rotation would have to be read to its end, also those from before the first start. That has not been tried.
+Files whose first records are the same too were [a bug of their own](follow-skips-a-missed-dump.md).
 
 **Test:** `FollowModelTest`, in which a third of the logs have such a header.
-`LogReaderTest.missedFileIsSentThoughItsFirstRecordsAreThoseOfTheLast` is expected to fail.

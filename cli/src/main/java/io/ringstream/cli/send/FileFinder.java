@@ -4,6 +4,7 @@ import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -77,8 +78,14 @@ final class FileFinder {
         it ->
             emptied.isSameAs(it.key(), it.head())
                 || (emptied.isStartOf(it.head()) && !isKnown.test(it));
+    // So may its first records, and then only a later part shows which copy is its own.
     Optional<LogFile> copy =
-        findCopy(emptied.place(), emptied.key(), emptied.bornMillis(), mayBeIt);
+        emptied.end().headBytes() < Fingerprint.HEAD_BYTES
+            ? Optional.empty()
+            : findCopy(emptied.end(), emptied.key(), emptied.bornMillis(), mayBeIt);
+    if (copy.isEmpty()) {
+      copy = findCopy(emptied.place(), emptied.key(), emptied.bornMillis(), mayBeIt);
+    }
     if (copy.isEmpty()) {
       onLoss.accept(
           "it was emptied or overwritten, and no copy beside it has its end. %d bytes that had not been sent are lost, and so is whatever was written in the moment before."
@@ -220,6 +227,29 @@ final class FileFinder {
         onLoss.accept(sibling.path() + " may have lines of it, and cannot be read: " + failure);
       }
       return Optional.empty();
+    }
+  }
+
+  /** Nothing comes back if the file cannot be read, or is gone. */
+  Optional<Fingerprint> endOf(Sibling sibling) {
+    try (LogFile file = patiently(() -> openWherever(sibling)).orElse(null)) {
+      return Optional.ofNullable(file).map(LogFile::end);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** It keeps its time and its head if it has been renamed or compressed since it was listed. */
+  private Optional<LogFile> openWherever(Sibling listed) throws IOException {
+    try {
+      return Optional.of(folder.open(listed));
+    } catch (RotatingException _) {
+      List<Sibling> same =
+          folder.modifiedSince(listed.modifiedMillis(), 0).stream()
+              .filter(it -> it.modifiedMillis() == listed.modifiedMillis())
+              .filter(it -> Arrays.equals(it.head(), listed.head()))
+              .toList();
+      return same.size() == 1 ? Optional.of(folder.open(same.getFirst())) : Optional.empty();
     }
   }
 

@@ -93,6 +93,11 @@ record Fingerprint(long headOffset, int headBytes, String headHash, long offset,
     return Math.clamp(at + HEAD_BYTES / 2L, HEAD_BYTES, MAX_HEAD_BYTES);
   }
 
+  /** Whether a file's head can grow no more. If not, it is all that the file has. */
+  static boolean isFull(byte[] head) {
+    return head.length >= fullLength(head);
+  }
+
   static long tailStart(long offset) {
     return Math.max(0, offset - TAIL_BYTES);
   }
@@ -105,6 +110,11 @@ record Fingerprint(long headOffset, int headBytes, String headHash, long offset,
   /** Older versions stored no more than {@link #HEAD_BYTES} of a head. */
   boolean hasWholeHead(byte[] head) {
     return (headBytes == head.length || headBytes == HEAD_BYTES) && matchesHead(head);
+  }
+
+  /** Whether that is its full head, and its tail comes later. */
+  boolean reachesPast(byte[] head) {
+    return isFull(head) && headBytes == head.length && offset > headOffset + headBytes;
   }
 
   boolean matchesHead(byte[] head) {

@@ -104,6 +104,7 @@ final class FinishedFiles implements AutoCloseable {
   private void close(LogFile file) throws IOException {
     files.remove(file);
     passed.remember(file.headHash());
+    passed.add(PassedFiles.End.of(file));
     file.close();
   }
 }

@@ -4,6 +4,7 @@ import static io.ringstream.cli.send.FileFinder.patiently;
 
 import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
+import io.ringstream.cli.send.PassedFiles.End;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ final class FollowedLog implements AutoCloseable {
   private final FinishedFiles left;
   private final PassedFiles passed = new PassedFiles();
   private final MissedFileWarnings warnings;
+  private final AlikeFiles alike;
 
   /**
    * No file of the log that is still to be found was last modified before this. Times do not order
@@ -67,6 +70,7 @@ final class FollowedLog implements AutoCloseable {
     this.finder = new FileFinder(folder, onLoss);
     this.left = new FinishedFiles(folder, quietNanos, passed);
     this.warnings = new MissedFileWarnings(folder, onLoss);
+    this.alike = new AlikeFiles(finder, passed, onLoss);
   }
 
   /** Begins with the file that has the log's name now, and returns that place. */
@@ -77,6 +81,7 @@ final class FollowedLog implements AutoCloseable {
     add(patiently(() -> folder.openNamed().orElseThrow(RotatingException::new)));
     LogFile first = files.getFirst();
     unseenSinceMillis = first.bornMillis();
+    alike.passOlder(new AlikeFiles.View(older, List.of(), first, false));
     passed.forgetOldHeads(older, unseenSinceMillis);
     return withHistory(Place.in(first, first.place()));
   }
@@ -100,6 +105,7 @@ final class FollowedLog implements AutoCloseable {
         patiently(() -> finder.find(fingerprint, place.key(), place.bornMillis())).orElse(null);
     if (found == null) {
       passed.remember(fingerprint.headHash());
+      passed.add(End.now(fingerprint, true, place.bornMillis()));
       if (patiently(() -> finder.isHeadOfLog(fingerprint))) {
         onLoss.accept(
             "it begins as it did, but was shortened or edited, so it is sent from its start. Those of its first %d bytes that it still has count twice."
@@ -128,9 +134,11 @@ final class FollowedLog implements AutoCloseable {
     var longestFirst = Comparator.comparingLong((Place it) -> -it.fingerprint().offset());
     for (Place place : places.stream().sorted(longestFirst).toList()) {
       LogFile file = patiently(() -> findLeft(place)).orElse(null);
-      if (file != null && isOpen(file.key())) {
+      if (file == null) {
+        passed.add(End.now(place.fingerprint(), false, place.bornMillis()));
+      } else if (isOpen(file.key())) {
         file.close();
-      } else if (file != null) {
+      } else {
         file.skipTo(place.fingerprint(), place.bornMillis());
         file.markCopyUnless(place.key());
         left.keep(file);
@@ -285,13 +293,15 @@ final class FollowedLog implements AutoCloseable {
 
   /** That place in the current file, with what a restart must know of the files before it. */
   Place withHistory(Place place) {
+    alike.passCopies();
     return new Place(
         place.fingerprint(),
         place.key(),
         Math.min(place.bornMillis(), soughtSinceMillis()),
         passed.heads(),
         folder.archive(),
-        passed.closed());
+        passed.closed(),
+        passed.ends());
   }
 
   @Override
@@ -330,13 +340,20 @@ final class FollowedLog implements AutoCloseable {
     for (LogFile file : held().toList()) {
       file.look(); // As in addUnseen. The next poll deals with one that was emptied.
     }
-    return finder.findLeft(
-        fingerprint,
-        place.key(),
-        siblings,
+    Predicate<Sibling> taken =
         it ->
-            held().anyMatch(file -> file.isSameAs(it.key(), it.head()))
-                || (passed.hasHeadOf(it) && !fingerprint.hasWholeHead(it.head())));
+            fingerprint.reachesPast(it.head())
+                ? isOpen(it.key())
+                : held().anyMatch(file -> file.isSameAs(it.key(), it.head()))
+                    || (passed.hasHeadOf(it) && !fingerprint.hasWholeHead(it.head()));
+    LogFile found = finder.findLeft(fingerprint, place.key(), siblings, taken).orElse(null);
+    for (LogFile file : held().toList()) {
+      if (found != null && !found.key().equals(place.key()) && found.overlaps(file)) {
+        found.close();
+        found = null;
+      }
+    }
+    return Optional.ofNullable(found);
   }
 
   private Stream<LogFile> held() {
@@ -359,11 +376,16 @@ final class FollowedLog implements AutoCloseable {
       }
     }
     reportStrays(siblings, named);
-    for (Sibling sibling : siblings) {
-      if (folder.isRotation(sibling.path()) && !isKnown(sibling, named)) {
-        if (files.size() >= MAX_OPEN_FILES) {
-          return sibling.modifiedMillis();
-        }
+    List<Sibling> rotations = rotationsIn(siblings);
+    alike.forgetAllExcept(rotations, Stream.concat(held(), Stream.ofNullable(named)).toList());
+    for (Sibling sibling : rotations) {
+      if (files.size() >= MAX_OPEN_FILES) {
+        return sibling.modifiedMillis();
+      }
+      if (isKnown(sibling, named)) {
+        var view = new AlikeFiles.View(rotations, held().toList(), named, wasAway);
+        alike.openIfDifferent(sibling, view).ifPresent(this::add);
+      } else {
         finder.openIfReadable(sibling).ifPresent(this::add);
       }
     }

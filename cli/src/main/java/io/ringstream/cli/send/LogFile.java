@@ -174,6 +174,12 @@ final class LogFile implements AutoCloseable {
     return !isDestroyed && seen.offset() > 0 && seen.matches(other.channel);
   }
 
+  /** Whether the two have the same head, and one has all of the other. */
+  boolean overlaps(LogFile other) throws IOException {
+    return headHash().equals(other.headHash())
+        && (isContinuedBy(other) || other.isContinuedBy(this));
+  }
+
   boolean has(Fingerprint place) throws IOException {
     return place.matches(channel);
   }
@@ -217,6 +223,15 @@ final class LogFile implements AutoCloseable {
 
   boolean endsMidLine() {
     return endsMidLine;
+  }
+
+  /** The end of all that has been seen. */
+  Fingerprint end() {
+    return seen;
+  }
+
+  boolean isDestroyed() {
+    return isDestroyed;
   }
 
   String headHash() {

@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The files of a followed log that must not be sent again, though they may no longer be open. */
 final class PassedFiles {
-  private static final int MAX_HEADS = 2 * FinishedFiles.MAX_FILES;
+  static final int MAX_HEADS = 2 * FinishedFiles.MAX_FILES;
 
   private final List<String> heads = new ArrayList<>();
   private final Map<String, Long> listedMillis = new HashMap<>();
@@ -20,7 +21,37 @@ final class PassedFiles {
   /** By inode, the ends of the files that were closed though a writer could still add to them. */
   private final Map<String, Fingerprint> closed = new HashMap<>();
 
+  /** Of the files that are no longer open. Several may have the same head. */
+  private final List<End> ends = new ArrayList<>();
+
+  /**
+   * Where a file ended, by which {@link AlikeFiles} tells it from others that begin alike.
+   *
+   * @param mayHaveShorterCopy whether it was gone before its copies could be compared with it
+   * @param millis no earlier than its last modification
+   */
+  record End(Fingerprint at, boolean mayHaveShorterCopy, long millis) {
+    static End of(LogFile file) {
+      return now(file.end(), file.isDestroyed(), file.bornMillis());
+    }
+
+    static End now(Fingerprint at, boolean mayHaveShorterCopy, long modifiedMillis) {
+      return new End(at, mayHaveShorterCopy, Math.max(modifiedMillis, System.currentTimeMillis()));
+    }
+
+    /** Every file with that head may be a copy. */
+    static End unknown(String headHash, long millis) {
+      var at = new Fingerprint(0, Fingerprint.HEAD_BYTES, headHash, Long.MAX_VALUE, "");
+      return new End(at, true, millis);
+    }
+  }
+
   void restore(Place place) {
+    if (place.ends() == null) {
+      place.finishedHeads().forEach(it -> add(End.unknown(it, System.currentTimeMillis())));
+    } else {
+      ends.addAll(place.ends());
+    }
     heads.addAll(place.finishedHeads());
     closed.putAll(place.closed());
   }
@@ -31,6 +62,29 @@ final class PassedFiles {
 
   Map<String, Fingerprint> closed() {
     return Map.copyOf(closed);
+  }
+
+  List<End> ends() {
+    return List.copyOf(ends);
+  }
+
+  /** A shorter head is all of its file, and needs no end. */
+  void add(End end) {
+    if (end.at().headBytes() >= Fingerprint.HEAD_BYTES) {
+      Predicate<End> isSame =
+          it -> it.at().equals(end.at()) && it.mayHaveShorterCopy() == end.mayHaveShorterCopy();
+      long millis =
+          ends.stream().filter(isSame).mapToLong(End::millis).reduce(end.millis(), Math::max);
+      ends.removeIf(isSame);
+      ends.add(new End(end.at(), end.mayHaveShorterCopy(), millis));
+    }
+  }
+
+  /** Of the files that began so, also by the first bytes that older versions stored. */
+  Stream<End> endsAfter(byte[] head) {
+    String whole = Fingerprint.hash(head);
+    return ends.stream()
+        .filter(it -> it.at().headHash().equals(whole) || it.at().hasWholeHead(head));
   }
 
   void remember(String headHash) {
@@ -48,6 +102,7 @@ final class PassedFiles {
         it -> listedMillis.merge(Fingerprint.hash(it.head()), it.modifiedMillis(), Math::max));
     listedMillis.values().removeIf(millis -> millis < sinceMillis);
     heads.subList(0, Math.max(0, heads.size() - MAX_HEADS)).retainAll(listedMillis.keySet());
+    ends.subList(0, Math.max(0, ends.size() - MAX_HEADS)).removeIf(it -> it.millis() < sinceMillis);
   }
 
   /**

@@ -27,8 +27,17 @@ class FollowModelTest {
 
   @Test
   void everyLineIsSentOnceThroughRotationsAndCrashes() throws IOException {
-    for (int seed = 0; seed < Integer.getInteger("follow.seeds", 300); seed++) {
-      var run = new Run(Files.createDirectory(dir.resolve("seed-" + seed)), seed);
+    follow(Integer.getInteger("follow.seeds", 300), false);
+  }
+
+  @Test
+  void soIsEveryLineOfFilesThatBeginWithTheSameRecords() throws IOException {
+    follow(Integer.getInteger("follow.seeds", 100), true);
+  }
+
+  private void follow(int seeds, boolean hasDumps) throws IOException {
+    for (int seed = 0; seed < seeds; seed++) {
+      var run = new Run(Files.createDirectory(dir.resolve("seed-" + seed)), seed, hasDumps);
 
       List<String> faults = run.faults(3 + seed % 25);
 
@@ -48,10 +57,10 @@ class FollowModelTest {
     private LogReader reader;
     private FollowState state;
 
-    Run(Path dir, int seed) throws IOException {
+    Run(Path dir, int seed, boolean hasDumps) throws IOException {
       this.dir = dir;
       this.random = new Random(seed * 0x9e3779b97f4a7c15L);
-      this.world = new RotatingLog(dir.resolve("log"), random, trace::add);
+      this.world = new RotatingLog(dir.resolve("log"), random, hasDumps, trace::add);
       open();
       state = FollowState.at(log.start());
     }

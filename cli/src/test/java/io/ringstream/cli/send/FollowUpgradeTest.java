@@ -44,7 +44,7 @@ class FollowUpgradeTest extends FollowedLogFixture {
     var heads = List.of(Fingerprint.hash(Arrays.copyOf(first.getBytes(UTF_8), 4096)));
     state =
         state.withPlaces(
-            new Place(now.fingerprint(), now.key(), now.bornMillis(), heads, null, Map.of()),
+            new Place(now.fingerprint(), now.key(), now.bornMillis(), heads, null, Map.of(), null),
             List.of());
     restart();
   }

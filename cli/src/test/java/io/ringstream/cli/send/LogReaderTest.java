@@ -153,7 +153,6 @@ class LogReaderTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail("A missed file whose first 4 KiB of records are those of another is skipped")
   void missedFileIsSentThoughItsFirstRecordsAreThoseOfTheLast() throws IOException {
     String same = "a b\n".repeat(2000);
     write(same);

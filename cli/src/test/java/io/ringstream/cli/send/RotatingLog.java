@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -19,10 +20,12 @@ import java.util.function.Consumer;
  */
 final class RotatingLog {
   private static final int MAX_ROTATIONS = 12;
+  private static final String SAME_ROW = "same," + "x".repeat(700);
 
   private final Path log;
   private final Random random;
   private final Consumer<String> trace;
+  private final boolean hasDumps;
   private final boolean isCopied;
   private final boolean isNumbered;
   private final boolean isCompressed;
@@ -47,7 +50,10 @@ final class RotatingLog {
     void take() throws IOException;
   }
 
-  RotatingLog(Path log, Random random, Consumer<String> trace) throws IOException {
+  /** With {@code hasDumps}, every file begins with the same 7 KB of rows, and then a new one. */
+  RotatingLog(Path log, Random random, boolean hasDumps, Consumer<String> trace)
+      throws IOException {
+    this.hasDumps = hasDumps;
     this.log = log;
     this.random = random;
     this.trace = trace;
@@ -98,6 +104,7 @@ final class RotatingLog {
 
   private void write(File file) throws IOException {
     String line = "n" + written.size() + "," + "x".repeat(1 + random.nextInt(maxPadding));
+    line += hasDumps ? written.size() : ""; // Files that also end alike are not told apart.
     trace.accept("write n" + written.size() + " to " + name(file) + " at " + clockMillis / 1000);
     written.add(line);
     stamp(Files.writeString(file.path, line + "\n", APPEND));
@@ -130,14 +137,23 @@ final class RotatingLog {
   private void create() throws IOException {
     trace.accept("create at " + clockMillis / 1000);
     named = new File(log);
+    begin();
+  }
+
+  private void begin() throws IOException {
     stamp(Files.writeString(log, header));
+    if (hasDumps) {
+      written.addAll(Collections.nCopies(10, SAME_ROW));
+      Files.writeString(log, (SAME_ROW + "\n").repeat(10), APPEND);
+      write(named);
+    }
   }
 
   private void copyAndEmpty(String name) throws IOException {
     trace.accept("copy to " + name + " and empty at " + clockMillis / 1000);
     rotated.add(new File(Files.copy(log, log.resolveSibling(name))));
     stamp(rotated.getLast().path);
-    stamp(Files.writeString(log, header));
+    begin();
   }
 
   private void move(File file, String name) throws IOException {

@@ -1,0 +1,145 @@
+package io.ringstream.cli.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ringstream.api.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Logs whose files all begin with the same records, as sorted dumps do. */
+class AlikeFilesTest extends FollowedLogFixture {
+  private static final String SAME = "a b\n".repeat(2000);
+
+  @Test
+  void missedDumpsAreSentOnceWhetherLongerOrShorterOrCompressed() throws IOException {
+    write(SAME + "first dump\n");
+    read();
+    compress(rename("log.4"));
+    write(SAME + "second long-dump\n");
+    compress(rename("log.3"));
+    write(SAME + "c d\n");
+    compress(rename("log.2"));
+    restart();
+    assertThat(read()).hasSize(4002).contains("second long-dump", "c d");
+
+    write(SAME + "e f\n");
+    rename("log.1");
+    restart();
+
+    assertThat(read()).hasSize(2001).contains("e f");
+    restart();
+    assertThat(read()).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void dumpsFromBeforeTheFirstStartAreNotSentAndHideNone() throws IOException {
+    append("dump.4", SAME + "old one\n");
+    compress(dir.resolve("dump.4"));
+    append("dump.3", SAME + "old two\n");
+    follow("dump");
+    write(SAME + "first dump\n");
+    read();
+    rename("dump.2");
+    write(SAME + "c d\n");
+    rename("dump.1");
+    compress(dir.resolve("dump.3"));
+    stamp(dir.resolve("dump.3.gz"));
+    stamp(dir.resolve("dump.4.gz"));
+
+    restart();
+
+    assertThat(read()).hasSize(2001).contains("c d");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void copyOfAPartIsNotSentEvenAfterItsOriginalIsClosed() throws IOException {
+    write(SAME);
+    Path copy = Files.copy(path, dir.resolve("log.2"));
+    stamp(copy);
+    write("c d\n");
+    read();
+    compress(rename("log.1"));
+    write("e f\n");
+    assertThat(read()).containsExactly("e f");
+    rename("log.0");
+    stamp(copy);
+    stamp(dir.resolve("log.1.gz"));
+
+    restart();
+
+    assertThat(read()).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void copyThatLacksTheLastLinesOfAnEmptiedLogIsNotSent() throws IOException {
+    write(SAME);
+    stamp(Files.copy(path, dir.resolve("log.1")));
+    write("c d\n");
+    read();
+    stamp(Files.writeString(path, "another start\n".repeat(1000)));
+    restart();
+    assertThat(read()).containsOnly("another start");
+
+    rename("log.0");
+    write(SAME + "e f\n");
+
+    assertThat(read()).hasSize(2001);
+  }
+
+  @Test
+  void rotationThatWasEditedIsNotSentAgain() throws IOException {
+    write(SAME + "secret line\nc d\n");
+    read();
+    Path rotated = rename("log.2");
+    write("e f\n");
+    read();
+    Files.delete(rotated);
+    append("log.2", SAME + "c d\n");
+    rename("log.1");
+
+    restart();
+
+    assertThat(read()).isEmpty();
+    assertThat(losses).singleElement().asString().contains("log.2 is not sent");
+  }
+
+  @Test
+  void dumpThatAnOlderStateKnowsOnlyByItsHeadIsNotSentAgain() throws IOException {
+    write(SAME + "first dump\n");
+    read();
+    compress(rename("log.2"));
+    write(SAME + "second dump\n");
+    read();
+    ObjectNode stored = Json.MAPPER.valueToTree(state.withPlaces(state.place(), List.of()));
+    stored.withObjectProperty("place").remove("ends");
+    state = Json.MAPPER.treeToValue(stored, FollowState.class);
+    stamp(dir.resolve("log.2.gz"));
+    rename("log.1");
+
+    restart();
+
+    assertThat(read()).isEmpty();
+    assertThat(losses).singleElement().asString().contains("log.2.gz is not sent");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A missed file that begins and ends as another does, at the same place, is skipped")
+  void missedDumpIsSentThoughOnlyItsMiddleDiffers() throws IOException {
+    write(SAME + "c d\n" + SAME);
+    read();
+    rename("log.2");
+    write(SAME + "e f\n" + SAME);
+    rename("log.1");
+
+    assertThat(read()).contains("e f");
+  }
+}
