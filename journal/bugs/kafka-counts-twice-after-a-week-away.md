@@ -12,8 +12,8 @@ the offsets that it last committed in `~/.ringstream/kafka`. If Kafka has none f
 with code 2 and names it. It does not go on from there, as another member may have gone further.
 
 **On a machine without those files,** a forgotten group looks like a new one. But it last read over a week ago, so it can repeat only
-messages that are older than that. If the partition has any, the command ends with code 2 and asks which it is. It also
-[asks about a partition that is added](kafka-ends-at-an-added-partition-with-old-messages.md).
+messages that are older than that. If the partition has any, the command ends with code 2 and asks which it is. It does not
+ask about [a partition that it knows to be added](kafka-ends-at-an-added-partition-with-old-messages.md).
 
 **Still open:** Whoever leaves `auto.offset.reset=earliest` set has answered "new" for good, and brokers may keep offsets for less than
 a week. Neither Kafka nor a sensor's token can then tell the command more.

@@ -10,4 +10,4 @@
 
 **Test:** `GroupMemberTest.aForgottenGroupAsksAboutAnOldPartitionThoughItHasBegunAYoungOne`.
 
-**Cost:** [An added partition with old messages ends the command](kafka-ends-at-an-added-partition-with-old-messages.md) again.
+**Cost:** An added partition with old messages ended the command again, until [another fix](kafka-ends-at-an-added-partition-with-old-messages.md).

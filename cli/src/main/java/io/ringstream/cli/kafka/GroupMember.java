@@ -149,6 +149,9 @@ final class GroupMember implements ConsumerRebalanceListener {
         openWorkers();
         workers.forEach(this::advance);
         commit(BROKER_LIMIT);
+        if (!stopped) {
+          positions.countPartitions();
+        }
       } catch (OffsetOutOfRangeException gap) {
         gap.partitions().forEach(partition -> passGap(partition, gap));
         openWorkers();

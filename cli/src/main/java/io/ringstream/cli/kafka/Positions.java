@@ -11,6 +11,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Positions {
   static final Duration BROKER_LIMIT = Duration.ofSeconds(10);
   private static final Duration OFFSETS_KEPT = Duration.ofDays(7);
+  private static final Duration COUNT_EVERY = Duration.ofHours(1);
+  private static final Duration COUNT_RETRY = Duration.ofSeconds(20);
   private static final String BY_DURATION = "by_duration:";
 
   private final Consumer<?, ?> consumer;
@@ -28,6 +31,7 @@ final class Positions {
   private final String reset;
   private final SeenOffsets seen;
   private final Totals totals;
+  private long nextCountNanos = System.nanoTime();
 
   /**
    * @param topicIds asks Kafka for the id that a topic of some name has now
@@ -56,7 +60,8 @@ final class Positions {
       TopicPartition partition, String topicId, @Nullable OffsetAndMetadata committed) {
     if (committed == null) {
       requireNotForgotten(partition.topic(), topicId);
-      long first = firstOffset(partition); // It refuses if the group may have read this topic.
+      long first =
+          firstOffset(partition, topicId); // It refuses if the group may have read this topic.
       // Kafka deletes a group's offsets with their topic.
       return seen.hadAnotherTopic(partition, topicId)
           ? afterRecreation(partition, topicId)
@@ -73,6 +78,23 @@ final class Positions {
             || left.topicId().equals(Checkpoint.UNKNOWN)
         ? left.withTopicId(topicId)
         : afterRecreation(partition, topicId);
+  }
+
+  /** Counts the topics' partitions now and then, to know those that are added later. */
+  void countPartitions() {
+    if (System.nanoTime() - nextCountNanos < 0) {
+      return;
+    }
+    try {
+      for (String topic : consumer.subscription()) {
+        String topicId = topicId(topic);
+        int count = consumer.partitionsFor(topic, BROKER_LIMIT).size();
+        seen.writeCount(topicId, count, System.currentTimeMillis());
+      }
+      nextCountNanos = System.nanoTime() + COUNT_EVERY.toNanos();
+    } catch (KafkaException _) {
+      nextCountNanos = System.nanoTime() + COUNT_RETRY.toNanos();
+    }
   }
 
   void committed(TopicPartition partition, Checkpoint checkpoint) {
@@ -139,7 +161,7 @@ final class Positions {
         });
   }
 
-  private long firstOffset(TopicPartition partition) {
+  private long firstOffset(TopicPartition partition, String topicId) {
     if (reset.startsWith(BY_DURATION)) {
       long since =
           System.currentTimeMillis()
@@ -149,7 +171,7 @@ final class Positions {
       return Optional.ofNullable(found.get(partition)).map(OffsetAndTimestamp::offset).orElse(end);
     }
     return switch (reset) {
-      case "" -> beginningUnlessOld(partition);
+      case "" -> isYoung(partition, topicId) ? beginning(partition) : beginningUnlessOld(partition);
       case "earliest" -> beginning(partition);
       case "latest" -> end(partition);
       default ->
@@ -157,6 +179,12 @@ final class Positions {
               "The group has no offset for %s, and auto.offset.reset is %s."
                   .formatted(name(partition), reset));
     };
+  }
+
+  /** Kafka cannot have forgotten the offset of a partition that was added within the week. */
+  private boolean isYoung(TopicPartition partition, String topicId) {
+    long ageMillis = System.currentTimeMillis() - seen.lastLackedMillis(partition, topicId);
+    return ageMillis >= 0 && ageMillis < OFFSETS_KEPT.minus(COUNT_EVERY).toMillis();
   }
 
   /** Kafka forgets a group a week after it last read, so it cannot have read a younger message. */

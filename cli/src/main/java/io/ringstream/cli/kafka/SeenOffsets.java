@@ -5,12 +5,14 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -64,6 +66,32 @@ final class SeenOffsets {
     Path file = folderOf(topicId).resolve(Integer.toString(partition.partition()));
     replace(file, Long.toString(committed.offset()));
     replace(idFile(partition, topicId), topicId);
+  }
+
+  /** Notes that the topic has that many partitions at that time. */
+  void writeCount(String topicId, int partitions, long millis) {
+    replace(countFile(topicId, partitions), Long.toString(millis));
+  }
+
+  /** The last time at which the topic was seen without that partition, or 0. */
+  long lastLackedMillis(TopicPartition partition, String topicId) {
+    return IntStream.rangeClosed(1, partition.partition())
+        .mapToLong(count -> millisIn(countFile(topicId, count)))
+        .max()
+        .orElse(0);
+  }
+
+  private Path countFile(String topicId, int partitions) {
+    return folderOf(topicId).resolve(partitions + ".count");
+  }
+
+  private long millisIn(Path file) {
+    try {
+      String text = written.containsKey(file) ? written.get(file) : Files.readString(file);
+      return Objects.requireNonNullElse(Longs.tryParse(text), 0L);
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private Path idFile(TopicPartition partition, String topicId) {

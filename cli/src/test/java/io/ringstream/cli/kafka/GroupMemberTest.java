@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -30,6 +31,7 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -38,7 +40,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 @Timeout(60)
@@ -56,6 +57,7 @@ class GroupMemberTest {
   private GroupMember member;
   private Duration firstMessageAge = Duration.ofDays(6);
   private String reset = "";
+  private int partitions = 1;
   @TempDir private Path home;
 
   @BeforeEach
@@ -258,6 +260,9 @@ class GroupMemberTest {
 
   @Test
   void aForgottenGroupAsksAboutAnOldPartitionThoughItHasBegunAYoungOne() {
+    home = home.resolve("another");
+    partitions = 2;
+    join("secret");
     write(0, 0, "a b");
     firstMessageAge = Duration.ofDays(8);
     var inherited = new TopicPartition("t", 1);
@@ -272,7 +277,6 @@ class GroupMemberTest {
   }
 
   @Test
-  @ExpectedToFail("An added partition with old messages passes for one that Kafka has forgotten")
   void aNewPartitionOfAGroupThatKafkaKnowsMayHaveOldMessages() {
     write(0, 0, "a b");
     firstMessageAge = Duration.ofDays(8);
@@ -283,6 +287,21 @@ class GroupMemberTest {
     member.turn();
 
     assertThat(consumer.position(added)).isZero();
+  }
+
+  @Test
+  void aPartitionThatWasAddedWhileTheCommandWasStoppedIsNewOnlyWithinAWeek() {
+    write(0, 0, "a b");
+    home = home.resolve("restarted");
+    firstMessageAge = Duration.ofDays(8);
+    partitions = 2;
+
+    takeSecondPartitionLackedFor(Duration.ofDays(6));
+    assertThat(consumer.position(new TopicPartition("t", 1))).isZero();
+
+    home = home.resolve("another");
+    assertThatThrownBy(() -> takeSecondPartitionLackedFor(Duration.ofDays(7)))
+        .hasMessageContaining("no offset for t/1");
   }
 
   @Test
@@ -332,6 +351,16 @@ class GroupMemberTest {
     assertThat(commits.getLast().offset()).isEqualTo(2);
   }
 
+  private void takeSecondPartitionLackedFor(Duration age) {
+    new SeenOffsets(home, "group")
+        .writeCount(topicId, 1, System.currentTimeMillis() - age.toMillis());
+    join("secret");
+    var second = new TopicPartition("t", 1);
+    consumer.updateBeginningOffsets(Map.of(second, 0L));
+    consumer.rebalance(List.of(PARTITION, second));
+    member.turn();
+  }
+
   /** A new process takes the partition over, at the group's last commit. */
   private void join(String secret) {
     consumer =
@@ -361,6 +390,11 @@ class GroupMemberTest {
           }
         };
     consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+    consumer.updatePartitions(
+        "t",
+        IntStream.range(0, partitions)
+            .mapToObj(it -> new PartitionInfo("t", it, null, null, null))
+            .toList());
     var totals = new Totals(new Terminal(Main.commands().setErr(new PrintWriter(said))));
     var reading = new ParseOptions(BodyFormat.EDGES, false, "", null, List.of(), Set.of(), 0);
     member =

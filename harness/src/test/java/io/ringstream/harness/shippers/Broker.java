@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -39,6 +40,7 @@ final class Broker implements AutoCloseable {
       controller.quorum.voters=1@127.0.0.1:%<d
       log.dirs=%s
       auto.create.topics.enable=false
+      log.retention.ms=-1
       offsets.topic.replication.factor=1
       offsets.topic.num.partitions=1
       group.initial.rebalance.delay.ms=0
@@ -78,10 +80,21 @@ final class Broker implements AutoCloseable {
     ends(topic);
   }
 
+  void grow(String topic, int partitions) {
+    join(admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions))).all());
+    Await.until("the new partitions", () -> ends(topic), all -> all.size() == partitions);
+  }
+
   void write(String topic, int partition, List<String> values) {
+    write(topic, partition, null, values);
+  }
+
+  /** The messages are dated {@code millis}, or else now. */
+  void write(String topic, int partition, Long millis, List<String> values) {
     var receipts =
         values.stream()
-            .map(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)))
+            .map(
+                value -> producer.send(new ProducerRecord<>(topic, partition, millis, null, value)))
             .toList();
     producer.flush();
     receipts.forEach(receipt -> assertThat(receipt).succeedsWithin(Await.LIMIT));

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,23 @@ class KafkaIT {
     heir.awaitExit();
     assertThat(heir.output()).contains("Read 82,000 messages: 82,000 links saved");
     Await.until("the group to be empty", () -> broker.shares(topic), Map::isEmpty);
+  }
+
+  @Test
+  void aPartitionThatIsAddedWithOldMessagesIsRead() throws IOException {
+    write(10);
+    Background member = join("only", directly(), "-Xmetadata.max.age.ms=500");
+    assertEachCountsOnce();
+    write(10);
+    assertEachCountsOnce();
+
+    member.signal("STOP");
+    broker.grow(topic, PARTITIONS + 1);
+    long lastMonth = System.currentTimeMillis() - Duration.ofDays(30).toMillis();
+    broker.write(topic, PARTITIONS, lastMonth, List.of(link("" + written++)));
+    member.signal("CONT");
+
+    assertEachCountsOnce();
   }
 
   @Test
