@@ -425,6 +425,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A viewer's pattern with many alternatives stopped nodes](short-pattern-with-many-alternatives-stops-nodes.md)
 - [The simulation's leaving member cannot stand in a new epoch](simulated-leaver-cannot-stand-in-a-new-epoch.md)
 - [A slow chain in the forest left the search for a shortest path no time](slow-chain-leaves-no-time-for-the-shortest-path.md)
+- [A path on a very long chain holds its stage for seconds (open)](path-on-a-long-chain-holds-its-stage.md)
 - [Snapshots from the leader that were never installed stayed on disk for good](snapshots-from-the-leader-pile-up.md)
 - [A slow node causes a loop of ring epochs](stages-go-back-to-a-slow-node-in-a-loop-of-ring-epochs.md)
 - [The stages in the ring can outgrow the margin of a small disk](stages-outgrow-the-margin-of-a-small-disk.md)

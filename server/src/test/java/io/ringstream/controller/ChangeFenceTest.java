@@ -128,6 +128,16 @@ class ChangeFenceTest {
   }
 
   @Test
+  @ExpectedToFail("A request that was given up on within half a second passes for a concurrent one")
+  void aLiftThatWasGivenUpOnAtOnceDoesNotLiftTheNewerHold() {
+    millis.addAndGet(8_000);
+    set(request("root"));
+    millis.addAndGet(1_000);
+
+    assertThatThrownBy(() -> lift(sentUpTo(1_200))).hasMessageContaining(OVERTAKEN);
+  }
+
+  @Test
   void aTokenOfAnotherTermChangesNothing() {
     var foreign = new FencingToken("case", 7, Long.MAX_VALUE, 0, 0);
 

@@ -9,6 +9,7 @@ import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.ringstream.api.Link;
+import io.ringstream.forest.journal.JournalIndex;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
@@ -20,11 +21,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForestTest {
   private static final Comparator<Label> SMALLEST_FIRST =
@@ -80,6 +84,44 @@ class ForestTest {
       assertThat(forest.hops(name(length), name(0), 5))
           .isEqualTo(forest.hops(name(length), name(length - 5), 100));
     }
+  }
+
+  @Test
+  @ExpectedToFail("A path goes along the whole of a chain that grew at one end, whatever its limit")
+  void theFirstLinkOfALongChainIsFoundWithoutWalkingAllOfIt() throws Exception {
+    int length = 20_000;
+    try (var forest = new Forest(2 * length)) {
+      for (int i = 0; i < length; i += 1_000) {
+        forest.add(IntStream.range(i, i + 1_000).mapToObj(j -> link(j, j + 1)).toList());
+      }
+      Stage stage = (Stage) ((List<?>) field(forest, "stages")).getFirst();
+      assertThat(stage.reader().path(0, length, 1)).hasSize(1);
+      var blocks = (StageTreeView) field(stage, "blocks");
+      var steps = new AtomicInteger();
+      var counting =
+          new StageTreeView() {
+            @Override
+            public int joinNumber(int block) {
+              return blocks.joinNumber(block);
+            }
+
+            @Override
+            public int neighbour(int block) {
+              steps.incrementAndGet();
+              return blocks.neighbour(block);
+            }
+          };
+
+      new MemberAndPathReader(0, counting, (JournalIndex) field(stage, "journalContents"))
+          .path(0, length, 1);
+
+      assertThat(steps).hasValueLessThan(length / 10);
+    }
+  }
+
+  private static Object field(Object owner, String name) throws Exception {
+    return ReflectionSupport.tryToReadFieldValue(owner.getClass().getDeclaredField(name), owner)
+        .get();
   }
 
   @Test
