@@ -11,7 +11,8 @@ info:
     and dry runs can be estimates, and they say when they are.
 
     Every node serves every request, never redirects, and answers or refuses within 5 seconds.
-    The README's known issues say when a node misses that.
+    The README's known issues say when a node misses that. A node that reaches the active
+    controller only through a relay gives 503 to jobs and changes: send those to another node.
     Refusals are RFC 9457 problems with a stable `code`. Send a request again after 429 or 503.
 
     A `PUT` or `DELETE` may say when it was sent, in the header `Ringstream-Sent`, as milliseconds

@@ -43,3 +43,7 @@ We had stopped the failing run after 15 of its classes had passed. With the wait
 All other long classes then passed on the same product code, 17 of them on machines of their own. `ArchiveIT` first failed on such a machine, where we had not built its archive.
 The wait is a weak guard, because the load average lags. On a slow machine, `-Dclusters.at.once=3` is surer. `.ci/run` has not run in one piece since.
 We stopped a later run of the long tests on that machine after 22 minutes, when 28 of 45 classes had passed and none had failed. So `.ci/run` would take 40 to 60 minutes there, and took 25 on a machine of usual speed before the wait.
+
+**Why overload costs this test so much.** Its sensors send 15,000 links a second by the clock, and each of its eight cuts reads all links again. So a slow step makes every later cut larger, and the time grows faster than the machine slows.
+In a later trial, the test took 146 s with 32 busy cores to choose from, and about 530 s on three of them. In that run it saved six million links and kept every promise, and its cuts took about 8, 12, 10, 14, 22, 22 and 35 s, and then up to a minute.
+No wait stood out. To repeat that, start the test with `taskset`, and read its `diary.log`. So it can still exceed its limit if it gets fewer than about three cores. Only a change of its load or limit would prevent that.
