@@ -8,4 +8,4 @@
 
 **Fix:** It warns unless some file begins as that one did. If the file was empty or had only its header, nothing shows whether it is among them.
 
-**Test:** `RotatedFilesTest.firstFileThatAgedOutBeforeItsFirstBatchIsReported`.
+**Test:** `RotatedFilesTest.firstFileThatAgedOutBeforeItsFirstBatchIsReported`. `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported` is expected to fail.

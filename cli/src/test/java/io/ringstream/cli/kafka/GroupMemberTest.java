@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 @Timeout(60)
@@ -256,6 +257,17 @@ class GroupMemberTest {
     reset = "earliest";
     join("secret");
     assertThat(consumer.position(PARTITION)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("A group that Kafka has forgotten within a week passes for a new one")
+  void norDoesOneThatKafkaHasForgottenWithinAWeek() {
+    write(0, 0, "a b", "c d");
+    commits.clear();
+    home = home.resolve("another");
+    firstMessageAge = Duration.ofDays(2);
+
+    assertThatThrownBy(() -> join("secret")).isInstanceOf(Failure.class);
   }
 
   @Test

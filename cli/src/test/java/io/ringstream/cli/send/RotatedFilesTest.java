@@ -224,6 +224,22 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
+  @ExpectedToFail("Nothing shows that a first file which had no record yet has been deleted")
+  void firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported() throws IOException {
+    write("");
+    follow("log");
+    write("a b\n");
+    Files.delete(rename("log.2"));
+    write("c d\n");
+    rename("log.1");
+
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).singleElement().asString().contains("lost");
+  }
+
+  @Test
   void copyInAnotherFolderIsReadAfterATruncation() throws IOException {
     Files.createDirectory(dir.resolve("old"));
     write("a b\n");
