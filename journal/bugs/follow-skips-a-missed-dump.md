@@ -15,5 +15,5 @@ It sends one that differs from all, and the rest of one that continues an open f
 `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` is expected to fail.
 
 **Cost:** The state grows by about 200 bytes for each of the last 64 files. A recent compressed rotation is unpacked once more after a restart or a pause. The first start
-unpacks the newest one if it is under 16 MiB, and up to 64 that begin alike. An older state has no ends, so until 64 more files have passed, missed dumps are reported and not sent.
+unpacks the newest one if it is under 16 MiB, and all that begin alike. An older state has no ends, so until at least 64 more files have passed, missed dumps are reported and not sent.
 A rotated dump that someone edits is sent again.

@@ -75,7 +75,7 @@ final class AlikeFiles {
     for (Sibling older : view.rotations()) {
       newer--;
       boolean matters =
-          newer < PassedFiles.MAX_HEADS
+          newer < PassedFiles.MAX_PRESENT
               && (view.hasTwinOf(older) || (newer == 0 && older.size() <= CHEAP_BYTES));
       if (Fingerprint.isFull(older.head())) {
         Optional<Fingerprint> end = matters ? finder.endOf(older) : Optional.empty();

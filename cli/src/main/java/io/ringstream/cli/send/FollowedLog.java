@@ -82,7 +82,8 @@ final class FollowedLog implements AutoCloseable {
     LogFile first = files.getFirst();
     unseenSinceMillis = first.bornMillis();
     alike.passOlder(new AlikeFiles.View(older, List.of(), first, false));
-    passed.forgetOldHeads(older, unseenSinceMillis);
+    passed.noteListed(older, unseenSinceMillis);
+    passed.forgetAllExcept(older, unseenSinceMillis);
     return withHistory(Place.in(first, first.place()));
   }
 
@@ -244,7 +245,8 @@ final class FollowedLog implements AutoCloseable {
     List<Sibling> rotations = rotationsIn(siblings);
     rotations.forEach(
         it -> listedMillis = Math.min(it.modifiedMillis(), System.currentTimeMillis()));
-    passed.forgetOldHeads(rotations, soughtSinceMillis());
+    passed.noteListed(rotations, soughtSinceMillis());
+    forgetDeletedFiles();
     Optional<LogFile> again = named == null ? Optional.empty() : left.remove(named.key());
     if (again.isPresent()) {
       add(again.get()); // An earlier file has the log's name again.
@@ -258,6 +260,16 @@ final class FollowedLog implements AutoCloseable {
     }
     add(named);
     return true;
+  }
+
+  private void forgetDeletedFiles() throws IOException {
+    try {
+      if (passed.needsReview()) {
+        passed.forgetAllExcept(rotationsIn(folder.modifiedSince(0, 0)), soughtSinceMillis());
+      }
+    } catch (RotatingException _) {
+      // It can wait for the next listing.
+    }
   }
 
   /** The file to read now, if any. */

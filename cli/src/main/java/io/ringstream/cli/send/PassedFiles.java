@@ -1,5 +1,7 @@
 package io.ringstream.cli.send;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +15,10 @@ import java.util.stream.Stream;
 
 /** The files of a followed log that must not be sent again, though they may no longer be open. */
 final class PassedFiles {
-  static final int MAX_HEADS = 2 * FinishedFiles.MAX_FILES;
+  private static final int MAX_HEADS = 2 * FinishedFiles.MAX_FILES;
+
+  /** The state is written with every batch, so it cannot have the files of any archive. */
+  static final int MAX_PRESENT = 4096;
 
   private final List<String> heads = new ArrayList<>();
   private final Map<String, Long> listedMillis = new HashMap<>();
@@ -23,6 +28,8 @@ final class PassedFiles {
 
   /** Of the files that are no longer open. Several may have the same head. */
   private final List<End> ends = new ArrayList<>();
+
+  private int reviewedCount;
 
   /**
    * Where a file ended, by which {@link AlikeFiles} tells it from others that begin alike.
@@ -92,17 +99,44 @@ final class PassedFiles {
     heads.add(headHash);
   }
 
-  /**
-   * Keeps the last few heads, and each whose file a listing from that time on would have.
-   *
-   * @param rotations those of a listing that has just been made
-   */
-  void forgetOldHeads(List<Sibling> rotations, long sinceMillis) {
+  /** Notes the heads that a listing from that time on would have, which must not be forgotten. */
+  void noteListed(List<Sibling> rotations, long sinceMillis) {
     rotations.forEach(
         it -> listedMillis.merge(Fingerprint.hash(it.head()), it.modifiedMillis(), Math::max));
     listedMillis.values().removeIf(millis -> millis < sinceMillis);
-    heads.subList(0, Math.max(0, heads.size() - MAX_HEADS)).retainAll(listedMillis.keySet());
-    ends.subList(0, Math.max(0, ends.size() - MAX_HEADS)).removeIf(it -> it.millis() < sinceMillis);
+  }
+
+  /** Whether enough has been added to be worth a listing of all rotations. */
+  boolean needsReview() {
+    return heads.size() + ends.size() >= reviewedCount + 2 * MAX_HEADS;
+  }
+
+  /**
+   * Keeps the last few files, and those that are still there: a copy or a script may give any of
+   * them a new time, and it would then pass for one that was missed.
+   *
+   * @param all the rotations of any time, oldest first
+   */
+  void forgetAllExcept(List<Sibling> all, long sinceMillis) {
+    Multiset<String> present = HashMultiset.create();
+    all.reversed().stream()
+        .limit(MAX_PRESENT)
+        .forEach(it -> present.add(Fingerprint.hash(it.head())));
+    heads
+        .subList(0, Math.max(0, heads.size() - MAX_HEADS))
+        .removeIf(it -> !present.contains(it) && !listedMillis.containsKey(it));
+    // A head is enough to know a file by, unless another begins alike.
+    Multiset<String> later = HashMultiset.create();
+    for (int at = ends.size() - 1, age = 0; at >= 0; at--, age++) {
+      String head = ends.get(at).at().headHash();
+      int laterCount = later.add(head, 1);
+      boolean mayBePresent =
+          present.count(head) > 1 && laterCount < present.count(head) + MAX_HEADS;
+      if (age >= MAX_HEADS && !mayBePresent && ends.get(at).millis() < sinceMillis) {
+        ends.remove(at);
+      }
+    }
+    reviewedCount = heads.size() + ends.size();
   }
 
   /**

@@ -6,7 +6,10 @@ import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a follower finds, or takes up again, after it has been away. */
@@ -86,5 +89,31 @@ class MissedFilesTest extends FollowedLogFixture {
     append("log.1", "e,f,\"it said:\ng,h,hello\n");
 
     assertThat(read()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void oldRotationsThatGetANewTimeAreNotSentAgain(int sameRecords) throws IOException {
+    clockMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    String same = "a b\n".repeat(sameRecords);
+    for (int file = 0; file < 100; file++) {
+      append("old." + file, same + "before " + file + "\n");
+    }
+    follow("old");
+    for (int file = 100; file < 300; file++) {
+      write(same + "file " + file + "\n");
+      assertThat(read()).endsWith("file " + file);
+      rename("old." + file);
+    }
+    for (int file = 0; file < 200; file++) {
+      compress(dir.resolve("old." + file));
+      stamp(dir.resolve("old." + file + ".gz"));
+    }
+    write("c d\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).isEmpty();
   }
 }
