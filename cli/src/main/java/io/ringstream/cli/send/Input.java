@@ -18,8 +18,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * A file, or standard input.
@@ -30,6 +32,9 @@ record Input(Path path, boolean named) {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final int BUFFER_BYTES = 64 << 10;
   static final int MAGIC_BYTES = 4;
+  static final int OTHER_MAGIC_BYTES = 10;
+  private static final Pattern OTHER_MAGIC =
+      Pattern.compile("fd377a585a00|425a683.(314159265359|177245385090)|04224d18|504b0304|1f9d");
 
   /** Finds them all first, so that a mistyped name stops the command before anything is sent. */
   static List<Input> find(List<Path> paths) throws IOException {
@@ -64,6 +69,11 @@ record Input(Path path, boolean named) {
   static boolean isCompressed(byte[] head) {
     return DecompressedBody.isZstd(head)
         || (head.length >= 2 && head[0] == 0x1f && head[1] == (byte) 0x8b);
+  }
+
+  /** Whether the bytes begin as those of xz, bzip2, lz4, zip or compress do. */
+  static boolean isPackedOtherwise(byte[] head) {
+    return OTHER_MAGIC.matcher(HexFormat.of().formatHex(head)).lookingAt();
   }
 
   /** Copies the stream to a file in that folder, which is gone once it is closed. */

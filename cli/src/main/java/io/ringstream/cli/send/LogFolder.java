@@ -83,10 +83,13 @@ class LogFolder {
 
   LogFile open(Sibling sibling) throws IOException {
     try (InputStream raw = openAs(sibling.path(), sibling.key())) {
-      raw.mark(Input.MAGIC_BYTES);
-      boolean isCompressed = Input.isCompressed(raw.readNBytes(Input.MAGIC_BYTES));
+      raw.mark(Input.OTHER_MAGIC_BYTES);
+      byte[] start = raw.readNBytes(Input.OTHER_MAGIC_BYTES);
       raw.reset();
-      if (!isCompressed) {
+      if (Input.isPackedOtherwise(start)) {
+        throw new IOException("it is compressed, and not with gzip or zstd");
+      }
+      if (!Input.isCompressed(start)) {
         return open(sibling.path(), sibling.key(), sibling.modifiedMillis())
             .orElseThrow(RotatingException::new);
       }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,5 +116,19 @@ class MissedFilesTest extends FollowedLogFixture {
 
     assertThat(read()).containsExactly("c d");
     assertThat(losses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fd377a585a00", "425a6839314159265359", "04224d18", "504b0304"})
+  void rotationThatCannotBeDecompressedIsReportedAndNotSent(String magic) throws IOException {
+    write("a b\n");
+    read();
+    rename("log.2");
+    Files.write(dir.resolve("log.1"), HexFormat.of().parseHex(magic));
+    append("log.1", "no record\n");
+    write("c d\n");
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).singleElement().asString().contains("log.1", "not with gzip or zstd");
   }
 }
