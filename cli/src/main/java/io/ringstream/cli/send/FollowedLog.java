@@ -108,9 +108,7 @@ final class FollowedLog implements AutoCloseable {
       passed.remember(fingerprint.headHash());
       passed.add(End.now(fingerprint, true, place.bornMillis()));
       if (patiently(() -> finder.isHeadOfLog(fingerprint))) {
-        onLoss.accept(
-            "it begins as it did, but was shortened or edited, so it is sent from its start. Those of its first %d bytes that it still has count twice."
-                .formatted(fingerprint.offset()));
+        warnings.edited(fingerprint.offset());
         return false;
       }
       warnings.goneSince(
@@ -257,6 +255,9 @@ final class FollowedLog implements AutoCloseable {
         || (!named.hasUnreadBytes() && !files.isEmpty())
         || files.size() >= MAX_OPEN_FILES) {
       return false;
+    }
+    if (newest != null && isBlind && newest.hasFullHeadOf(named)) {
+      warnings.edited(newest.end().offset());
     }
     add(named);
     return true;

@@ -174,6 +174,10 @@ final class LogFile implements AutoCloseable {
     return !isDestroyed && seen.offset() > 0 && seen.matches(other.channel);
   }
 
+  boolean hasFullHeadOf(LogFile other) {
+    return Fingerprint.isFull(head) && Arrays.equals(head, other.head);
+  }
+
   /** Whether the two have the same head, and one has all of the other. */
   boolean overlaps(LogFile other) throws IOException {
     return headHash().equals(other.headHash())

@@ -30,6 +30,12 @@ final class MissedFileWarnings {
                 .formatted(sentence, Instant.ofEpochMilli(sinceMillis)));
   }
 
+  void edited(long sentBytes) {
+    onLoss.accept(
+        "it begins as it did, but was shortened or edited, so it is sent from its start. Those of its first %d bytes that it still has count twice."
+            .formatted(sentBytes));
+  }
+
   void lookAlike(Sibling sibling) {
     if (reported.add(sibling.key())) {
       folder.requireUnambiguous(sibling.path());

@@ -142,4 +142,27 @@ class AlikeFilesTest extends FollowedLogFixture {
 
     assertThat(read()).contains("e f");
   }
+
+  @Test
+  void logThatIsEditedWhileItIsFollowedIsReported() throws IOException {
+    editTheLog();
+
+    assertThat(read()).contains("c d");
+    assertThat(losses).singleElement().asString().contains("count twice");
+  }
+
+  @Test
+  @ExpectedToFail("A log that was edited is sent again from its start")
+  void logThatIsEditedIsNotSentAgain() throws IOException {
+    editTheLog();
+
+    assertThat(read()).isEmpty();
+  }
+
+  private void editTheLog() throws IOException {
+    write(SAME + "secret line\nc d\n");
+    read();
+    Files.delete(path);
+    write(SAME + "c d\n");
+  }
 }
