@@ -17,11 +17,14 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file, or standard input.
@@ -31,6 +34,7 @@ import java.util.regex.Pattern;
 record Input(Path path, boolean named) {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(20);
   static final int MAGIC_BYTES = 4;
   static final int OTHER_MAGIC_BYTES = 10;
   private static final Pattern OTHER_MAGIC =
@@ -49,6 +53,39 @@ record Input(Path path, boolean named) {
       }
     }
     return inputs;
+  }
+
+  /**
+   * A log has no file between a rotation and its next line. A later run can begin without one, but
+   * not without a rotation: it would give up its place if the log's disk were not mounted yet.
+   *
+   * @param wait for the file to come
+   */
+  static Input followed(Path log, Path stateFile, @Nullable RotationGlob glob, Duration wait)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + wait.toNanos();
+    while (!log.equals(STANDARD_INPUT) && !Files.isDirectory(log)) {
+      if (Files.isRegularFile(log) && Files.isReadable(log)) {
+        return new Input(log, true);
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        if (Files.notExists(log) && Files.exists(stateFile) && hasRotations(log, stateFile, glob)) {
+          return new Input(log, true);
+        }
+        throw new Failure("Cannot read " + log + ": name a readable file.");
+      }
+      LockSupport.parkNanos(LOOK_AGAIN.toNanos());
+    }
+    throw new Failure("--follow takes one file: name exactly one.");
+  }
+
+  private static boolean hasRotations(Path log, Path stateFile, @Nullable RotationGlob glob)
+      throws IOException {
+    var folder = new LogFolder(log, stateFile.resolveSibling("."), glob);
+    // The rotations may be on another disk than the log.
+    Path home = log.toAbsolutePath().resolveSibling(".").normalize();
+    return FileFinder.patiently(() -> folder.modifiedSince(0, 0)).stream()
+        .anyMatch(it -> folder.isRotation(it.path()) && home.equals(it.path().getParent()));
   }
 
   /** The sensor of links that name none. The file's name tells an analyst where they came from. */

@@ -12,7 +12,6 @@ import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,10 +91,10 @@ public final class SendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Input> inputs = Input.find(paths);
-    if (follow && (paths.size() != 1 || !Files.isRegularFile(paths.getFirst()))) {
+    if (follow && paths.size() != 1) {
       throw new Failure("--follow takes one file: name exactly one.");
     }
+    List<Input> inputs = follow ? List.of(followed(paths.getFirst())) : Input.find(paths);
     if (state != null && !follow) {
       throw new Failure("Only --follow keeps its place: add that, or leave --state out.");
     }
@@ -110,6 +109,15 @@ public final class SendCommand implements Callable<Integer> {
           ? follow(inputs.getFirst(), cluster, totals, terminal)
           : sendAll(inputs, cluster, totals, terminal);
     }
+  }
+
+  private Input followed(Path log) throws IOException {
+    var glob = rotated == null ? null : new RotationGlob(rotated);
+    return Input.followed(log, stateFileOf(log), glob, ROTATED_LOG_QUIET);
+  }
+
+  private Path stateFileOf(Path log) {
+    return state == null ? FollowStateFile.usualPath(log) : state;
   }
 
   /** A wrong address should be heard of now, and not after a batch's long timeout. */
@@ -150,8 +158,7 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Consumer<String> onLoss = sentence -> totals.warn(input.name() + ": " + sentence);
     var glob = rotated == null ? null : new RotationGlob(rotated);
-    try (var stateFile =
-            new FollowStateFile(state == null ? FollowStateFile.usualPath(input.path()) : state);
+    try (var stateFile = new FollowStateFile(stateFileOf(input.path()));
         var log =
             new FollowedLog(
                 new LogFolder(input.path(), stateFile.folder(), glob), ROTATED_LOG_QUIET, onLoss)) {

@@ -1,10 +1,12 @@
 package io.ringstream.cli.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -130,5 +132,31 @@ class MissedFilesTest extends FollowedLogFixture {
 
     assertThat(read()).containsExactly("c d");
     assertThat(losses).singleElement().asString().contains("log.1", "not with gzip or zstd");
+  }
+
+  @Test
+  void laterRunBeginsBetweenARotationAndTheNextFile() throws IOException {
+    Path stateFile = Files.createFile(dir.resolve("state"));
+    write("a b\n");
+    read();
+    write("c d\n");
+    Files.move(path, dir.resolve("log.1"));
+
+    assertThat(Input.followed(path, stateFile, null, Duration.ZERO).path()).isEqualTo(path);
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+    write("e f\n");
+    assertThat(read()).containsExactly("e f");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void noRunBeginsWithoutTheLogAndItsRotations() throws IOException {
+    Path stateFile = Files.createFile(dir.resolve("state"));
+    Files.delete(path);
+
+    assertThatThrownBy(() -> Input.followed(path, stateFile, null, Duration.ZERO))
+        .hasMessageContaining("Cannot read");
   }
 }
