@@ -127,6 +127,11 @@ final class FileCursor {
     }
   }
 
+  /** Whether lines wait after a quote that will be taken for a stray one, unless another comes. */
+  boolean hasSkippableQuote() {
+    return skipsErrors && splitter != null && splitter.openQuoteLine() != 0;
+  }
+
   boolean hasBegun() {
     return splitter != null;
   }
@@ -162,7 +167,9 @@ final class FileCursor {
       mayBeginMidLine |= file.endsMidLine();
       return new Inheritance(layout, header, mayBeginMidLine);
     }
-    reportRest();
+    if (!hasSkippableQuote()) {
+      reportRest();
+    }
     splitter.shrink();
     return new Inheritance(layout, splitter.header(), file.endsMidLine());
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,24 +75,75 @@ class MissedFilesTest extends FollowedLogFixture {
 
     log.close();
     open();
-    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
+    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ZERO, losses::add);
     reader.resume(state);
 
     assertThat(read()).containsExactly("src,dst", "c,\"d", "e,f");
   }
 
   @Test
-  @ExpectedToFail("With --skip-errors, a rotated file's open quote is given up at once")
   void skippingErrorsWaitsForTheRestOfALateWritersCell() throws IOException {
-    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
+    pauseAmidALateCell(Duration.ofDays(1));
+    assertThat(read()).isEmpty();
+
+    append("log.1", "bye\"\n");
+
+    assertThat(read()).containsExactly("src,dst,note", "e,f,\"it said:", "g,h,hello", "bye\"");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("With --skip-errors, a rotated file's open quote is given up after a minute")
+  void skippingErrorsWaitsHoweverLongTheWriterPauses() throws IOException {
+    pauseAmidALateCell(Duration.ZERO);
+
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void rowsAfterAStrayQuoteAreSentOnceTheirFileCanGrowNoMore() throws IOException {
+    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ofDays(1), losses::add);
+    write("src,dst\na,b\nc,\"d\ne,f\n");
+    read();
+    rename("log.1");
+    write("g,h\n");
+    assertThat(read()).containsExactly("src,dst", "g,h");
+    log.close();
+    compress(dir.resolve("log.1"));
+
+    open();
+    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ofDays(1), losses::add);
+    reader.resume(state);
+
+    assertThat(read()).containsExactly("src,dst", "c,\"d", "e,f");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void rowsAfterAStrayQuoteAreSentWhenTheirFileIsClosed() throws IOException {
+    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ofDays(1), losses::add);
+    write("src,dst\na,b\nc,\"d\ne,f\n");
+    var lines = new ArrayList<>(read());
+    for (int file = 0; file < 8; file++) {
+      Files.delete(path);
+      write("file," + file + "\n");
+      lines.addAll(read());
+      lines.addAll(read());
+    }
+    assertThat(lines).containsOnlyOnce("e,f");
+
+    restart();
+    assertThat(read()).isEmpty();
+  }
+
+  private void pauseAmidALateCell(Duration wait) throws IOException {
+    reader = new LogReader(log, BodyFormat.CSV, true, wait, losses::add);
     write("src,dst,note\na,b,x\n");
     read();
     rename("log.1");
     write("c,d,x\n");
     read();
     append("log.1", "e,f,\"it said:\ng,h,hello\n");
-
-    assertThat(read()).isEmpty();
   }
 
   @ParameterizedTest
