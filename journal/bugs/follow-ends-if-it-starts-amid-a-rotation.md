@@ -6,9 +6,9 @@
 
 **Cause:** The check for a mistyped name allowed for no rotation.
 
-**Fix:** It waits three seconds for the file. After that it goes on if it has a state and a rotation lies beside the log's name.
+**Fix:** It waits three seconds for the file. After that it goes on if it has a state and a new rotation lies beside the log's name.
 Otherwise it still ends, as the log's disk may not be mounted yet, and giving up the place would send the log twice.
 
-**Test:** `MissedFilesTest.laterRunBeginsBetweenARotationAndTheNextFile` and `noRunBeginsWithoutTheLogAndItsRotations`.
+**Test:** `MissedFilesTest.laterRunBeginsBetweenARotationAndTheNextFile` and `noRunBeginsWithoutTheLogOrANewRotation`.
 
 **Cost:** A mistyped name is reported three seconds later.

@@ -57,7 +57,7 @@ record Input(Path path, boolean named) {
 
   /**
    * A log has no file between a rotation and its next line. A later run can begin without one, but
-   * not without a rotation: it would give up its place if the log's disk were not mounted yet.
+   * not without a new rotation: it would give up its place if the log's disk were not mounted yet.
    *
    * @param wait for the file to come
    */
@@ -81,10 +81,14 @@ record Input(Path path, boolean named) {
 
   private static boolean hasRotations(Path log, Path stateFile, @Nullable RotationGlob glob)
       throws IOException {
+    long sinceMillis;
+    try (var stored = new FollowStateFile(stateFile)) {
+      sinceMillis = stored.read().map(it -> it.place().bornMillis()).orElse(Long.MAX_VALUE);
+    }
     var folder = new LogFolder(log, stateFile.resolveSibling("."), glob);
     // The rotations may be on another disk than the log.
     Path home = log.toAbsolutePath().resolveSibling(".").normalize();
-    return FileFinder.patiently(() -> folder.modifiedSince(0, 0)).stream()
+    return FileFinder.patiently(() -> folder.modifiedSince(sinceMillis, 0)).stream()
         .anyMatch(it -> folder.isRotation(it.path()) && home.equals(it.path().getParent()));
   }
 

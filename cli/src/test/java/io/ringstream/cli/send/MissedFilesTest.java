@@ -136,6 +136,13 @@ class MissedFilesTest extends FollowedLogFixture {
     assertThat(read()).isEmpty();
   }
 
+  private Path storeState() throws IOException {
+    try (var file = new FollowStateFile(dir.resolve("state"))) {
+      file.write(state);
+      return file.path();
+    }
+  }
+
   private void pauseAmidALateCell(Duration wait) throws IOException {
     reader = new LogReader(log, BodyFormat.CSV, true, wait, losses::add);
     write("src,dst,note\na,b,x\n");
@@ -188,9 +195,9 @@ class MissedFilesTest extends FollowedLogFixture {
 
   @Test
   void laterRunBeginsBetweenARotationAndTheNextFile() throws IOException {
-    Path stateFile = Files.createFile(dir.resolve("state"));
     write("a b\n");
     read();
+    Path stateFile = storeState();
     write("c d\n");
     Files.move(path, dir.resolve("log.1"));
 
@@ -204,8 +211,10 @@ class MissedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void noRunBeginsWithoutTheLogAndItsRotations() throws IOException {
-    Path stateFile = Files.createFile(dir.resolve("state"));
+  void noRunBeginsWithoutTheLogOrANewRotation() throws IOException {
+    append("older.1", "a b\n");
+    follow("older");
+    Path stateFile = storeState();
     Files.delete(path);
 
     assertThatThrownBy(() -> Input.followed(path, stateFile, null, Duration.ZERO))
